@@ -62,7 +62,10 @@ func TestTheVerifierNeedsNoNetwork(t *testing.T) {
 }
 
 func TestCoresDoNoIO(t *testing.T) {
-	cores := []string{"internal/core/authority", "internal/core/sink", "internal/core/ledger", "internal/core/audit"}
+	cores := []string{
+		"internal/core/authority", "internal/core/sink", "internal/core/ledger", "internal/core/audit",
+		"internal/core/outbox", "internal/core/blocks", "internal/core/rootindex", "internal/core/queue",
+	}
 	forbid(t, "Imports", cores, "os", "net", "math/rand", "crypto/rand", "sync", "context", "internal/replica/host",
 		"internal/server")
 }

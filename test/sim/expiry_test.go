@@ -8,7 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/blocks"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -155,7 +155,7 @@ var suspect = map[string]string{"user": "ada"}
 // setBlock does what the API does, and returns the owner's state.
 func (w *world) setBlock(stands bool, requestID string) *pb.BlockRecord {
 	request := &pb.SetBlock{Block: &pb.BlockRecord{Labels: suspect, Stands: stands}, RequestId: requestID}
-	current := insist(w, w.layout.Shard(authority.BlockSlot(suspect)).ID, request)
+	current := insist(w, w.layout.Shard(blocks.Slot(suspect)).ID, request)
 	w.copyBlock(current)
 	return current
 }
@@ -195,7 +195,7 @@ func rootRacesABlock(w *world) {
 	w.setBlock(true, "block")
 	creating = false
 	w.sleep(50 * ms)
-	events := insist(w, w.layout.Shard(authority.BlockSlot(suspect)).ID, &pb.ListAudit{}).Events
+	events := insist(w, w.layout.Shard(blocks.Slot(suspect)).ID, &pb.ListAudit{}).Events
 	if last := events[len(events)-1]; last.Action != "block" {
 		history.Violate(history.Blocked, "%s was created after the block", last.Target)
 	}

@@ -107,6 +107,16 @@ func (r *admitter) checkPartitionDisks(services []string, slot ident.Slot, layou
 	return nil
 }
 
+func (r *leadership) takeSetBlock(s *pb.SetBlock, reply replica.Answer[*pb.BlockRecord]) {
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_SetBlock{SetBlock: s}}
+	r.submitNow(entry, 1, func(res result) { reply(res.block, res.refusal) })
+}
+
+func (r *leadership) takeBlockCopy(block *pb.BlockRecord, reply replica.Answer[*pb.BlockRecord]) {
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_CopyBlock{CopyBlock: block}}
+	r.submitNow(entry, 1, func(res result) { reply(res.block, nil) })
+}
+
 // renew answers only after a majority has confirmed this leadership, or a
 // deposed leader could renew a view that lacks the fences of its successor.
 func (r *admitter) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
@@ -14,9 +13,8 @@ import (
 const (
 	// stuckAfter is far beyond a failover. Pending revokes are looked at every stuckCheck.
 	stuckAfter, stuckCheck = 10 * time.Second, time.Second
-	// These bound the work of one entry or request, and the size of an event.
+	// These bound the work of one entry, and the size of an event.
 	stuckPerEntry = 256
-	eventsPerPage = 32
 	waitsPerEvent = 8
 )
 
@@ -43,7 +41,7 @@ func (r *leadership) checkVersion(needed topology.Version) error {
 }
 
 func (r *announcer) takeSubscribe(request *pb.Subscribe, reply replica.Answer[*pb.Empty]) {
-	if request.Revision <= r.outbox.Revision {
+	if request.Revision <= r.outbox.Revision() {
 		reply(&pb.Empty{}, nil)
 		return
 	}
@@ -55,19 +53,8 @@ func (r *announcer) takeSubscribe(request *pb.Subscribe, reply replica.Answer[*p
 
 // readEvents does not confirm the leadership. Its events are committed, and at worst were sent before.
 func (r *announcer) readEvents(request *pb.ReadEvents, reply replica.Answer[*pb.EventPage]) {
-	s := r.outbox.find(request.Webhook)
-	if s == nil {
-		reply(&pb.EventPage{}, nil)
-		return
-	}
-	q := r.outbox.queue(s, request.Retries)
-	r.readAhead(replica.Background, q.items.Fetch(nil, q.firstKeys(eventsPerPage)...), func() {
-		page := &pb.EventPage{First: q.First, More: q.len() > eventsPerPage}
-		for _, key := range q.firstKeys(eventsPerPage) {
-			page.Events = append(page.Events, q.items.Get(key))
-		}
-		reply(page, nil)
-	})
+	fetches, page := r.outbox.Read(request)
+	r.readAhead(replica.Background, fetches, func() { reply(page(), nil) })
 }
 
 func (r *announcer) takeSent(request *pb.EventsSent, reply replica.Answer[*pb.Empty]) {
@@ -75,7 +62,7 @@ func (r *announcer) takeSent(request *pb.EventsSent, reply replica.Answer[*pb.Em
 }
 
 func (r *announcer) keepTicking() {
-	if !r.ticking && len(r.outbox.Subscriptions) > 0 {
+	if !r.ticking && r.outbox.Webhooks() > 0 {
 		r.ticking = true
 		r.notePending()
 		r.after(stuckCheck, r.tick)
@@ -100,7 +87,7 @@ func (r *announcer) tick() {
 		r.ticking = false
 		r.keepTicking()
 	}
-	if slices.ContainsFunc(r.outbox.Subscriptions, (*pb.Subscription).GetRemoved) {
+	if r.outbox.HasRemoved() {
 		// An old revision changes no subscription, and deletes more events.
 		r.propose(&pb.OutboxCommand{Command: &pb.OutboxCommand_Subscribe{Subscribe: &pb.Subscribe{}}}, 1, func() {})
 	}

@@ -110,7 +110,7 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	m := a.leader.Map().Proto
 	item := &pb.ArchivedEpoch{
 		Root: []byte(root), Record: proto.CloneOf(record), Manifest: detail.Manifest,
-		Children: a.childrenOf(root, record), Detail: detail,
+		Children: mover{a.machine}.childrenOf(root, record), Detail: detail,
 	}
 	detail.Manifest, detail.Cluster, detail.Generation = nil, m.ClusterId, m.Generation
 	c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: item.Root, Revisions: revisions, Drop: drop})

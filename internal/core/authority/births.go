@@ -67,7 +67,7 @@ func (m *machine) birth(b *pb.Birth, room [][]byte, awaited bool) born {
 		}
 	}
 	m.reserve.EvidenceBytes += int64(bornBytes(root, record, f) - before)
-	m.noteBorn(root, carriers, f.data[size:])
+	noteEntries(m.stream, root, carriers, f.data[size:])
 	return out
 }
 

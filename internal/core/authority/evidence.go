@@ -257,9 +257,9 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	m.recordSurvivors(root, record, e)
 	m.save(root, record)
 	m.pending.remove(root)
-	m.announce(root, record, 0, e.TimeMs)
+	announce(m.outbox, root, record, 0, e.TimeMs)
 	m.stream.Owe(root, e.TimeMs)
-	m.file(root, record)
+	m.history.File(root, record, m.version)
 	m.reserveRoot(root, record, -1)
 	m.manifests.retire(root)
 	if e.CertificateFormat != 0 {

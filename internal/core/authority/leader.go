@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/blocks"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -145,7 +146,7 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 	case *pb.EventsSent:
 		r.announcer.takeSent(request, replica.AnswerTo(request, reply))
 	case *pb.GetGauges:
-		reply(r.archivist.Measure(r.outbox.measure(r.reporter.gauges())), nil)
+		reply(r.archivist.Measure(r.outbox.Measure(r.reporter.gauges())), nil)
 	case *pb.GetPosition:
 		r.archivist.Position(replica.AnswerTo(request, reply))
 	case *pb.Pin:
@@ -209,7 +210,7 @@ func (r *role) owns(request proto.Message) bool {
 	case *pb.Resume:
 		return all(request.Roots, root) && len(request.Numbers) == len(request.Roots)
 	case *pb.SetBlock:
-		return len(request.Block.GetLabels()) > 0 && r.group.Owns(BlockSlot(request.Block.Labels))
+		return len(request.Block.GetLabels()) > 0 && r.group.Owns(blocks.Slot(request.Block.Labels))
 	case *pb.BlockRecord:
 		return len(request.Labels) > 0
 	}

@@ -27,6 +27,9 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/audit"
+	"github.com/rootfence/rootfence/internal/core/blocks"
+	"github.com/rootfence/rootfence/internal/core/outbox"
+	"github.com/rootfence/rootfence/internal/core/rootindex"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -64,13 +67,13 @@ type machine struct {
 	routes   *store.Table[*pb.Route]
 	feeds    *feeds
 	expiries *expiries
-	blocks   *blocks
+	blocks   *blocks.Blocks
 	audit    *audit.Log
 	// reserve goes into reserves at each checkpoint.
 	reserve  *pb.Reserve
 	reserves *store.Table[*pb.Reserve]
-	history  historyIndex
-	outbox   outbox
+	history  rootindex.Index
+	outbox   outbox.Outbox
 	signals  signals
 	observed observedMarks
 	signatures
@@ -110,16 +113,16 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		feeds:          openFeeds(state, 'f'),
 		reserves:       store.NewTable[pb.Reserve](state, 'q', 1),
 		expiries:       openExpiries(state, 'x'),
-		blocks:         openBlocks(state, blocksPrefix),
+		blocks:         blocks.Open(state),
 		audit:          audit.Open(state),
-		history:        openHistoryIndex(state),
-		outbox:         openOutbox(state),
+		history:        rootindex.Open(state),
+		outbox:         outbox.Open(state),
 		signals:        openSignals(state),
 		observed:       openObservedMarks(state),
 		signatures:     openSignatures(state),
 	}
 	m.openReserve()
-	mirrored := append(m.audit.Tables(), m.history.terms, m.blocks, m.observed.table)
+	mirrored := append(m.audit.Tables(), m.history.Terms, m.blocks, m.observed.table)
 	m.stored, m.stream = state, archive.OpenStream(state, mirrored...)
 	return m
 }
@@ -129,11 +132,11 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [20]table {
+func (m *machine) tables() [18]table {
 	return [...]table{
-		m.outbox.states, m.outbox.events, m.signals.table, m.observed.table,
+		m.outbox, m.signals.table, m.observed.table,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
-		m.revisions, m.unsigned, m.signing, m.history.terms, m.history.filing, m.expiries, m.blocks,
+		m.revisions, m.unsigned, m.signing, m.history, m.expiries, m.blocks,
 	}
 }
 
@@ -225,10 +228,10 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		m.nameHolders(c.NameHolders)
 		return result{}
 	case *pb.ShardEntry_FileOlderRoots:
-		m.fileOlderRoots()
+		m.history.FileOlder(m.roots, m.version)
 		return result{}
 	case *pb.ShardEntry_Archive:
-		m.applyArchive(c.Archive)
+		mover{m}.applyArchive(c.Archive)
 		return result{}
 	case *pb.ShardEntry_SignalDone:
 		m.signals.add(c.SignalDone.Digest, member, timeMs)
@@ -239,7 +242,8 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		m.observed.apply(c.MarkObserved)
 		return result{}
 	case *pb.ShardEntry_Outbox:
-		m.applyOutbox(c.Outbox, timeMs)
+		m.outbox.Apply(c.Outbox)
+		m.markStuck(c.Outbox.GetStuck(), timeMs)
 		return result{}
 	case *pb.ShardEntry_Pin:
 		return m.pin(c.Pin)
@@ -250,9 +254,10 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 	case *pb.ShardEntry_Finish:
 		return m.finishRun(c.Finish, entry, timeMs)
 	case *pb.ShardEntry_SetBlock:
-		return m.setBlock(c.SetBlock, timeMs)
+		block, refusal := m.blocks.Set(c.SetBlock, timeMs, m.pins, m.audit)
+		return result{block: block, refusal: refusal}
 	case *pb.ShardEntry_CopyBlock:
-		return result{block: m.blocks.keep(c.CopyBlock)}
+		return result{block: m.blocks.Keep(c.CopyBlock)}
 	case *pb.ShardEntry_Suspend:
 		return m.suspend(c.Suspend, timeMs)
 	case *pb.ShardEntry_Resume:

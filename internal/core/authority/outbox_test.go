@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/outbox"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -91,9 +93,10 @@ func TestASpanThatWasStoredAheadOfItsEventsIsMended(t *testing.T) {
 		g := newRig(t)
 		g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
 		a, b := g.ended("a"), g.ended("b")
-		g.shardOf(a).machine.outbox.find(1).Fresh = stored
-		g.shardOf(a).machine.outbox.save()
 		g.restart()
+		damaged := &pb.Outbox{Revision: 1, Subscriptions: []*pb.Subscription{{Webhook: 1, Fresh: stored, Retries: &pb.Span{}}}}
+		g.want(g.shardOf(a).Commit(func(w store.Writer) { w.Set([]byte("Ooutbox"), store.Encode(damaged)) }), "")
+		g.shardOf(a).open()
 		g.wantEvents(1, false, eventFinal, a, b)
 	}
 }
@@ -110,7 +113,7 @@ func TestAReplicaTakesTheLaterPositionsOfItsLeader(t *testing.T) {
 func TestARemovedWebhooksEventsAreDeletedAFewAtATime(t *testing.T) {
 	g := newRig(t)
 	g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
-	for i := range droppedPerEntry + 1 {
+	for i := range outbox.DroppedPerEntry + 1 {
 		g.ended(fmt.Sprint(i))
 	}
 	g.tell(&pb.Subscribe{Revision: 2})
@@ -122,9 +125,10 @@ func TestARemovedWebhooksEventsAreDeletedAFewAtATime(t *testing.T) {
 		g.now += stuckCheck
 		g.wantEvents(1, false, "")
 	}
-	m := g.shards[g.layout.Shards[0].ID].machine
-	if keys := m.outbox.events.Keys("", "", 1)(); len(keys)+len(m.outbox.Subscriptions) > 0 {
-		t.Errorf("the shard still has %q and %v", keys, m.outbox.Outbox)
+	g.restart()
+	s := g.shards[g.layout.Shards[0].ID]
+	if keys := store.NewBytesTable(s, 'W', 0).Keys("", "", 1)(); len(keys)+s.machine.outbox.Webhooks() > 0 {
+		t.Errorf("the shard still has %q and %d webhooks", keys, s.machine.outbox.Webhooks())
 	}
 }
 

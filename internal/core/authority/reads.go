@@ -30,7 +30,7 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 	case *pb.Await:
 		r.readAndReport(request, replica.AnswerTo(request, reply))
 	case *pb.ListBlocks:
-		reply(r.blocks.list(), nil)
+		reply(r.blocks.List(), nil)
 	case *pb.ListShared:
 		r.listShared(request, replica.AnswerTo(request, reply))
 	case *pb.GetEnded:
@@ -90,7 +90,7 @@ func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest
 		answer()
 		return
 	}
-	stored := r.history.finalRoots(filter, string(after), pageReads)
+	stored := r.history.FinalRoots(filter, string(after), pageReads)
 	if stored == nil {
 		stored = r.roots.Keys("", string(after), pageReads)
 	}

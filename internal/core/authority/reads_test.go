@@ -172,7 +172,7 @@ func TestAListByLabelOrIssuerReadsOnlyThoseRoots(t *testing.T) {
 	}
 	list(&apiv1.ListRootsRequest{Labels: rare}, older, newer, live)
 
-	for !g.shardOf(live).machine.history.complete() {
+	for !g.shardOf(live).machine.history.Complete() {
 		g.now += filingPause
 		g.listed(live, inStates("live"))
 	}

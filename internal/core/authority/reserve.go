@@ -41,7 +41,7 @@ func withSpare(bytes, spare int64) int64 { return bytes + min(bytes, spare) }
 
 // Reserve implements replica.Reserver.
 func (m *machine) Reserve() int64 {
-	events := int64(eventBytes * len(m.outbox.Subscriptions) * m.unacknowledged.sorted.Len())
+	events := int64(eventBytes * m.outbox.Webhooks() * m.unacknowledged.sorted.Len())
 	return withSpare(m.reserve.EvidenceBytes+events, spareEvidenceBytes)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/blocks"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -96,14 +97,14 @@ var errMalformedNote = errors.New("a note of a root is malformed")
 // takeLaterBlock keeps a block that reached the archive only in another shard's stream. Without it, ListBlocks
 // would show a block that this shard does not enforce.
 func (m *machine) takeLaterBlock(note archive.Note) error {
-	if note.Kind != blocksPrefix {
+	if note.Kind != blocks.Prefix {
 		return nil
 	}
 	block := &pb.BlockRecord{}
 	if proto.Unmarshal(note.Value, block) != nil || len(block.Labels) == 0 {
 		return errors.New("a note of a block is malformed")
 	}
-	m.blocks.keep(block)
+	m.blocks.Keep(block)
 	return nil
 }
 
@@ -210,7 +211,7 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past) {
 	})
 	m.addUnsigned(root, m.config.SigningKeyID)
 	m.unacknowledged.add(root)
-	m.file(root, record)
+	m.history.File(root, record, m.version)
 	m.manifests.retire(root)
 }
 

@@ -197,7 +197,7 @@ func TestARestoredShardEnforcesEveryBlockInTheArchive(t *testing.T) {
 			g := newArchivingRig(t)
 			story(g)
 			restored, _ := g.restore(g.nameIn("run", 0))
-			g.want(restored.blocks.check("run", labels, topology.HighestVersion), reason.Forbidden)
+			g.want(restored.blocks.Check("run", labels, topology.HighestVersion), reason.Forbidden)
 		})
 	}
 }

@@ -23,6 +23,8 @@ func (m *machine) newestEpoch(name string) uint32 {
 	return newest
 }
 
+func (m *machine) neverHadARoot() bool { return m.counters.Get(liveRootsKey) == nil }
+
 func (m *machine) countLive(change int) {
 	m.counters.Put(liveRootsKey, &pb.Counter{Value: m.counters.Get(liveRootsKey).GetValue() + uint64(change)})
 }
@@ -59,7 +61,7 @@ func (m *machine) planAuthorize(a *pb.Authorize) (_ result, writes bool) {
 	case a.AfterEpoch > 0:
 		err = m.checkPrevious(a)
 	default:
-		err = m.blocks.check(a.Root, a.Labels, m.version)
+		err = m.blocks.Check(a.Root, a.Labels, m.version)
 	}
 	if err != nil {
 		return result{refusal: err}, false
@@ -99,7 +101,7 @@ func (m *machine) checkPrevious(a *pb.Authorize) error {
 	if previous.Cut == nil {
 		return reason.Invalid.Errorf("epoch %d of root %q is live; revoke it first", a.AfterEpoch, a.Root)
 	}
-	return m.blocks.check(a.Root, previous.Labels, m.version)
+	return m.blocks.Check(a.Root, previous.Labels, m.version)
 }
 
 // authorize starts the epoch after AfterEpoch, or records another key that gets its token.
@@ -137,8 +139,10 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	record.Services = m.shareServices(record.Services)
 	m.manifests.create(root)
 	m.save(root, record)
-	m.startHistory()
-	m.noteRecord(root, record)
+	if m.version >= topology.ThirdVersion && m.neverHadARoot() {
+		m.history.SkipOlder()
+	}
+	noteRecord(m.stream, root, record)
 	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
 	m.unacknowledged.add(root)
@@ -197,7 +201,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 			Packed:         m.version > topology.FirstVersion,
 		}
 		m.save(root, record)
-		m.noteRecord(root, record)
+		noteRecord(m.stream, root, record)
 		m.pending.add(root)
 		m.countLive(-1)
 		m.feeds.enqueue(record.Partitions, &pb.FeedItem{Fence: &pb.Fence{Root: key, ManifestDigest: digest[:]}})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/queue"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -51,20 +52,20 @@ func (s signals) add(digest, value []byte, timeMs int64) {
 	if s.isDone(digest) {
 		return
 	}
-	q := queue{&pb.Span{}, s.table, signalQueue}
+	q := queue.Queue{Span: &pb.Span{}, Items: s.table, Name: signalQueue}
 	if err := store.Decode(s.table.Get(signalSpanKey), q.Span); err != nil {
 		panic(err)
 	}
-	for i := 0; i < forgottenPerSignal && q.len() > 0; i++ {
-		oldest := q.front()
+	for i := 0; i < forgottenPerSignal && q.Len() > 0; i++ {
+		oldest := q.Front()
 		if int64(binary.BigEndian.Uint64(oldest)) > timeMs-signalMemory.Milliseconds() {
 			break
 		}
 		s.table.Delete(signalDigest + string(oldest[8:]))
-		q.pop()
+		q.Pop()
 	}
 	s.table.Put(signalDigest+string(digest), value)
-	q.push(append(binary.BigEndian.AppendUint64(nil, uint64(timeMs)), digest...))
+	q.Push(append(binary.BigEndian.AppendUint64(nil, uint64(timeMs)), digest...))
 	s.table.Put(signalSpanKey, store.Encode(q.Span))
 }
 

@@ -96,7 +96,7 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (foun
 			amended.Leaves = amendedLeaves(amended.Leaves, stored)
 			record.Survivors = m.findSurvivors(root, record, amended)
 			m.save(root, record)
-			m.announce(root, record, r.Number, timeMs)
+			announce(m.outbox, root, record, r.Number, timeMs)
 			m.stream.Owe(root, timeMs)
 		}
 	}

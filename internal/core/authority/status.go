@@ -8,6 +8,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
 // maxWaits bounds the permits and releases that one status names. A provisional certificate names them all.
@@ -37,7 +38,7 @@ func (r reporter) report(roots []ident.Root, waitMs uint32, reply replica.Answer
 	})
 }
 
-func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
+var formatTime = revocation.Time
 
 func (r reporter) acknowledged(root ident.Root, record *pb.RootRecord) bool {
 	if record.Cut == nil || record.Final {

@@ -9,7 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
-	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/blocks"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -54,7 +54,7 @@ func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, act
 // setBlock has the labels' owner take the request, and then hands the owner's state to every shard.
 func (a *Server) setBlock(ctx context.Context, block *pb.BlockRecord, requestID string) error {
 	m := a.config.Caller.Map()
-	call := &relay.Call{To: m.Shard(authority.BlockSlot(block.Labels)), Writes: true, Urgent: true}
+	call := &relay.Call{To: m.Shard(blocks.Slot(block.Labels)), Writes: true, Urgent: true}
 	current, err := relay.Ask(ctx, a.config.Caller, &pb.SetBlock{Block: block, RequestId: requestID}, call)
 	if err != nil {
 		return err
@@ -118,7 +118,7 @@ func (a *Server) standingBlocks(ctx context.Context, labels map[string]string) (
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(authority.MergeBlocks(lists), func(b *apiv1.Block) bool {
+	return slices.DeleteFunc(blocks.Merge(lists), func(b *apiv1.Block) bool {
 		return len(labels) > 0 && !selector.Matches(labels, b.Labels)
 	}), nil
 }

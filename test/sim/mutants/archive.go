@@ -21,7 +21,7 @@ var archiveMutants = []mutant{
 	{"TOMBSTONE_FORGETS_GRANTS", []edit{{sink + "archived.go", "if a.HasGrants {", "if false {"}}},
 	{"LEAF_WITHOUT_ROWS", []edit{{sink + "deliver.go", "if r.isArchived(root) {", "if false {"}}},
 	{"SPAWN_BY_TOMBSTONE", []edit{
-		{shard + "archived.go", "record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, epoch.Manifest",
+		{shard + "mover.go", "record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, epoch.Manifest",
 			"record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, nil"},
 	}},
 	{"RELEASE_NEEDS_ARCHIVE", []edit{

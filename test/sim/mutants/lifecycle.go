@@ -58,7 +58,7 @@ var lifecycleMutants = []mutant{
 	}},
 	{"block-spares-next-epoch", []edit{{shard + "roots.go", "m.blocks.check(a.Root, previous.Labels, m.version)", "nil"}}},
 	{"late-copy-of-block", []edit{
-		{shard + "blocks.go", "stored.GetRevision() >= block.Revision", "stored == block"},
+		{blocks, "stored.GetRevision() >= block.Revision", "stored == block"},
 	}},
-	{"retry-blocks-again", []edit{{shard + "blocks.go", "m.pins.Put(pin.RequestId, pin)", ""}}},
+	{"retry-blocks-again", []edit{{blocks, "pins.Put(pin.RequestId, pin)", ""}}},
 }

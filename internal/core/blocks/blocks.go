@@ -1,4 +1,8 @@
-package authority
+// Package blocks is a shard's record of the labels under which no root may be created.
+//
+// One shard owns each set of labels, and gives each block and unblock of it a higher revision. The API then copies
+// the owner's state to every shard. A copy that comes late has a lower revision, and so undoes nothing.
+package blocks
 
 import (
 	"bytes"
@@ -13,21 +17,19 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-// One shard owns each set of labels, and gives each block and unblock of it a higher revision. The API then copies
-// the owner's state to every shard. A copy that comes late has a lower revision, and so undoes nothing.
-
-// blocks has the newest revision of each set of labels that was ever blocked, under blockKey.
-type blocks struct {
+// Blocks has the newest revision of each set of labels that was ever blocked, under blockKey.
+type Blocks struct {
 	*store.Table[*pb.BlockRecord]
 	// standing has those that stand, under the first of their labels in its canonical form, oldest first.
 	standing map[label][]*pb.BlockRecord
@@ -65,12 +67,16 @@ func blockKey(labels map[string]string) string {
 	return string(digest[:])
 }
 
-// BlockSlot is the slot whose shard owns a set of labels.
-func BlockSlot(labels map[string]string) ident.Slot { return ident.SlotOf(blockKey(labels)) }
+// Slot is the slot whose shard owns a set of labels.
+func Slot(labels map[string]string) ident.Slot { return ident.SlotOf(blockKey(labels)) }
 
-func openBlocks(state store.Reader, prefix byte) *blocks {
-	b := &blocks{
-		Table: store.NewTable[pb.BlockRecord](state, prefix, 0), standing: map[label][]*pb.BlockRecord{},
+// Prefix is that of its table in the store, and of its notes in the archive.
+const Prefix = 'b'
+
+// Open reads them from the shard's store.
+func Open(state store.Reader) *Blocks {
+	b := &Blocks{
+		Table: store.NewTable[pb.BlockRecord](state, Prefix, 0), standing: map[label][]*pb.BlockRecord{},
 	}
 	b.Scan("", func(_ string, block *pb.BlockRecord) bool {
 		b.index(block)
@@ -87,7 +93,7 @@ func byAge(a, b *pb.BlockRecord) int {
 }
 
 // index takes the place of any earlier revision.
-func (b *blocks) index(block *pb.BlockRecord) {
+func (b *Blocks) index(block *pb.BlockRecord) {
 	first := sortedLabels(block.Labels)[0].canonical()
 	list := b.standing[first]
 	same := func(other *pb.BlockRecord) bool { return maps.Equal(other.Labels, block.Labels) }
@@ -104,8 +110,8 @@ func (b *blocks) index(block *pb.BlockRecord) {
 	}
 }
 
-// keep stores the block unless a later revision is stored, and returns the one that is.
-func (b *blocks) keep(block *pb.BlockRecord) *pb.BlockRecord {
+// Keep stores the block unless a later revision is stored, and returns the one that is.
+func (b *Blocks) Keep(block *pb.BlockRecord) *pb.BlockRecord {
 	key := blockKey(block.Labels)
 	if stored := b.Get(key); stored.GetRevision() >= block.Revision {
 		return stored
@@ -115,8 +121,8 @@ func (b *blocks) keep(block *pb.BlockRecord) *pb.BlockRecord {
 	return block
 }
 
-// check refuses a new epoch with those labels if a block stands against it.
-func (b *blocks) check(root string, labels map[string]string, version topology.Version) error {
+// Check refuses a new epoch with those labels if a block stands against it.
+func (b *Blocks) Check(root string, labels map[string]string, version topology.Version) error {
 	if len(b.standing) == 0 {
 		return nil
 	}
@@ -127,21 +133,25 @@ func (b *blocks) check(root string, labels map[string]string, version topology.V
 				(version >= topology.FourthVersion || !slices.ContainsFunc(sortedLabels(block.Labels), spelledOtherwise)) {
 				return reason.Forbidden.Errorf(
 					"root %q has the labels %s, which are blocked since %s; an operator can lift that with Unblock",
-					root, selector.Spell(block.Labels), formatTime(block.TimeMs))
+					root, selector.Spell(block.Labels), revocation.Time(block.TimeMs))
 			}
 		}
 	}
 	return nil
 }
 
-func (b *blocks) list() *pb.Blocks {
+// Any reports that a block stands.
+func (b *Blocks) Any() bool { return len(b.standing) > 0 }
+
+// List returns those that stand, oldest first.
+func (b *Blocks) List() *pb.Blocks {
 	all := slices.Concat(slices.Collect(maps.Values(b.standing))...)
 	slices.SortFunc(all, byAge)
 	return &pb.Blocks{Blocks: all}
 }
 
-// MergeBlocks returns the blocks that are in any of the shards' lists, newest first.
-func MergeBlocks(lists []*pb.Blocks) (merged []*apiv1.Block) {
+// Merge returns the blocks that are in any of the shards' lists, newest first.
+func Merge(lists []*pb.Blocks) (merged []*apiv1.Block) {
 	newest := map[string]*pb.BlockRecord{}
 	for _, list := range lists {
 		for _, b := range list.Blocks {
@@ -152,32 +162,34 @@ func MergeBlocks(lists []*pb.Blocks) (merged []*apiv1.Block) {
 	}
 	for _, b := range slices.Backward(slices.SortedFunc(maps.Values(newest), byAge)) {
 		merged = append(merged,
-			&apiv1.Block{Labels: b.Labels, BlockedBy: b.Actor, Reason: b.Reason, BlockedAt: formatTime(b.TimeMs)})
+			&apiv1.Block{Labels: b.Labels, BlockedBy: b.Actor, Reason: b.Reason, BlockedAt: revocation.Time(b.TimeMs)})
 	}
 	return merged
 }
 
-// setBlock gives the labels a new revision, unless the request id has had one.
-func (m *machine) setBlock(s *pb.SetBlock, timeMs int64) result {
+// Set gives the labels a new revision, unless pins says that the request id has had one.
+func (b *Blocks) Set(
+	s *pb.SetBlock, timeMs int64, pins *store.Table[*pb.Pin], log *audit.Log,
+) (*pb.BlockRecord, error) {
 	key := blockKey(s.Block.Labels)
-	stored := m.blocks.Get(key)
+	stored := b.Get(key)
 	// No caller's id has a line break.
 	pin := &pb.Pin{RequestId: s.RequestId + "\nblock", Selector: strconv.AppendBool([]byte(key), s.Block.Stands)}
-	switch earlier := m.pins.Get(pin.RequestId); {
+	switch earlier := pins.Get(pin.RequestId); {
 	case earlier != nil && !bytes.Equal(earlier.Selector, pin.Selector):
-		return result{refusal: reason.KeyReused.Errorf(
-			"the request id %q was used for another block or unblock; choose a new one", s.RequestId)}
+		return nil, reason.KeyReused.Errorf(
+			"the request id %q was used for another block or unblock; choose a new one", s.RequestId)
 	case earlier != nil:
-		return result{block: stored}
+		return stored, nil
 	case stored == nil && !s.Block.Stands:
-		return result{refusal: reason.NotFound.Errorf(
-			"no block has exactly the labels %s, so nothing was lifted; see ListBlocks", selector.Spell(s.Block.Labels))}
-	case s.Block.Stands && !stored.GetStands() && m.blocks.bytes+proto.Size(s.Block) > limits.Blocks:
-		return result{refusal: reason.TooLarge.Errorf(
+		return nil, reason.NotFound.Errorf(
+			"no block has exactly the labels %s, so nothing was lifted; see ListBlocks", selector.Spell(s.Block.Labels))
+	case s.Block.Stands && !stored.GetStands() && b.bytes+proto.Size(s.Block) > limits.Blocks:
+		return nil, reason.TooLarge.Errorf(
 			"the blocks that stand fill their %d MiB, so nothing was blocked or revoked; "+
-				"lift some, or revoke without a block", limits.Blocks>>20)}
+				"lift some, or revoke without a block", limits.Blocks>>20)
 	}
-	m.pins.Put(pin.RequestId, pin)
+	pins.Put(pin.RequestId, pin)
 	block := proto.CloneOf(s.Block)
 	// The time keeps a revision from being given twice by a shard that was restored from an older copy than the others.
 	block.Revision, block.TimeMs = max(stored.GetRevision()+1, uint64(timeMs)), timeMs
@@ -185,16 +197,8 @@ func (m *machine) setBlock(s *pb.SetBlock, timeMs int64) result {
 	if block.Stands {
 		action = "block"
 	}
-	m.note(timeMs, block.Actor, action, spellLabels(block.Labels), block.Reason)
-	return result{block: m.blocks.keep(block)}
-}
-
-func (r *leadership) takeSetBlock(s *pb.SetBlock, reply replica.Answer[*pb.BlockRecord]) {
-	entry := &pb.ShardEntry{Command: &pb.ShardEntry_SetBlock{SetBlock: s}}
-	r.submitNow(entry, 1, func(res result) { reply(res.block, res.refusal) })
-}
-
-func (r *leadership) takeBlockCopy(block *pb.BlockRecord, reply replica.Answer[*pb.BlockRecord]) {
-	entry := &pb.ShardEntry{Command: &pb.ShardEntry_CopyBlock{CopyBlock: block}}
-	r.submitNow(entry, 1, func(res result) { reply(res.block, nil) })
+	log.Append(&apiv1.AuditEvent{
+		TimeMs: timeMs, Actor: block.Actor, Action: action, Target: spellLabels(block.Labels), Detail: block.Reason,
+	})
+	return b.Keep(block), nil
 }

@@ -1,4 +1,4 @@
-package authority
+package blocks
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ import (
 
 // An entry of version 3 must replay as it first applied, when a block took only its own spelling.
 func TestABlockTakesOtherSpellingsSinceVersion4(t *testing.T) {
-	b := &blocks{standing: map[label][]*pb.BlockRecord{}}
+	b := &Blocks{standing: map[label][]*pb.BlockRecord{}}
 	b.index(&pb.BlockRecord{Labels: map[string]string{"owner": "Ada@example.com", "team": "a"}, Stands: true})
 	for _, c := range []struct {
 		owner, team  string
@@ -21,7 +21,7 @@ func TestABlockTakesOtherSpellingsSinceVersion4(t *testing.T) {
 		{"Ada@example.com", "A", false, false},
 	} {
 		labels := map[string]string{"owner": c.owner, "team": c.team}
-		third, later := b.check("r", labels, topology.ThirdVersion), b.check("r", labels, topology.FourthVersion)
+		third, later := b.Check("r", labels, topology.ThirdVersion), b.Check("r", labels, topology.FourthVersion)
 		if (third != nil) != c.third || (later != nil) != c.later {
 			t.Errorf("%q: version 3 says %v, and version 4 %v", labels, third, later)
 		}

@@ -1,0 +1,145 @@
+// Package rootindex finds a shard's final roots by label and by issuer.
+//
+// Since version 3 a final root is filed under each of its labels and issuers, so that a list by one of
+// those reads only the roots that have it. A key is a term's hash and then the root. The index only names
+// candidates: a list checks each one's record.
+package rootindex
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+const (
+	termBytes = 8
+	// progressKey is no term's.
+	progressKey = "progress"
+	// RootsPerFiling is how many roots FileOlder looks at.
+	RootsPerFiling = 128
+)
+
+// Index is a part of a shard's state machine.
+type Index struct {
+	// Terms is mirrored in the archive.
+	Terms  *store.Table[[]byte]
+	filing *store.Table[*pb.Filing]
+}
+
+// Open reads it from the shard's store.
+func Open(state store.Reader) Index {
+	return Index{store.NewBytesTable(state, 'l', 0), store.NewTable[pb.Filing](state, 'k', 1)}
+}
+
+// termsOf returns the hashes of the labels, and of the issuers that are not empty.
+func termsOf(labels map[string]string, issuers ...string) (terms []string) {
+	add := func(name, value string) {
+		hash := sha256.Sum256(append(codec.AppendBytes(make([]byte, 0, 128), name), value...))
+		terms = append(terms, string(hash[:termBytes]))
+	}
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		add(name, labels[name])
+	}
+	for _, issuer := range issuers {
+		if issuer != "" {
+			add("", issuer) // No label has an empty name.
+		}
+	}
+	return terms
+}
+
+// canonicalLabels are what a root is filed under since version 4. Before, it was filed under them as they are spelled.
+func canonicalLabels(labels map[string]string) map[string]string {
+	canonical := make(map[string]string, len(labels))
+	for name, value := range labels {
+		canonical[name] = selector.Canonical(value)
+	}
+	return canonical
+}
+
+// File indexes a final root, by the rules of a version.
+func (h Index) File(root ident.Root, record *pb.RootRecord, version topology.Version) {
+	if version < topology.ThirdVersion {
+		return
+	}
+	labels := record.Labels
+	if version >= topology.FourthVersion {
+		labels = canonicalLabels(labels)
+	}
+	for _, term := range termsOf(labels, append([]string{record.Issuer}, record.OtherIssuers...)...) {
+		h.Terms.Put(term+string(root), []byte{1})
+	}
+}
+
+// FileOlder looks at the next few roots for those that became final before version 3.
+func (h Index) FileOlder(roots *store.Table[*pb.RootRecord], version topology.Version) {
+	next, seen := &pb.Filing{After: h.filing.Get(progressKey).GetAfter()}, 0
+	roots.Scan(string(next.After), func(key string, record *pb.RootRecord) bool {
+		if record.Final {
+			h.File(ident.Root(key), record, version)
+		}
+		next.After, seen = []byte(key), seen+1
+		return seen < RootsPerFiling
+	})
+	next.Done = seen < RootsPerFiling
+	h.filing.Put(progressKey, next)
+}
+
+// SkipOlder says that the shard has no root from before version 3.
+func (h Index) SkipOlder() { h.filing.Put(progressKey, &pb.Filing{Done: true}) }
+
+// Complete reports that every final root is filed.
+func (h Index) Complete() bool { return h.filing.Get(progressKey).GetDone() }
+
+// Trim is as for a store.Table.
+func (h Index) Trim() {
+	h.Terms.Trim()
+	h.filing.Trim()
+}
+
+// Checkpoint is as for a store.Table.
+func (h Index) Checkpoint() store.Checkpoint {
+	return store.Checkpoints{h.Terms.Checkpoint(), h.filing.Checkpoint()}
+}
+
+// FinalRoots returns a job for any goroutine, or nil if the index cannot say. The job returns up to limit roots that
+// follow the given one, among which are all final ones that match the filter up to the last of them.
+func (h Index) FinalRoots(filter *apiv1.ListRootsRequest, after string, limit int) func() []string {
+	var jobs []func() []string
+	spelled := termsOf(filter.GetLabels(), filter.GetIssuer())
+	for i, term := range termsOf(canonicalLabels(filter.GetLabels()), filter.GetIssuer()) {
+		job := h.Terms.Keys(term, after, limit)
+		if newer := job; spelled[i] != term {
+			older := h.Terms.Keys(spelled[i], after, limit)
+			job = func() []string {
+				roots := slices.Compact(slices.Sorted(slices.Values(append(older(), newer()...))))
+				return roots[:min(len(roots), limit)]
+			}
+		}
+		jobs = append(jobs, job)
+	}
+	if len(jobs) == 0 || !h.Complete() {
+		return nil
+	}
+	// The rarest term is the one whose roots end, or else reach furthest.
+	return func() (best []string) {
+		for _, job := range jobs {
+			roots := job()
+			if len(roots) < limit {
+				return roots
+			}
+			if best == nil || roots[limit-1] > best[limit-1] {
+				best = roots
+			}
+		}
+		return best
+	}
+}
