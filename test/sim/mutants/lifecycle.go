@@ -56,7 +56,7 @@ var lifecycleMutants = []mutant{
 			"	m.blocks = openBlocks(m.stored, 'B')\n	granted, writes := m.planAuthorize(a)\n" +
 			"	m.blocks = blocks\n"},
 	}},
-	{"block-spares-next-epoch", []edit{{shard + "roots.go", "m.blocks.check(a.Root, previous.Labels, m.version)", "nil"}}},
+	{"block-spares-next-epoch", []edit{{shard + "roots.go", "m.blocks.Check(a.Root, previous.Labels, m.version)", "nil"}}},
 	{"late-copy-of-block", []edit{
 		{blocks, "stored.GetRevision() >= block.Revision", "stored == block"},
 	}},
