@@ -95,11 +95,13 @@ type checkpointing struct {
 func (r *replica) planCheckpoint() {
 	tuning := r.node.config.Tuning
 	share := 0.75 + float64(r.node.shell.Random()%512)/1024
-	r.dueBytes = int(share * float64(tuning.CheckpointBytes))
+	r.dueBytes = int(share * float64(r.node.withinShare(tuning.CheckpointBytes, 8)))
 	r.dueAt = r.node.shell.Now() + time.Duration(share*float64(tuning.CheckpointAge))
 }
 
-func (r *replica) checkpointsLag() bool { return r.saving && r.unsavedBytes > maxUnsavedBytes }
+func (r *replica) checkpointsLag() bool {
+	return r.saving && r.unsavedBytes > r.node.withinShare(maxUnsavedBytes, 2)
+}
 
 // askForCheckpoints tells the groups that keep too much of the log.
 func (w *writer) askForCheckpoints() {
@@ -163,7 +165,8 @@ func (r *replica) compact() {
 	entries := r.log.between(r.log.base(), r.saved.index)
 	r.holdBytes(0)
 	tuning := r.node.config.Tuning
-	spare := func(factor int) int { return factor*tuning.CatchUpBytes - int(r.node.heldBytes.Load()) }
+	catchUpBytes := r.node.within(tuning.CatchUpBytes, 2*snapshotHoldFactor)
+	spare := func(factor int) int { return factor*catchUpBytes - int(r.node.heldBytes.Load()) }
 	weightAfter := func(index uint64) (total int) {
 		for _, e := range entries[min(index-r.log.base(), uint64(len(entries))):] {
 			total += weight(e)

@@ -227,7 +227,7 @@ func (l *leadership) Arrived() Instant {
 func (l *leadership) Version() topology.Version { return l.r.version }
 
 func (l *leadership) LowOnDisk() bool {
-	return l.r.node.writer.lowOnDisk.Load() || slices.ContainsFunc(l.r.restart.peers, func(p *peer) bool {
+	return l.r.node.lowOnRoom() || slices.ContainsFunc(l.r.restart.peers, func(p *peer) bool {
 		return p.health&healthLowOnDisk != 0 && l.r.now-p.heard < healthMemory
 	})
 }

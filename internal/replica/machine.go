@@ -78,7 +78,7 @@ type Leader interface {
 	Map() *topology.Map
 	// Version is the Entry.Version of all that this Role proposes. It is at least topology.LowestVersion.
 	Version() topology.Version
-	// LowOnDisk reports that a member is short of space, so new work should be
+	// LowOnDisk reports that a member is short of space or memory, so new work should be
 	// refused to keep room for fences and evidence.
 	LowOnDisk() bool
 	// Suspect reports that every member has restarted, so that all their disks may be old copies. It ends for the

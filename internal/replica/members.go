@@ -110,7 +110,7 @@ func (r *replica) votes() bool {
 // health calls a replica unfit to lead while it has old entries left to apply, since a new leader serves nobody until
 // it has applied them. It goes by their age and not their number, because entries differ a thousandfold in size.
 func (r *replica) health() (h health) {
-	if r.node.writer.lowOnDisk.Load() {
+	if r.node.lowOnRoom() {
 		h |= healthLowOnDisk
 	}
 	if r.node.writer.delay(r.now) > slowDisk || r.node.resigned.Load() || r.applied.index < r.earlierCommit {

@@ -43,6 +43,8 @@ type Node struct {
 	heldBytes atomic.Int64
 	// reservedBytes is the sum of what the machines that are Reservers ask for.
 	reservedBytes atomic.Int64
+	memoryLimit   atomic.Int64
+	lowOnMemory   atomic.Bool
 }
 
 // Start reads the log, and starts a replica of each group that the map or the disk gives this node.

@@ -28,7 +28,7 @@ type admitter struct {
 }
 
 var errLowOnDisk = reason.Overloaded.Errorf(
-	"a disk of the authority is nearly full; try again once an operator has freed space")
+	"a disk or the memory of the authority is nearly full; try again once an operator has made room")
 
 func (r *admitter) takeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
 	plan := func() (result, bool) { return r.planAuthorize(a) }
@@ -101,7 +101,8 @@ func (r *admitter) checkPartitionDisks(services []string, slot ident.Slot, layou
 	for i, partition := range r.partitions(routed, slot, layouts) {
 		if r.leader.Now() < r.lowUntil[partition] {
 			return reason.Overloaded.Errorf(
-				"a disk of the service %q is nearly full; try again once an operator has freed space", routed[i])
+				"a disk or the memory of the service %q is nearly full; try again once an operator has made room",
+				routed[i])
 		}
 	}
 	return nil

@@ -128,7 +128,7 @@ var refusals = map[Status]error{
 	RootFull:      reason.Overloaded.Errorf("too many effects of this root are waiting; slow down and try again"),
 	PartitionFull: reason.Overloaded.Errorf("this sink has more effects than it can take; slow down and try again"),
 	lowOnDisk: reason.Overloaded.Errorf(
-		"a disk of this sink is nearly full; try again once an operator has freed space"),
+		"a disk or the memory of this sink is nearly full; try again once an operator has made room"),
 	inProgress: reason.InProgress.Errorf(
 		"another holder has an open attempt with this key; try again with the same key"),
 	keyReused:    reason.KeyReused.Errorf("this carrier has used this key with another payload; choose a new key"),

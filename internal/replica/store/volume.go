@@ -18,7 +18,7 @@ import (
 type Options struct {
 	// FS defaults to the operating system's.
 	FS vfs.FS
-	// CacheBytes sizes the one block cache that all the stores share. It defaults to 64 MiB.
+	// CacheBytes sizes the one block cache that all the stores share.
 	CacheBytes int64
 	// OpenTables bounds the files that all the stores keep open for reading. It defaults to 1,000.
 	OpenTables int
@@ -26,8 +26,10 @@ type Options struct {
 	Log *slog.Logger
 }
 
+// DefaultCacheBytes is the default of Options.CacheBytes.
+const DefaultCacheBytes = 64 << 20
+
 const (
-	defaultCacheBytes = 64 << 20
 	defaultOpenTables = 1000
 	fileCacheShards   = 4
 	// scratchPrefix marks a directory that is being created or removed, and so is no store.
@@ -50,7 +52,7 @@ func OpenVolume(dir string, options Options) (Volume, error) {
 	if err := v.prepare(); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, err)
 	}
-	v.cache = pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes))
+	v.cache = pebble.NewCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	runtime.AddCleanup(v, (*pebble.Cache).Unref, v.cache)
 	v.files = pebble.NewFileCache(fileCacheShards, cmp.Or(options.OpenTables, defaultOpenTables))
 	runtime.AddCleanup(v, (*pebble.FileCache).Unref, v.files)

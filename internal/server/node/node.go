@@ -70,6 +70,7 @@ type node struct {
 	certificates *certificates
 	files        fileBudget
 	pools        pools
+	memory       memory
 	callers      rpcserver.Callers
 
 	stopping atomic.Bool
@@ -99,7 +100,8 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 		return err
 	}
 	growFileTable()
-	n.pools = newPools(c, n.files)
+	n.memory.adoptLimit(log)
+	n.pools = newPools(c, n.files, &n.memory)
 	ports, err := listen(c, certificates, n.pools)
 	if err != nil {
 		return err
@@ -154,18 +156,30 @@ func (n *node) startHost(services Services) (err error) {
 	_, activeSigner := c.Keys.Signers(certificate.Authority)
 	n.host, err = host.Start(host.Config{
 		Self: c.ID, DataDir: c.DataDir, Map: n.cache.Map(), Network: n.peers, Log: n.log,
-		Peers: n.peerRules(), HighestVersion: c.HighestVersion, Store: store.Options{OpenTables: n.files.tables},
+		Peers: n.peerRules(), HighestVersion: c.HighestVersion,
+		Store: store.Options{OpenTables: n.files.tables, CacheBytes: n.memory.within(store.DefaultCacheBytes, blocksPart)},
 		Open: map[string]replica.Open{
 			topology.KindControl: archive.WithPoints(control.Open(c.State), n.keeper.Groups()),
 			topology.KindAuthority: authority.Open(
 				authority.Config{SigningKeyID: activeSigner, Archive: n.keeper.Groups()}),
 			topology.KindSink: sink.Open(sink.Config{
 				Cluster: c.Map.Proto.ClusterId, Signers: leafSigners, Atomic: services.Atomic,
-				LedgerMemory: int64(c.LedgerMemoryMiB) << 20, Archive: n.keeper.Groups(),
+				LedgerMemory: n.ledgerMemory(), Archive: n.keeper.Groups(),
 			}),
 		},
 	})
+	if err == nil {
+		n.host.LimitMemory(n.memory.limit / entriesPart)
+	}
 	return err
+}
+
+// ledgerMemory returns what each partition's ledger may keep. One that is added later gets as much.
+func (n *node) ledgerMemory() int64 {
+	partitions := slices.DeleteFunc(n.config.Groups(n.cache.Map()), func(g *topology.Group) bool {
+		return g.Kind != topology.KindSink
+	})
+	return n.memory.within(int64(n.config.LedgerMemoryMiB)<<20, ledgersPart*max(len(partitions), 1))
 }
 
 func (s Services) partitionable() []string {
@@ -181,7 +195,7 @@ func (n *node) peerRules() access.Peers {
 
 // problems returns what only this package knows to need attention.
 func (n *node) problems() []string {
-	return slices.Concat(n.automationProblems(),
+	return slices.Concat(n.automationProblems(), n.memory.problems(n.config.Name),
 		n.peers.Outdated(), n.certificates.problems(n.config.Name, time.Now()), n.pools.problems(n.config.Name))
 }
 
@@ -249,6 +263,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 	defer start(
 		func(ctx context.Context) { n.cache.Follow(ctx, n.host, n.setMap) },
 		n.admin.Run,
+		func(ctx context.Context) { n.memory.watch(ctx, n.host.SetLowOnMemory) },
 		func(ctx context.Context) { n.disk.run(ctx, n.config.DataDir) },
 		func(ctx context.Context) { n.keeper.Run(ctx, n.cache.Map, n.log) },
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },

@@ -32,8 +32,8 @@ const (
 // pools bound the node's connections. The client port and the services' own ports share one.
 type pools struct{ clients, operators *connlimit.Pool }
 
-func newPools(c *config.Node, files fileBudget) pools {
-	bytes := int64(cmp.Or(c.ClientMemoryMiB, defaultClientMemoryMiB)) << 20
+func newPools(c *config.Node, files fileBudget, memory *memory) pools {
+	bytes := cmp.Or(int64(c.ClientMemoryMiB)<<20, memory.within(defaultClientMemoryMiB<<20, clientsPart))
 	return pools{
 		clients: connlimit.New(connlimit.Limits{
 			Connections: connlimit.WithinOpenFiles(cmp.Or(c.ClientConnections, defaultClientConnections)),
@@ -41,8 +41,8 @@ func newPools(c *config.Node, files fileBudget) pools {
 			StartsPerSecond: connlimit.StartsForProcessors(),
 		}),
 		operators: connlimit.New(connlimit.Limits{
-			Connections: files.operators, KnownBytes: operatorBytes, AnonymousBytes: operatorAnonymousBytes,
-			AnonymousLife: operatorKeyWait,
+			Connections: files.operators, KnownBytes: memory.within(operatorBytes, operatorsPart),
+			AnonymousBytes: operatorAnonymousBytes, AnonymousLife: operatorKeyWait,
 		}),
 	}
 }

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/rootfence/rootfence/internal/base/pause"
+)
+
+// Each cache and buffer gets at most a part of the memory, as the divisors below say.
+const (
+	ledgersPart   = 8
+	entriesPart   = 4
+	clientsPart   = 16
+	operatorsPart = 16
+	blocksPart    = 32
+
+	// collectorPercent of a container's limit is the collector's. The rest is for the program's code and the kernel.
+	collectorPercent = 85
+	// The node refuses new work from when lowPercent of the collector's limit is in use, until only roomPercent is.
+	lowPercent, roomPercent = 75, 65
+	memoryCheckInterval     = 100 * time.Millisecond
+)
+
+// memory keeps a node within its container's limit, or within GOMEMLIMIT.
+type memory struct {
+	// limit is the collector's, or 0 if there is none.
+	limit int64
+	low   atomic.Bool
+}
+
+// adoptLimit sets the collector's limit from the container's, unless the environment has set one.
+func (m *memory) adoptLimit(log *slog.Logger) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
+			m.limit = limit
+		}
+		return
+	}
+	switch limit, err := memlimit.FromCgroup(); {
+	case err == nil:
+		m.limit = int64(limit / 100 * collectorPercent)
+		debug.SetMemoryLimit(m.limit)
+	case !errors.Is(err, memlimit.ErrNoLimit) && !errors.Is(err, memlimit.ErrNoCgroup) &&
+		!errors.Is(err, memlimit.ErrCgroupsNotSupported):
+		log.Warn("the container's memory limit cannot be read; set GOMEMLIMIT if it has one", "error", err)
+	}
+}
+
+// within returns a size, or that part of the limit if this is less.
+func (m *memory) within(size int64, part int) int64 {
+	if m.limit == 0 {
+		return size
+	}
+	return min(size, m.limit/int64(part))
+}
+
+// watch reports when the memory becomes short, and when that ends. Roots and carriers have no other bound.
+func (m *memory) watch(ctx context.Context, report func(low bool)) {
+	if m.limit == 0 {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	pause.Every(ctx, memoryCheckInterval, func() {
+		metrics.Read(live)
+		percent := int64(live[0].Value.Uint64()) * 100 / m.limit
+		low := percent >= lowPercent || m.low.Load() && percent > roomPercent
+		if m.low.Swap(low) != low {
+			report(low)
+		}
+	})
+}
+
+func (m *memory) problems(node string) []string {
+	if !m.low.Load() {
+		return nil
+	}
+	return []string{fmt.Sprintf("node %s is near its memory limit, so its groups refuse new effects and spawns; "+
+		"revoke the roots that have ended, or raise the limit", node)}
+}
