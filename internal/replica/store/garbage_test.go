@@ -23,6 +23,11 @@ func bytesIn(files vfs.FS, dir string) (total int64) {
 
 // One root that stays has a chunk in every file, so that no file becomes garbage as a whole.
 func TestDeletedChunksGiveTheirSpaceBack(t *testing.T) {
+	t.Run("among later deletions", func(t *testing.T) { giveSpaceBack(t, true) })
+	t.Run("in a store that has gone quiet", func(t *testing.T) { giveSpaceBack(t, false) })
+}
+
+func giveSpaceBack(t *testing.T, busy bool) {
 	const commits, roots, chunkBytes = 100, 50, 4 << 10
 	disk := vfs.NewMem()
 	v := onDisk(t, disk, "/stores")
@@ -41,12 +46,17 @@ func TestDeletedChunksGiveTheirSpaceBack(t *testing.T) {
 		}))
 	}
 	full := bytesIn(disk, "/stores/s")
+	deleteMost := func(w store.Writer) { w.DeleteRange(key(1, 0), key(roots, 0)) }
+	must.Do(t, db.Commit(deleteMost))
 	for deadline := time.Now().Add(time.Minute); bytesIn(disk, "/stores/s") > full/4; {
 		if time.Now().After(deadline) {
 			t.Fatalf("the store had %d bytes, and still has %d", full, bytesIn(disk, "/stores/s"))
 		}
-		// Later checkpoints are what brings on a compaction.
-		must.Do(t, db.Commit(func(w store.Writer) { w.DeleteRange(key(1, 0), key(roots, 0)) }))
+		must.Do(t, db.Commit(func(w store.Writer) {
+			if busy {
+				deleteMost(w)
+			}
+		}))
 	}
 	must.Do(t, db.Close())
 	expect(t, v, "s", kept)

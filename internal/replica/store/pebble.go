@@ -28,6 +28,7 @@ type pebbleDB struct {
 	stopPrefetch func()
 	filters      *keyFilters
 	pace         *pace
+	reclaimer    *reclaimer
 }
 
 func openPebble(v *diskVolume, name string, create bool) (DB, error) {
@@ -58,11 +59,13 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes),
 		filters:      newKeyFilters(db),
 		pace:         pace,
+		reclaimer:    newReclaimer(db),
 	}, nil
 }
 
 func (p *pebbleDB) Close() error {
 	p.pace.lifted.Store(true)
+	p.reclaimer.close()
 	p.stopPrefetch()
 	p.filters.close()
 	return p.db.Close()
@@ -151,7 +154,9 @@ func (p *pebbleDB) Commit(fill func(Writer)) error {
 	w := batchWriter{batch: batch, filters: p.filters}
 	fill(&w)
 	p.lastBatch = batch.Len()
-	p.pace.noteCommit(time.Now(), batch.Len(), int(p.db.Metrics().Levels[0].Sublevels))
+	metrics := p.db.Metrics()
+	p.pace.noteCommit(time.Now(), batch.Len(), int(metrics.Levels[0].Sublevels))
+	p.reclaimer.consider(metrics, batch.Len())
 	if err := errors.Join(w.err, p.health.writeError()); err != nil || batch.Empty() {
 		return err
 	}
