@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -44,6 +45,21 @@ func (c *rootCache[V]) put(root ident.Root, value V) {
 		c.older, c.recent, c.bytes = c.recent, map[ident.Root]V{}, 0
 	}
 	c.recent[ident.Root(strings.Clone(string(root)))], c.bytes = value, c.bytes+size
+}
+
+// DefaultCacheBytes is about what all the caches of one replica add up to.
+const DefaultCacheBytes = 160 << 20
+
+// fitCaches shrinks them all alike, to Config.CacheBytes.
+func (m *machine) fitCaches() {
+	by := int(1 + (DefaultCacheBytes-1)/cmp.Or(m.config.CacheBytes, DefaultCacheBytes))
+	m.manifests.final.capacity /= by
+	m.manifests.sketches.capacity /= by
+	for _, t := range m.tables() {
+		if cache, ok := t.(interface{ Shrink(by int) }); ok {
+			cache.Shrink(by)
+		}
+	}
 }
 
 // openRecords returns a table of values that may be large.

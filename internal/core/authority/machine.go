@@ -42,6 +42,8 @@ type Config struct {
 	// SigningKeyID names the key that will sign the certificates that this node makes final.
 	SigningKeyID string
 	Archive      *archive.Config
+	// CacheBytes is about the most that each shard caches. Zero is DefaultCacheBytes.
+	CacheBytes int64
 }
 
 // entryFormat is the first byte of an entry. A new format takes a new number.
@@ -121,6 +123,8 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		observed:       openObservedMarks(state),
 		signatures:     openSignatures(state),
 	}
+	m.roots.Passing(isTombstone)
+	m.fitCaches()
 	m.openReserve()
 	mirrored := append(m.audit.Tables(), m.history.Terms, m.blocks, m.observed.table)
 	m.stored, m.stream = state, archive.OpenStream(state, mirrored...)

@@ -12,12 +12,28 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 // A table must act like a map whatever is cached, frozen or stored.
 func TestTableActsLikeAMap(t *testing.T) {
 	t.Run("small cache", func(t *testing.T) { compareWithMap(t, 20, 2, 1) })
 	t.Run("many changes between checkpoints", func(t *testing.T) { compareWithMap(t, 200, 150, 60) })
+}
+
+func TestPassingValuesLeaveTheCacheAndStayInTheTable(t *testing.T) {
+	db := must.Get(store.NewMemory().Open("state"))
+	table := store.NewBytesTable(db, 't', 1<<30).Passing(func(value []byte) bool { return string(value) == "ended" })
+	// A cached value is the very slice that was put.
+	live, ended := []byte("live"), []byte("ended")
+	table.Put("live", live)
+	for i := range 20_000 {
+		table.Put(fmt.Sprint(i), ended)
+		table.Trim()
+	}
+	if got := table.Get("0"); string(got) != "ended" || &got[0] == &ended[0] || &table.Get("live")[0] != &live[0] {
+		t.Errorf("got %q, or the wrong one is cached", got)
+	}
 }
 
 func compareWithMap(t *testing.T, keys, capacity, stageEvery int) {
@@ -27,11 +43,12 @@ func compareWithMap(t *testing.T, keys, capacity, stageEvery int) {
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	table, neighbour := store.NewBytesTable(db, 't', capacity), store.NewBytesTable(db, 'u', 2)
+	table.Passing(func([]byte) bool { return true })
 	want := map[string]string{}
 	neighbour.Put("5", []byte("not ours"))
 	// A checkpoint advances one stage at a time, between other operations.
 	checkpoint, stage := store.Checkpoint(nil), 0
-	for step := range 20_000 {
+	for step := range 60_000 {
 		key := fmt.Sprint(random.IntN(keys))
 		switch random.IntN(6) {
 		case 0:

@@ -20,6 +20,7 @@ import (
 // Each cache and buffer gets at most a part of the memory, as the divisors below say.
 const (
 	ledgersPart   = 8
+	shardsPart    = 8
 	entriesPart   = 4
 	clientsPart   = 16
 	operatorsPart = 16

@@ -160,11 +160,14 @@ func (n *node) startHost(services Services) (err error) {
 		Store: store.Options{OpenTables: n.files.tables, CacheBytes: n.memory.within(store.DefaultCacheBytes, blocksPart)},
 		Open: map[string]replica.Open{
 			topology.KindControl: archive.WithPoints(control.Open(c.State), n.keeper.Groups()),
-			topology.KindAuthority: authority.Open(
-				authority.Config{SigningKeyID: activeSigner, Archive: n.keeper.Groups()}),
+			topology.KindAuthority: authority.Open(authority.Config{
+				SigningKeyID: activeSigner, Archive: n.keeper.Groups(),
+				CacheBytes: n.shareOf(topology.KindAuthority, authority.DefaultCacheBytes, shardsPart),
+			}),
 			topology.KindSink: sink.Open(sink.Config{
 				Cluster: c.Map.Proto.ClusterId, Signers: leafSigners, Atomic: services.Atomic,
-				LedgerMemory: n.ledgerMemory(), Archive: n.keeper.Groups(),
+				LedgerMemory: n.shareOf(topology.KindSink, int64(c.LedgerMemoryMiB)<<20, ledgersPart),
+				Archive:      n.keeper.Groups(),
 			}),
 		},
 	})
@@ -174,12 +177,10 @@ func (n *node) startHost(services Services) (err error) {
 	return err
 }
 
-// ledgerMemory returns what each partition's ledger may keep. One that is added later gets as much.
-func (n *node) ledgerMemory() int64 {
-	partitions := slices.DeleteFunc(n.config.Groups(n.cache.Map()), func(g *topology.Group) bool {
-		return g.Kind != topology.KindSink
-	})
-	return n.memory.within(int64(n.config.LedgerMemoryMiB)<<20, ledgersPart*max(len(partitions), 1))
+// shareOf returns what each group of that kind may cache. One that is added later gets as much.
+func (n *node) shareOf(kind string, size int64, part int) int64 {
+	groups := slices.DeleteFunc(n.config.Groups(n.cache.Map()), func(g *topology.Group) bool { return g.Kind != kind })
+	return n.memory.within(size, part*max(len(groups), 1))
 }
 
 func (s Services) partitionable() []string {
