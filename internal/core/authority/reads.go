@@ -20,6 +20,8 @@ const (
 	pageRoots = 500
 	// pageEvidenceReads bounds the roots on a page whose survivors must be found in their stored evidence.
 	pageEvidenceReads = 32
+	// pageArchiveReads bounds those that are read from the archive, which the shard does not wait for.
+	pageArchiveReads = 128
 )
 
 var unfinishedStates = []string{"live", "cut", "fenced"}
@@ -109,15 +111,17 @@ func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) 
 	if wanted := int(filter.GetPageSize()); wanted > 0 {
 		size = min(size, wanted)
 	}
-	page, evidenceReads := &pb.RootPage{}, 0
+	page, evidenceReads, archiveReads := &pb.RootPage{}, 0, 0
 	for i, root := range candidates {
 		if record := r.peek(root); record != nil && r.matches(root, record, filter) {
 			page.Roots = append(page.Roots, r.describe(root, record))
-			if mustReadEvidence(record) || hasLeft(record) {
+			if hasLeft(record) {
+				archiveReads++
+			} else if mustReadEvidence(record) {
 				evidenceReads++
 			}
 		}
-		full := len(page.Roots) == size || evidenceReads == pageEvidenceReads
+		full := len(page.Roots) == size || evidenceReads == pageEvidenceReads || archiveReads == pageArchiveReads
 		if full && i+1 < len(candidates) || i+1 == pageReads {
 			page.Next = []byte(root)
 			break
