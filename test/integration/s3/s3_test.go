@@ -30,6 +30,7 @@ func TestWithSeaweedFS(t *testing.T) {
 	t.Run("a bucket behaves like a directory", store.behavesLikeADirectory)
 	t.Run("wrong credentials are never taken for an empty store", store.namesWrongCredentials)
 	t.Run("reads of many archived roots", store.readsManyRoots)
+	t.Run("a restore and an export from a store that is slow and throttles", store.restoresThroughABadBalancer)
 	t.Run("a private bucket behind the proxy", store.isBehindTheProxy)
 	t.Run("the guide to credentials", store.runsTheCredentialsGuide)
 	t.Run("a store that hangs delays no revoke, and a restart only until a vouch", store.hangs)
