@@ -109,7 +109,7 @@ func (f Folder) probe(p *probe) error {
 	if err != nil {
 		return err
 	}
-	return batch.checkContent()
+	return batch.CheckContent()
 }
 
 func (f Folder) has(name string) error {

@@ -171,8 +171,8 @@ func (e *RolledBackError) Error() string {
 		"as a new generation", e.Group, e.Batch)
 }
 
-// checkContent reads the whole batch.
-func (b *Batch) checkContent() error {
+// CheckContent reads the whole batch.
+func (b *Batch) CheckContent() error {
 	if _, err := b.Notes(); err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (f Folder) ship(s sealed, config *Config, owner string) error {
 		return &RolledBackError{Group: f.Group, Batch: number}
 	}
 	if err == nil {
-		err = there.checkContent()
+		err = there.CheckContent()
 	}
 	write := f.Store.Put
 	if errors.Is(err, ErrMissing) {

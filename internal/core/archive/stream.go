@@ -219,7 +219,7 @@ func (s *Stream) seal() {
 	s.state.Sealed++
 	s.table.Put(partKey(infoPart, s.state.Sealed), store.Encode(&pb.BatchInfo{
 		Number: s.state.Sealed, TimeMs: s.state.TimeMs, KnownUntilMs: s.knownAt(s.state.TimeMs),
-		RestoreFrom: s.state.RestoreFrom, WholeFrom: s.state.WholeFrom,
+		RestoreFrom: s.state.RestoreFrom, WholeFrom: s.state.WholeFrom, LackedThrough: s.state.LackedThrough,
 		NotesBytes: uint64(len(s.notes)), RowsBytes: uint64(len(s.rows)),
 	}))
 	s.notes, s.rows = make([]byte, 0, len(s.notes)*9/8), make([]byte, 0, len(s.rows)*9/8)

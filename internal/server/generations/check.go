@@ -202,25 +202,57 @@ func (c *checker) checkGeneration(p *archive.Point) {
 	for _, g := range p.Layout.Groups {
 		c.groups[uint32(g.ID)] = g
 	}
-	each(c, p.Positions, func(at *pb.GroupPosition) error {
-		g, past := c.groups[at.Group], p.Past(topology.GroupID(at.Group), 0)
-		var sequence uint64
-		for number := uint64(1); number <= past.Last && c.ctx.Err() == nil; number++ {
-			batch, err := past.Open(number)
-			if err == nil {
-				err = c.checkBatch(batch, g, &sequence)
-			}
-			if err != nil {
-				sequence = 0
-			}
-			if archive.IsLoss(err) && number < at.Last.WholeFrom {
-				_ = c.count(&c.report.Replaced, nil)
-			} else {
-				c.note(c.count(&c.report.Batches, err))
-			}
+	each(c, p.Positions, func(at *pb.GroupPosition) error { return c.checkStream(p, at) })
+	points := folder{c.store, p.Map.Generation}.points()
+	for first := uint64(1); first < p.Number; first += pointsAtOnce {
+		numbers := make([]uint64, min(pointsAtOnce, p.Number-first))
+		for i := range numbers {
+			numbers[i] = first + uint64(i)
 		}
+		each(c, numbers, func(number uint64) error {
+			_, err := points.Open(number, p.Keys)
+			return unlessMissing(err)
+		})
+	}
+}
+
+// pointsAtOnce bounds the memory for checking older restore points, which may have been deleted.
+const pointsAtOnce = 4096
+
+func unlessMissing(err error) error {
+	if errors.Is(err, archive.ErrMissing) {
 		return nil
-	})
+	}
+	return err
+}
+
+// checkStream counts a group's batches up to its position. The later ones only have to be sound.
+func (c *checker) checkStream(p *archive.Point, at *pb.GroupPosition) error {
+	g, past := c.groups[at.Group], p.Past(topology.GroupID(at.Group), 0)
+	newest, err := past.NewestBatch()
+	var sequence uint64
+	for number := uint64(1); number <= max(newest, past.Last) && c.ctx.Err() == nil; number++ {
+		batch, err := past.Open(number)
+		if err == nil && number > past.Last {
+			err = batch.CheckContent()
+		} else if err == nil {
+			err = c.checkBatch(batch, g, &sequence)
+		}
+		if err != nil {
+			sequence = 0
+		}
+		switch replaced := number <= at.Last.GetLackedThrough(); {
+		case number > past.Last:
+			c.note(unlessMissing(err))
+		case replaced && errors.Is(err, archive.ErrMissing):
+			_ = c.count(&c.report.Replaced, nil)
+		case replaced && errors.Is(err, archive.ErrDamaged):
+			c.note(fmt.Errorf("%w; its content has been uploaded again, so you may delete it", err))
+		default:
+			c.note(c.count(&c.report.Batches, err))
+		}
+	}
+	return err
 }
 
 // checkBatch checks that the rows follow the given sequence, unless that is 0, and advances it.

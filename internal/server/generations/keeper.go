@@ -167,10 +167,13 @@ func (c claimed) List(folder string) ([]string, error) {
 	return names, c.checkClaim()
 }
 
+// errUnclaimed is no archive.ErrMissing, or each time that a directory is not mounted would cost a full sweep.
+var errUnclaimed = errors.New("is missing; check the archive's location, and that its directory is mounted")
+
 func (c claimed) checkClaim() error {
 	switch r, err := c.keeper.folder.record(); {
 	case errors.Is(err, archive.ErrMissing):
-		return fmt.Errorf("%w; check the archive's location, and that its directory is mounted", err)
+		return fmt.Errorf("%s %w", c.keeper.folder.name(recordFile), errUnclaimed)
 	case err != nil:
 		return err
 	case r.Cluster != c.keeper.node.Map.Proto.ClusterId:

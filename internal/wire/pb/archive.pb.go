@@ -169,7 +169,9 @@ type BatchInfo struct {
 	KnownUntilMs int64 `protobuf:"varint,6,opt,name=known_until_ms,json=knownUntilMs,proto3" json:"known_until_ms,omitempty"`
 	// Since version 4. What was in the batches before this one is all in later ones, or in packs. 0 means that
 	// a full sweep has yet to see to that. A batch that has it ends between two entries.
-	WholeFrom     uint64 `protobuf:"varint,7,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
+	WholeFrom uint64 `protobuf:"varint,7,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
+	// As in StreamState.
+	LackedThrough uint64 `protobuf:"varint,8,opt,name=lacked_through,json=lackedThrough,proto3" json:"lacked_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *BatchInfo) GetKnownUntilMs() int64 {
 func (x *BatchInfo) GetWholeFrom() uint64 {
 	if x != nil {
 		return x.WholeFrom
+	}
+	return 0
+}
+
+func (x *BatchInfo) GetLackedThrough() uint64 {
+	if x != nil {
+		return x.LackedThrough
 	}
 	return 0
 }
@@ -1169,7 +1178,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04pack\x18\x02 \x01(\x06R\x04pack\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"\xe4\x01\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"\x8b\x02\n" +
 	"\tBatchInfo\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -1180,7 +1189,8 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"rows_bytes\x18\x05 \x01(\x04R\trowsBytes\x12$\n" +
 	"\x0eknown_until_ms\x18\x06 \x01(\x03R\fknownUntilMs\x12\x1d\n" +
 	"\n" +
-	"whole_from\x18\a \x01(\x04R\twholeFrom\"Z\n" +
+	"whole_from\x18\a \x01(\x04R\twholeFrom\x12%\n" +
+	"\x0elacked_through\x18\b \x01(\x04R\rlackedThrough\"Z\n" +
 	"\vSignedBatch\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +

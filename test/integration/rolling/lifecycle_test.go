@@ -3,12 +3,15 @@
 package rolling
 
 import (
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
@@ -54,4 +57,43 @@ func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) {
 	}
 	awaitNewVersion(f)
 	suspendOneMore("new")
+}
+
+// The last release never uploaded the rows that a live root had before its cluster got an archive.
+func TestTheFirstRestorePointAfterTheUpgradeHasEveryRow(t *testing.T) {
+	spec := local.Spec{
+		Dir: t.TempDir(), Release: buildRelease(t, lastRelease), Shards: 1, Services: fleet.StandIns("payments"),
+	}
+	f := fleet.Start(t, spec)
+	carrier, rows := f.Root("live", 1, "payments")[0], 0
+	pay := func() {
+		rows++
+		f.Commit("payments", fleet.Effect(carrier, fmt.Sprint(rows)))
+	}
+	pay()
+	f.Must(f.Cluster.Stop())
+	spec.Archive = t.TempDir()
+	f = fleet.Start(t, spec)
+	for _, node := range append(f.Nodes("authority"), f.Nodes("payments")...) {
+		pay()
+		f.Must(f.Cluster.Upgrade(node))
+		f.Must(f.Cluster.WaitReady(f.Ctx))
+	}
+	awaitNewVersion(f)
+	pay()
+	paidMs := time.Now().UnixMilli()
+	f.Until("a restore point has the last payment", func() bool {
+		source, err := generations.FindSource(f.Ctx, generations.Restore{Location: spec.Archive})
+		return err == nil && source.Number > 0 && source.KnownUntilMs() > paidMs
+	})
+	f.Must(f.Cluster.Stop())
+
+	f = fleet.Start(t, local.Spec{RestoreFrom: spec.Archive, RestoreTrust: f.Cluster.File.TrustFile})
+	for _, err := range f.Client.Acceptances(f.Ctx, fleet.First("live")) {
+		f.Must(err)
+		rows--
+	}
+	if rows != 0 {
+		t.Errorf("the restored ledger lacks %d rows", rows)
+	}
 }
