@@ -26,7 +26,7 @@ A point needs only two inequalities: the partitions are no older than the shards
 A partition that is ahead has rows of roots that the restore does not know. They stay in its state, as they did in the lost cluster.
 
 Groups used to seal by their own timers. Taking whatever each had uploaded would have needed a proof that it was late enough, so a group seals when it is asked.
-That adds up to one batch for each group every 3 s. A point is one more object, of 2.5 kB for three groups. Older points could be deleted, and are kept, since
+That adds up to one batch for each group every 3 s. A point is one more object, of 3.5 kB in the small soak test. Older points could be deleted, and are kept, since
 a backup that takes hours needs one from before it began. Their folder sorts first, so a copy in the order of the names has the parts of its newest point.
 
 ## Keys

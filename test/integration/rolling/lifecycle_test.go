@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/archivestory"
 	"github.com/rootfence/rootfence/test/fleet"
 )
 
@@ -68,7 +69,7 @@ func TestTheFirstRestorePointAfterTheUpgradeHasEveryRow(t *testing.T) {
 	carrier, rows := f.Root("live", 1, "payments")[0], 0
 	pay := func() {
 		rows++
-		f.Commit("payments", fleet.Effect(carrier, fmt.Sprint(rows)))
+		f.Commit("payments", archivestory.Deposit(carrier, fmt.Sprint(rows)))
 	}
 	pay()
 	f.Must(f.Cluster.Stop())
