@@ -16,7 +16,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -84,7 +83,7 @@ func (m missingCertificates) stream(
 	shard.mu.Lock()
 	n := shard.choose(&call{})
 	shard.mu.Unlock()
-	if n.unusable != nil || shard.client.routes.Load().ClusterVersion() < topology.ThirdVersion {
+	if n.unusable != nil {
 		return nil
 	}
 	keyed, cancel := context.WithCancel(shard.client.life)

@@ -12,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -157,7 +156,6 @@ func (r *role) enqueue(op *Op, w *waitingOp) bool {
 // whyNoRoom tells the Sink API what it may refuse by itself for a moment.
 func (r *role) whyNoRoom(birthRootHasBacklog bool) Status {
 	switch {
-	case r.leader.Version() < topology.ThirdVersion:
 	case birthRootHasBacklog:
 		return RootFull
 	case r.scheduler.Overloaded():
@@ -177,7 +175,7 @@ func (r *role) requeue(work ...waitingOp) {
 func (r *role) takeTurn(work []waitingOp, done func()) {
 	at := r.conditions()
 	at.itsTurn = true
-	decides := !r.names.Group.External && r.leader.Version() >= topology.ThirdVersion
+	decides := !r.names.Group.External
 	var diverted []*opsRequest
 	settles := 0
 	for ; settles < len(work) && work[settles].settles; settles++ {
@@ -224,11 +222,10 @@ func (r *role) proposeOps(work []waitingOp, view slotRanges, done func()) {
 	entry := append(make([]byte, 0, 4*binary.MaxVarintLen64+len(view)+size), entryOps)
 	entry = codec.AppendBytes(binary.AppendUvarint(entry, uint64(r.leader.WallTime().UnixMilli())), view)
 	entry = codec.AppendNumbers(entry, uint64(len(work)), uint64(size))
-	marksFresh := r.leader.Version() >= topology.ThirdVersion
 	for i := range work {
 		kindAt := len(entry)
 		entry = append(entry, work[i].encoded...)
-		if marksFresh && work[i].fresh {
+		if work[i].fresh {
 			entry[kindAt] |= freshKey
 		}
 	}

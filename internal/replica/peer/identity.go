@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -19,12 +18,8 @@ import (
 // chain wherever the node runs; which node it is comes from the URI.
 const ServerName = "peer.rootfence.invalid"
 
-// The wire format is agreed through ALPN.
-const (
-	protocol = "rootfence-peer/2"
-	// firstProtocol is agreed only to learn which node runs version 1. No frame passes.
-	firstProtocol = "rootfence-peer/1"
-)
+// protocol names the wire format, which is agreed through ALPN.
+const protocol = "rootfence-peer/2"
 
 const (
 	uriScheme = "rootfence"
@@ -75,7 +70,7 @@ func newTLSConfig(c Config) *tls.Config {
 		ClientCAs:    c.Authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		ServerName:   ServerName,
-		NextProtos:   []string{protocol, firstProtocol},
+		NextProtos:   []string{protocol},
 		// Every connection proves its certificate afresh.
 		SessionTicketsDisabled: true,
 		// Small first records help a browser to paint early, and only cost CPU here.
@@ -89,8 +84,6 @@ type identity struct {
 	// issuer is the Digest of its certificate's CA.
 	issuer string
 	hosts  []string
-	// outdated reports that it runs version 1.
-	outdated bool
 }
 
 // identify returns the other end of a finished handshake, or why it is refused.
@@ -106,15 +99,11 @@ func (t *Transport) identify(conn *tls.Conn) (*identity, error) {
 	}
 	other := &identity{
 		node: node, issuer: Digest(chain[len(chain)-1]), hosts: namesUnder(chain[0], m.Proto.ClusterId, hostsPath),
-		outdated: state.NegotiatedProtocol == firstProtocol,
 	}
 	if err := other.check(m); err != nil {
 		return nil, err
 	}
 	t.met.Store(node, other)
-	if other.outdated {
-		return nil, outdatedError(m, node)
-	}
 	return other, nil
 }
 
@@ -129,26 +118,10 @@ func (i *identity) check(m *topology.Map) error {
 	return nil
 }
 
-func outdatedError(m *topology.Map, node topology.NodeID) error {
-	return fmt.Errorf("node %s runs version 1 of rootfence, which cannot be a peer of this one; "+
-		"stop it, and start it with this program", m.NodeName(node))
-}
-
 // Certified returns what a node's certificate said that it hosts, at the last handshake with it.
 func (t *Transport) Certified(node topology.NodeID) []string {
 	if other, found := t.met.Load(node); found {
 		return other.(*identity).hosts
 	}
 	return nil
-}
-
-// Outdated describes each node that ran version 1 at the last handshake with it.
-func (t *Transport) Outdated() []string {
-	m, found := t.clusterMap.Load(), map[string]bool{}
-	for _, other := range t.met.Range {
-		if i := other.(*identity); i.outdated && i.check(m) == nil {
-			found[outdatedError(m, i.node).Error()] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(found))
 }

@@ -2,10 +2,8 @@ package peer_test
 
 import (
 	"crypto/tls"
-	"encoding/binary"
 	"io"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -30,12 +28,9 @@ func TestVersionOneIsNoPeerInEitherDirection(t *testing.T) {
 	c.entry(3).PeerAddress = listener.Addr().String()
 	member := c.start(1)
 
-	dialled := must.Get(tls.Dial("tcp", c.entry(1).PeerAddress, versionOne(c.config(2))))
-	defer dialled.Close()
-	must.Do(t, dialled.SetDeadline(time.Now().Add(timeout)))
-	_, _ = dialled.Write(append(binary.BigEndian.AppendUint32(nil, 1), 'x'))
-	if acceptPeer, _ := io.ReadAll(dialled); len(acceptPeer) > 0 || len(member.inbox) > 0 {
-		t.Errorf("version 1 got %d heartbeats, and passed %d frames", len(acceptPeer), len(member.inbox))
+	if dialled, err := tls.Dial("tcp", c.entry(1).PeerAddress, versionOne(c.config(2))); err == nil {
+		dialled.Close()
+		t.Error("version 1 finished a handshake")
 	}
 
 	member.Send(3, replica.LaneRaft, []byte("entry"))
@@ -47,14 +42,7 @@ func TestVersionOneIsNoPeerInEitherDirection(t *testing.T) {
 		t.Errorf("version 1 was sent %q", frames)
 	}
 
-	said := member.Outdated()
-	if len(said) != 2 || !strings.HasPrefix(said[0], "node authority-1 runs version 1") {
-		t.Errorf("the node reports %q", said)
-	}
 	c.start(2).reach(member, "upgraded")
-	if said := member.Outdated(); len(said) != 1 || !strings.HasPrefix(said[0], "node authority-2 runs version 1") {
-		t.Errorf("after one upgrade the node reports %q", said)
-	}
 }
 
 func TestACertificateSaysWhatItsNodeHosts(t *testing.T) {

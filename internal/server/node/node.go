@@ -197,7 +197,7 @@ func (n *node) peerRules() access.Peers {
 // problems returns what only this package knows to need attention.
 func (n *node) problems() []string {
 	return slices.Concat(n.automationProblems(), n.memory.problems(n.config.Name),
-		n.peers.Outdated(), n.certificates.problems(n.config.Name, time.Now()), n.pools.problems(n.config.Name))
+		n.certificates.problems(n.config.Name, time.Now()), n.pools.problems(n.config.Name))
 }
 
 func (n *node) startFront(services Services) error {
