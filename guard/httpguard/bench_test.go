@@ -5,16 +5,21 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/measure"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 // BenchmarkProxy sends POSTs of 64 bytes, each a new effect, to an upstream that answers at once:
-// directly, through the leader of a replicated service, through a follower, and through all three in turn.
+// directly, through a plain reverse proxy, through one node of a replicated service, and through all three in turn.
 func BenchmarkProxy(b *testing.B) {
 	r := newRig(b, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
@@ -27,12 +32,18 @@ func BenchmarkProxy(b *testing.B) {
 		tokens = append(tokens, r.root(b).Token)
 	}
 	const callers = 3000
+	plain, plainPID := startPlainProxy(b, r.upstream.URL)
+	var nodes []int
+	for _, node := range r.nodes {
+		nodes = append(nodes, r.PID(node))
+	}
 	targets := []struct {
 		name string
 		urls []string
+		pids []int
 	}{
-		{"direct", []string{r.upstream.URL}}, {"leader", r.proxies[:1]}, {"follower", r.proxies[1:2]},
-		{"all-three", r.proxies},
+		{"direct", []string{r.upstream.URL}, nil}, {"plain", []string{plain}, []int{plainPID}},
+		{"one-node", r.proxies[:1], nodes}, {"all-three", r.proxies, nodes},
 	}
 	for _, load := range []measure.Load{
 		{Name: "one-caller", Callers: 1},
@@ -44,21 +55,33 @@ func BenchmarkProxy(b *testing.B) {
 		for _, target := range targets {
 			web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callers}}
 			b.Run(load.Name+"/"+target.name, func(b *testing.B) {
-				before := r.cpuSeconds(b)
+				before := cpuSeconds(b, target.pids)
 				load.Run(b, func(i int) bool {
 					return post(web, target.urls[i%len(target.urls)], tokens[i%len(tokens)]) == nil
 				})
-				b.ReportMetric((r.cpuSeconds(b)-before)*1e6/float64(b.N), "cpu-us/request")
+				b.ReportMetric((cpuSeconds(b, target.pids)-before)*1e6/float64(b.N), "cpu-us/request")
 			})
 			web.CloseIdleConnections()
 		}
 	}
 }
 
-// cpuSeconds returns what the service's three nodes have used.
-func (r *rig) cpuSeconds(b *testing.B) (total float64) {
-	for _, node := range r.nodes {
-		total += r.metric(b, node, "process_cpu_seconds_total")
+func startPlainProxy(b *testing.B, upstream string) (url string, pid int) {
+	program := localtest.Build(b, "github.com/rootfence/rootfence/experiments/plainproxy")
+	command := exec.CommandContext(b.Context(), program, upstream)
+	output := must.Get(command.StdoutPipe())
+	must.Do(b, command.Start())
+	b.Cleanup(func() { _ = command.Wait() }) // The context has killed it.
+	must.Get(fmt.Fscanln(output, &url))
+	return url, command.Process.Pid
+}
+
+// cpuSeconds returns what the processes have used. It needs Linux.
+func cpuSeconds(b *testing.B, pids []int) (total float64) {
+	for _, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		must.Do(b, err)
+		total += must.Get(process.Stat()).CPUTime()
 	}
 	return total
 }

@@ -15,8 +15,9 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/drill/load"
 )
 
-// idleProxyConnections is how many all the agents together keep open to one proxy.
-const idleProxyConnections = 4096
+// proxyConnections is how many idle ones all the agents together keep to one proxy, and the most that one agent opens.
+// With no bound, a short stall has every waiting effect dial, and the generator never recovers.
+const proxyConnections = 2048
 
 // connectAgents opens the fleet's clients. A single one is the operators' too. Several have no key, and are
 // connected to every node before timed traffic, as those of a fleet at work are.
@@ -36,8 +37,8 @@ func (t *target) connectAgents(ctx context.Context, count int) error {
 	for i := range t.agents {
 		agent := &t.agents[i]
 		agent.Web = &http.Transport{
-			TLSClientConfig: t.tls.Clone(), MaxIdleConnsPerHost: 1 + idleProxyConnections/count,
-			DisableCompression: true,
+			TLSClientConfig: t.tls.Clone(), MaxIdleConnsPerHost: 1 + proxyConnections/count,
+			MaxConnsPerHost: proxyConnections, DisableCompression: true,
 		}
 		if count == 1 {
 			agent.Client = t.client
