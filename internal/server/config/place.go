@@ -45,6 +45,9 @@ func (p *Plan) place() error {
 	if err != nil {
 		return err
 	}
+	for _, node := range authority {
+		node.OperatorListen = placer.nextAddress(node.machine)
+	}
 	// The control group is nearly idle, so it counts towards no load,
 	// and the node that leads the fewest shards leads it.
 	control := slices.Clone(authority[:Replicas])
@@ -54,9 +57,6 @@ func (p *Plan) place() error {
 
 	if err := placer.addServices(authority); err != nil {
 		return err
-	}
-	for _, node := range authority {
-		node.OperatorListen = placer.nextAddress(node.machine)
 	}
 	for _, node := range p.Nodes {
 		node.Runtime = Runtime{TimerSlackMicros: timerSlackMicros, HugePages: len(node.Services) >= hugeHeapServices}
