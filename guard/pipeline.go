@@ -48,8 +48,8 @@ type batch struct {
 	report   func([]Finished)
 }
 
-// Start never blocks. Each effect is reported exactly once, on any goroutine. The report must not block.
-// A receipt may lack its carrier, service, key and payload digest.
+// Start never blocks, and does not keep the slice. Each effect is reported exactly once, on any goroutine.
+// The report must not block. A receipt may lack its carrier, service, key and payload digest.
 //
 // The acts of calls that have the same context may be started together.
 func (p *Pipeline) Start(ctx context.Context, effects []Effect, report func([]Finished)) {

@@ -2,7 +2,7 @@ package guard
 
 import (
 	"crypto/sha256"
-	"fmt"
+	"encoding/hex"
 	"strings"
 
 	"github.com/rootfence/rootfence/ident"
@@ -56,7 +56,13 @@ func (a Attempt) UpstreamKey() string {
 	case CarrierScope:
 		scope = a.Service + "\x00\x00" + a.Carrier.String()
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "rootfence upstream key\x00%s\x00%s\x00%s", scope, a.Key, a.PayloadDigest))
+	input := append(append(make([]byte, 0, 256), "rootfence upstream key\x00"...), scope...)
+	input = append(append(input, 0), a.Key...)
+	sum := sha256.Sum256(append(append(input, 0), a.PayloadDigest...))
 	sum[6], sum[8] = sum[6]&0x0f|0x40, sum[8]&0x3f|0x80
-	return fmt.Sprintf("%x-%x-%x-%x-%x", sum[:4], sum[4:6], sum[6:8], sum[8:10], sum[10:16])
+	text := hex.AppendEncode(make([]byte, 0, 36), sum[:4])
+	for _, part := range [...][]byte{sum[4:6], sum[6:8], sum[8:10], sum[10:16]} {
+		text = hex.AppendEncode(append(text, '-'), part)
+	}
+	return string(text)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -82,33 +83,36 @@ type second struct {
 type Batch struct {
 	runner   *Runner
 	carriers []ident.Carrier
-	effects  []guard.Effect
+	effects  *[]guard.Effect
 }
 
+// effectLists are used again, since the pipeline keeps none.
+var effectLists = sync.Pool{New: func() any { return new([]guard.Effect) }}
+
 // NewBatch returns an empty batch.
-func (r *Runner) NewBatch() *Batch { return &Batch{runner: r} }
+func (r *Runner) NewBatch() *Batch { return &Batch{runner: r, effects: effectLists.Get().(*[]guard.Effect)} }
 
 // Add refuses the effect if the service, or its root, has too many under way.
 func (b *Batch) Add(carrier ident.Carrier, request *apiv1.CommitRequest) error {
 	if err := b.runner.places.Enter(carrier); err != nil {
 		return err
 	}
-	b.carriers, b.effects = append(b.carriers, carrier), append(b.effects, copyEffect(request))
+	b.carriers, *b.effects = append(b.carriers, carrier), append(*b.effects, copyEffect(request))
 	return nil
 }
 
 // Start never blocks. It reports each effect once, by the order in which they were added. The report must not block.
 func (b *Batch) Start(report func([]guard.Finished)) {
-	if len(b.effects) == 0 {
-		return
-	}
 	r, carriers := b.runner, b.carriers
-	r.pipeline.Start(r.actContext(), b.effects, func(finished []guard.Finished) {
+	r.pipeline.Start(r.actContext(), *b.effects, func(finished []guard.Finished) {
 		for _, f := range finished {
 			r.places.Leave(carriers[f.Index])
 		}
 		report(finished)
 	})
+	clear(*b.effects)
+	*b.effects = (*b.effects)[:0]
+	effectLists.Put(b.effects)
 }
 
 // copyEffect copies a request, which may point into a message that a slow upstream must not keep in memory.

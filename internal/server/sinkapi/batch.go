@@ -51,7 +51,7 @@ func (b *batch) start(calls []*apiv1.SinkCall) {
 		r.send(b.out)
 	}
 	for _, e := range b.external {
-		e.start(b.out)
+		e.start(b.out, b.room)
 	}
 	b.out.Give(refused)
 }
@@ -104,7 +104,7 @@ func (b *batch) addExternal(
 	return nil
 }
 
-func (e *externalCalls) start(out *outbox) {
+func (e *externalCalls) start(out *outbox, room *answerRoom) {
 	total := 0
 	for _, weight := range e.weights {
 		total += weight
@@ -117,23 +117,24 @@ func (e *externalCalls) start(out *outbox) {
 		for _, f := range finished {
 			part.Weight += weights[f.Index]
 		}
-		part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer { return appendFinished(all, finished, ids) }
+		part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
+			return room.appendFinished(all, finished, ids)
+		}
 		out.Post(part)
 	})
 }
 
-func appendFinished(all []*apiv1.SinkAnswer, finished []guard.Finished, ids []uint64) []*apiv1.SinkAnswer {
-	answers := make([]apiv1.SinkAnswer, len(finished))
+func (r *answerRoom) appendFinished(
+	all []*apiv1.SinkAnswer, finished []guard.Finished, ids []uint64,
+) []*apiv1.SinkAnswer {
 	var refusals relay.Refusals
-	for i, f := range finished {
-		answer := &answers[i]
+	for _, f := range finished {
+		answer := r.slabs().answers.next(len(finished))
 		answer.Id = ids[f.Index]
 		if f.Err != nil {
 			answer.Error = refusals.Detail(f.Err)
 		} else {
-			r := f.Response.Receipt
-			r.Carrier, r.Service, r.Key, r.PayloadDigest = "", "", "", nil
-			answer.Receipt, answer.Replayed = r, f.Response.Replayed
+			answer.Receipt, answer.Replayed = f.Response.Receipt, f.Response.Replayed
 		}
 		all = append(all, answer)
 	}
