@@ -13,7 +13,8 @@ import (
 
 // After a start in which no member stayed up, every disk of a group may be an old copy. The group is then suspect
 // (replica.Leader.Suspect) until the store shows that it has no batch which the group lacks, or an operator vouches.
-// Meanwhile it seals nothing, or its numbers would catch up with those that it has lost. model/rollback.pml checks this.
+// Meanwhile it seals nothing, or its numbers would catch up with those that it has lost.
+// model/rollback.pml checks this.
 
 // recheckAfter is the pause after a store has failed to clear a group.
 const recheckAfter = 250 * time.Millisecond

@@ -246,7 +246,8 @@ func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
 	if w.Suspicion() != nil {
 		g.Archive = &apiv1.ArchiveHealth{
 			Suspect: true, Failure: failureText(cmp.Or(w.check.failure, errSlow)),
-			FailingMs: uint64((w.host.Leader.Now() - w.sealedAt).Milliseconds()), // It has sealed nothing since it began.
+			// It has sealed nothing since it began to lead.
+			FailingMs: uint64((w.host.Leader.Now() - w.sealedAt).Milliseconds()),
 		}
 		return g
 	}

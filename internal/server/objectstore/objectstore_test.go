@@ -111,7 +111,8 @@ func TestPassingFaultsChangeNoAnswer(t *testing.T) {
 			})
 			b.stall = 50 * time.Millisecond
 			must.Do(t, errors.Join(b.Put("a", []byte("x")), b.Create("b", []byte("y"))))
-			got := fmt.Sprintf("%s %s %v", must.Get(b.Get("old", 2, 3)), must.Get(b.Get("b", 0, 9)), must.Get(b.List("")))
+			got := fmt.Sprintf("%s %s %v",
+				must.Get(b.Get("old", 2, 3)), must.Get(b.Get("b", 0, 9)), must.Get(b.List("")))
 			if want := "234 y [a b old]"; got != want {
 				t.Errorf("got %s, want %s", got, want)
 			}

@@ -35,7 +35,8 @@ var archiveMutants = []mutant{
 		{archive + "rollback.go", "err = cmp.Or(err, w.compare(found))", "err = cmp.Or(w.compare(found))"},
 	}},
 	{"SUSPECT_SEALS", []edit{
-		{archive + "worker.go", "wake = min(wake, w.run(&w.check,", "wake = min(wake, w.runTasks(now), w.run(&w.check,"},
+		{archive + "worker.go", "wake = min(wake, w.run(&w.check,",
+			"wake = min(wake, w.runTasks(now), w.run(&w.check,"},
 	}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
 	{"SUSPECT_RENEWS", []edit{
@@ -44,10 +45,12 @@ var archiveMutants = []mutant{
 		{sink + "leader.go", "if r.leader.Suspect() {", "if false {"},
 	}},
 	{"SUSPECT_DELIVERS", []edit{
-		{shard + "leader.go", "return min(wake, r.scheduler.Step(now),", "return min(wake, r.links.step(now), r.scheduler.Step(now),"},
+		{shard + "leader.go", "return min(wake, r.scheduler.Step(now),",
+			"return min(wake, r.links.step(now), r.scheduler.Step(now),"},
 	}},
 	{"SUSPECT_ACKNOWLEDGES", []edit{
-		{shard + "leader.go", "return min(wake, r.scheduler.Step(now),", "return min(wake, r.revoker.step(now), r.scheduler.Step(now),"},
+		{shard + "leader.go", "return min(wake, r.scheduler.Step(now),",
+			"return min(wake, r.revoker.step(now), r.scheduler.Step(now),"},
 	}},
 	{"SUSPICION_STAYS", []edit{{"internal/replica/runs.go", " || e.health&healthSuspect == 0", ""}}},
 	{"SHIP_OVER_OTHER_HISTORY", []edit{
