@@ -97,19 +97,14 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 }
 
 func (d *draft) checkDeclarations(external bool, wanted *apiv1.Declarations) (*apiv1.Declarations, error) {
-	if declared.NeedsFourthVersion(wanted) && !d.hasFourthVersion() {
-		return nil, errBeforeFourthVersion("--not-processed-status and --no-effects")
+	err := d.clusterVersion().Require(topology.FourthVersion, "--not-processed-status or --no-effects")
+	if err != nil && declared.NeedsFourthVersion(wanted) {
+		return nil, err
 	}
 	return declared.For(external, wanted)
 }
 
-func (d *draft) hasFourthVersion() bool {
-	return topology.Version(d.Map.ClusterVersion) >= topology.FourthVersion
-}
-
-func errBeforeFourthVersion(what string) error {
-	return reason.Invalid.Errorf("%s need cluster version %d; upgrade every node first", what, topology.FourthVersion)
-}
+func (d *draft) clusterVersion() topology.Version { return topology.Version(d.Map.ClusterVersion) }
 
 func (d *draft) distinctNodes(names []string) ([]uint64, error) {
 	if len(names) < replicas {

@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -57,7 +58,7 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	}
 	after.Former = before.GetFormer()
 	declaredBefore := declared.Spell(service.Declarations)
-	if after.Upstream != before.GetUpstream() && d.hasFourthVersion() {
+	if after.Upstream != before.GetUpstream() && d.clusterVersion() >= topology.FourthVersion {
 		changeUpstream(service, before, after, request)
 	}
 	if proto.Size(after) == 0 {
@@ -84,8 +85,8 @@ func (d *draft) setAllowed(service *apiv1.Service, after *apiv1.ProxySettings, r
 	if !request.Replace {
 		after.Allow = slices.Concat(after.Allow, service.Allow)
 	}
-	if len(after.Allow) > 0 && !d.hasFourthVersion() {
-		return errBeforeFourthVersion("the patterns of --allow")
+	if err := d.clusterVersion().Require(topology.FourthVersion, "--allow"); err != nil && len(after.Allow) > 0 {
+		return err
 	}
 	allowed, err := callpattern.ParseAll(after.Allow)
 	after.Allow, service.Allow = allowed, allowed

@@ -17,7 +17,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -28,14 +27,6 @@ const (
 	// An incident's id is the time of a cut in it, a dash, and its audit.Tag.
 	incidentTime = "20060102T150405Z"
 )
-
-// checkVersion keeps a request from a leader that would not know it.
-func (a *Server) checkVersion(needed topology.Version) error {
-	if a.config.Caller.Map().ClusterVersion() < needed {
-		return reason.Invalid.Errorf("this call needs cluster version %d; upgrade every node", needed)
-	}
-	return nil
-}
 
 // ListIncidents implements apiv1.AuthorityServer.
 func (a *Server) ListIncidents(

@@ -90,7 +90,7 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 	sharers := rootsOf(slices.DeleteFunc(slices.Clone(states), func(s *apiv1.Revocation) bool {
 		return !revocation.MayShare(s)
 	}))
-	if a.checkVersion(topology.FourthVersion) != nil {
+	if a.config.Caller.Map().ClusterVersion() < topology.FourthVersion {
 		return nil, len(sharers) == 0
 	}
 	lists := map[ident.Root]*pb.SharedList{}

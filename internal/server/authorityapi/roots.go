@@ -175,7 +175,8 @@ func (a *Server) checkFilter(r *apiv1.ListRootsRequest) error {
 		if !slices.Contains(stateNames, state) {
 			return reason.Invalid.Errorf("the state %.40q is unknown; use %s", state, strings.Join(stateNames, ", "))
 		}
-		if err := a.checkVersion(topology.FourthVersion); err != nil && !slices.Contains(revocation.States, state) {
+		err := a.config.Caller.Map().ClusterVersion().Require(topology.FourthVersion, "the state "+state)
+		if err != nil && !slices.Contains(revocation.States, state) {
 			return err
 		}
 	}

@@ -1,5 +1,7 @@
 package topology
 
+import "github.com/rootfence/rootfence/reason"
+
 // Version numbers a set of rules: the entries, requests and stored records that nodes
 // understand, and what applying them does. It is not the map's own version, which counts changes.
 type Version uint32
@@ -22,3 +24,11 @@ const (
 
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.
 func (m *Map) ClusterVersion() Version { return max(LowestVersion, Version(m.Proto.ClusterVersion)) }
+
+// Require refuses, at a cluster of version v, what a later version has brought.
+func (v Version) Require(needed Version, what string) error {
+	if v < needed {
+		return reason.Invalid.Errorf("%s needs cluster version %d; upgrade every node first", what, needed)
+	}
+	return nil
+}
