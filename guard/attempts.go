@@ -38,6 +38,6 @@ func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 		ID: permit.AttemptId, Service: permit.Service, Carrier: carrier, Key: permit.Key,
 		Operation: permit.Operation, PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope,
 		ExternalRef: permit.ExternalRef, HolderState: permit.HolderState, Awaited: permit.Fenced,
-		KeyScope: scopeOfHolder(permit.Holder),
+		Suspended: permit.Suspended, KeyScope: scopeOfHolder(permit.Holder),
 	}, err
 }

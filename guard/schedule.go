@@ -37,7 +37,7 @@ type circumstances struct {
 }
 
 func circumstancesOf(p *apiv1.Permit) circumstances {
-	return circumstances{p.Fenced, p.HolderState == ident.HolderStopped}
+	return circumstances{p.Fenced || p.Suspended, p.HolderState == ident.HolderStopped}
 }
 
 // schedule decides which due permit is resolved next, so that no root's slow permits hold up another root's revoke.

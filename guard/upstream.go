@@ -45,6 +45,8 @@ type Attempt struct {
 	HolderState string
 	// Awaited is for a Resolver: the root is fenced, and its revoke waits for this attempt.
 	Awaited bool
+	// Suspended is for a Resolver: a suspension waits for this attempt.
+	Suspended bool
 	// ExternalRef is for a Resolver: what the holder kept when it left the permit open, such as a task's id.
 	ExternalRef string
 	// Declarations is for Act: what the service's owner had declared when the attempt was admitted, or nil.

@@ -34,10 +34,28 @@ It also reaps, so a gateway that is process 1 leaves no zombies. A pipe tells it
 
 We first gave the server 5 s after the gateway's death. That would cut a running tool short, and for no gain: its open permit holds the revoke anyway.
 
-**A helper can still write just after an acknowledgement.** The gateway asks about a root every 200 ms, and kills 250 ms after SIGTERM.
-In five trials on a busy machine, a helper that ignored SIGTERM last wrote 48 to 228 ms after the acknowledgement.
-Closing that gap needs a permit that is open for as long as the process lives. A gateway's crash would then leave every revoke waiting for a person.
-So a tool that works on after its result must still return a task.
+## Helpers and the acknowledgement
+
+Killing was not enough. The gateway asked about a root every 200 ms, and killed 250 ms after SIGTERM.
+In five trials on a busy machine, a helper that ignored SIGTERM last wrote 48 to 228 ms after the acknowledgement. Only an open permit holds a revoke.
+
+| option | against |
+|---|---|
+| a permit for the whole life of every process | A gateway's crash leaves every root's revoke waiting for a person, and every root gets a row for nothing |
+| leave the call's own permit open, like a task's | A call that asks for input must free its key, and could not. The agent gets no receipt |
+| kill the helpers after each call | A browser or a language server is meant to outlive its call |
+| **a permit of its own, only while there are helpers** | Each carrier's last call reads a few files of `/proc` |
+
+That permit, a *hold*, opens before the call's own ends. If it is refused, the process is killed first. A task is covered in the same way when it ends.
+The process is killed only once its other calls and tasks are over, or their outcomes would be lost.
+
+The server's own processes are those that shared its input at the handshake, such as `npx` and its child. All others are helpers.
+We first counted every process of that moment as the server, which would have missed a worker that starts with it.
+
+A holder's check does not say that its root is suspended. So the list of permits now does, and the gateway's resolver passes that to the hold.
+
+A shared process cannot be killed for one root, and a hold on its lasting helper would never end. So that option has no holds.
+What the server itself does after its answer, or has a daemon such as Docker do, is still beyond the gateway.
 
 ## Which process makes room
 

@@ -1003,8 +1003,10 @@ type Permit struct {
 	// The declaration that would end it, such as "final-status=500" or "finished-within". Empty if that is declared.
 	WouldEnd string `protobuf:"bytes,17,opt,name=would_end,json=wouldEnd,proto3" json:"would_end,omitempty"`
 	// How much of the declared time is left, if it is running.
-	EndsInMs      uint64 `protobuf:"varint,18,opt,name=ends_in_ms,json=endsInMs,proto3" json:"ends_in_ms,omitempty"`
-	VoidScope     string `protobuf:"bytes,19,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
+	EndsInMs  uint64 `protobuf:"varint,18,opt,name=ends_in_ms,json=endsInMs,proto3" json:"ends_in_ms,omitempty"`
+	VoidScope string `protobuf:"bytes,19,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
+	// A suspension is waiting for it.
+	Suspended     bool `protobuf:"varint,20,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1172,13 @@ func (x *Permit) GetVoidScope() string {
 		return x.VoidScope
 	}
 	return ""
+}
+
+func (x *Permit) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 type ListPermitsRequest struct {
@@ -1437,7 +1446,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"settled_by\x18\x0f \x01(\tR\tsettledBy\x12\x12\n" +
 	"\x04note\x18\x10 \x01(\tR\x04note\x12\x16\n" +
-	"\x06amends\x18\x11 \x01(\tR\x06amends\"\x91\x04\n" +
+	"\x06amends\x18\x11 \x01(\tR\x06amends\"\xaf\x04\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
@@ -1461,7 +1470,8 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"ends_in_ms\x18\x12 \x01(\x04R\bendsInMs\x12\x1d\n" +
 	"\n" +
-	"void_scope\x18\x13 \x01(\tR\tvoidScope\"\xdf\x01\n" +
+	"void_scope\x18\x13 \x01(\tR\tvoidScope\x12\x1c\n" +
+	"\tsuspended\x18\x14 \x01(\bR\tsuspended\"\xdf\x01\n" +
 	"\x12ListPermitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x19\n" +

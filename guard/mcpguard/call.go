@@ -1,6 +1,7 @@
 package mcpguard
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -14,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -173,7 +175,9 @@ type response struct {
 func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) response {
 	var first *answer
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-		reply, route, err := g.send(ctx, q, talk.attach(q.forServer(attempt.ID), attempt.Fenced))
+		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
+		sent.HoldsRevoke = declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
+		reply, route, err := g.send(ctx, q, sent)
 		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) {
 			return guard.Result{}, guard.NotDone(err)
 		}

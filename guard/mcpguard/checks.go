@@ -52,6 +52,8 @@ func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error
 // sinkView tells the table of sessions what the sink knows.
 type sinkView struct {
 	guard *guard.Guard
+	// holds has a context.CancelFunc for each of this gateway's holds, by its attempt.
+	holds sync.Map
 
 	// One listing a second serves all who asked before it began.
 	mu     sync.Mutex
@@ -78,6 +80,6 @@ func (v *sinkView) MayHaveOpenTask(ctx context.Context, agent toolserver.Agent, 
 	return v.err != nil || slices.ContainsFunc(v.open, func(a guard.Attempt) bool {
 		// The sink may not have been told yet that a call became a task.
 		own := a.Carrier == agent.Carrier || agent.Carrier == ident.Carrier{Birth: a.Carrier.Birth}
-		return own && (a.ExternalRef == "" || taskOf(a).Session == session)
+		return own && a.VoidScope != helperScope && (a.ExternalRef == "" || taskOf(a).Session == session)
 	})
 }

@@ -94,9 +94,10 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	if config.SharedProcess {
 		processes = 0
 	}
+	sink := &sinkView{guard: g}
 	server, err := toolserver.Connect(ctx, toolserver.Config{
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
-		Audience: gateway.listeners, Sink: &sinkView{guard: g}, Log: cmp.Or(config.Log, slog.Default()),
+		Audience: gateway.listeners, Sink: sink, Log: cmp.Or(config.Log, slog.Default()),
 		Processes: processes, Timeout: timeout,
 	})
 	if err != nil {
@@ -104,7 +105,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	}
 	gateway.server, gateway.Handler = server, http.HandlerFunc(gateway.serve)
 	gateway.streaming, gateway.endStreams = context.WithCancel(context.Background())
-	gateway.tasks = startResolver(g, server)
+	gateway.tasks = startResolver(sink, server)
 	return gateway, nil
 }
 

@@ -2,12 +2,17 @@ package mcpguard_test
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestProcesses(t *testing.T) {
@@ -18,6 +23,7 @@ func TestProcesses(t *testing.T) {
 	forEach(t, cluster, "one that ends takes only its root's state", stdioSetups, processEnds)
 	forEach(t, cluster, "the owner may share one", stdioSetups, sharedProcess)
 	forEach(t, cluster, "its helpers end with it", stdioSetups, helpersEnd)
+	forEach(t, cluster, "an acknowledgement waits for its helpers", stdioSetups, helpersHoldARevoke)
 	forEach(t, cluster, "an open permit does not hold one", stdioSetups, openPermitsMakeRoom)
 }
 
@@ -85,11 +91,80 @@ func (a *agent) awaitRoom() {
 	})
 }
 
-func helpersEnd(t *testing.T, r *rig) {
+// helperOf has the agent's server start a daemon that is deaf to SIGTERM.
+func helperOf(a *agent) int {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux lets a process adopt a daemon")
+		a.t.Skip("only Linux lets a process adopt a daemon")
 	}
-	helperOf := func(a *agent) int { return int(a.call("", `{"helper":true}`, "").result().Int("pid")) }
+	return int(a.call("", `{"helper":true}`, "").result().Int("pid"))
+}
+
+func helpersHoldARevoke(t *testing.T, r *rig) {
+	expectGone := func(helper int, after string) {
+		t.Helper()
+		if helper == 0 || syscall.Kill(helper, 0) == nil {
+			t.Errorf("a helper still runs after %s", after)
+		}
+	}
+	a := r.agent(t, r.version)
+	helper := helperOf(a)
+	a.pid()
+	a.Revoke()
+	expectGone(helper, "the acknowledgement")
+	a.CheckCertified(3)
+
+	a = r.agent(t, r.version)
+	helper = helperOf(a)
+	must.Do(t, a.Suspend(time.Minute))
+	expectGone(helper, "a suspension has taken hold")
+
+	// The helper begins after its root's fence, in a call that was under way.
+	a = r.agent(t, r.version)
+	goOn := filepath.Join(t.TempDir(), "go-on")
+	late := a.start(t.Context(), "tools/call",
+		toolCall("", fmt.Sprintf(`{"helper":true,"say":[%s],"waitForFile":%q}`, progress, goOn)))
+	<-late.messages
+	a.RevokeAndBeHeldUp()
+	must.Do(t, os.WriteFile(goOn, nil, 0o600))
+	a.Revoke()
+	answer, _ := late.finish()
+	expectGone(int(answer.result().Int("pid")), "a revoke that its call held up")
+
+	// A task leaves one, and ends before or after the fence.
+	for _, fenceFirst := range []bool{false, true} {
+		a = r.agent(t, r.version)
+		r.setTask(t, `"status":"working"`)
+		helper = int(a.call("", `{"helper":true,`+r.taskOrders()[1:], "").result().Int("pid"))
+		if fenceFirst {
+			a.RevokeAndBeHeldUp()
+		}
+		r.setTask(t, `"status":"completed","result":{}`)
+		localtest.Eventually(t, func() error {
+			if len(a.rows()) == 0 {
+				return errors.New("the task is not settled")
+			}
+			return nil
+		})
+		a.Revoke()
+		expectGone(helper, "its task and the acknowledgement")
+	}
+
+	// One that ends by itself holds nothing, and costs the root no process.
+	a = r.agent(t, r.version)
+	server := a.pid()
+	must.Do(t, syscall.Kill(helperOf(a), syscall.SIGKILL))
+	localtest.Eventually(t, func() error {
+		if len(a.OpenPermits()) > 0 {
+			return errors.New("a permit is still open")
+		}
+		return nil
+	})
+	if a.pid() != server {
+		t.Error("the root has lost its process")
+	}
+}
+
+func helpersEnd(t *testing.T, r *rig) {
 	revoked, crashed, live := r.agent(t, r.version), r.agent(t, r.version), r.agent(t, r.version)
 	ofRevoked, ofCrashed, ofLive := helperOf(revoked), helperOf(crashed), helperOf(live)
 	// This permit stays open, and must not keep the helper at work.

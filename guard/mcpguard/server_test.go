@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 )
@@ -57,6 +58,8 @@ type scripted struct {
 type orders struct {
 	// Wait holds the call until another has the same Release.
 	Wait, Release string
+	// WaitForFile holds it until that exists.
+	WaitForFile string
 	// Say is sent first. $TOKEN in it is the call's progress token.
 	Say []json.RawMessage
 	// Ask is the method of a request, whose response becomes the result.
@@ -159,14 +162,19 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	if o.Wait != "" {
 		<-s.signal(o.Wait)
 	}
+	if o.WaitForFile != "" {
+		for _, err := os.Stat(o.WaitForFile); err != nil; _, err = os.Stat(o.WaitForFile) {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
 	switch {
 	case o.Exit:
 		os.Exit(1)
 	case o.Helper:
-		helper := exec.Command("sleep", "600")
+		helper := exec.Command("sh", "-c", `trap "" TERM; exec sleep 600`)
 		helper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		_ = helper.Start()
-		return mcpwire.Success(mcpwire.Fields{"pid": helper.Process.Pid})
+		return mcpwire.Success(mcpwire.AsObject(o.Result).With(mcpwire.Fields{"pid": helper.Process.Pid}))
 	case o.PID:
 		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid()})
 	case o.Ask != "":

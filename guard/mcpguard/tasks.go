@@ -72,6 +72,7 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, route toolserver.Ro
 // taskResolver settles a permit once its task has ended. It cannot void a call, so it leaves all others open.
 type taskResolver struct {
 	server *toolserver.Server
+	sink   *sinkView
 	// ended has the final answer of each task that watch saw end, by its attempt.
 	ended   recent.Map[guard.Result]
 	life    context.Context
@@ -79,12 +80,12 @@ type taskResolver struct {
 	workers errgroup.Group
 }
 
-func startResolver(g *guard.Guard, server *toolserver.Server) *taskResolver {
-	r := &taskResolver{server: server}
+func startResolver(sink *sinkView, server *toolserver.Server) *taskResolver {
+	r := &taskResolver{server: server, sink: sink}
 	r.life, r.end = context.WithCancel(context.Background())
 	r.workers.SetLimit(1 + maxWatched)
 	r.workers.Go(func() error {
-		g.RunResolver(r.life, r)
+		sink.guard.RunResolver(r.life, r)
 		return nil
 	})
 	return r
@@ -122,6 +123,9 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if attempt.VoidScope == checkScope {
 		return guard.Resolution{Outcome: ident.Failed}, nil
 	}
+	if attempt.VoidScope == helperScope {
+		return r.sink.resolveHold(attempt), nil
+	}
 	ref := taskOf(attempt).Task
 	if ref.ID == "" {
 		return guard.Resolution{Outcome: ident.Open}, nil
@@ -130,6 +134,11 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	seen, ended := r.ended.Get(attempt.ID)
 	if !ended {
 		seen, err = r.observeTask(ctx, ref, attempt.Awaited)
+	}
+	if err == nil && seen.Kind != guard.Started && ref.Run != "" {
+		// The process may be killed now, and could not be asked again.
+		r.ended.Put(attempt.ID, seen)
+		err = r.server.AfterTask(ctx, ref, attempt.Carrier, attempt.Awaited)
 	}
 	resolution := guard.Resolution{Outcome: guard.Classify(guard.Observation{Kind: seen.Kind}, nil).Outcome}
 	if seen.ExternalRef != "" {

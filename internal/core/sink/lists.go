@@ -199,6 +199,7 @@ func (r *role) describe(p *permit, now moment, query listQuery) *apiv1.Permit {
 		Holder: string(p.admit.Holder), Operation: string(p.admit.Operation), PayloadDigest: p.admit.PayloadDigest,
 		AgeMs: uint64(p.age(now.wall).Milliseconds()), Fenced: r.fenced(p.root), Overdue: r.silence(p, now) >= OverdueAfter,
 		Voidable: p.admit.Voidable, VoidScope: string(p.admit.VoidScope), HolderState: r.holderState(p),
+		Suspended: p.suspended,
 	}
 	if p.stop != nil {
 		out.ExternalRef = string(p.stop.ExternalRef)

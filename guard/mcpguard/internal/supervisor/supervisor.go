@@ -58,6 +58,13 @@ type Command struct {
 type Process struct {
 	lifeline *os.File
 	gone     chan struct{}
+	// killedAll is set before gone is closed.
+	killedAll bool
+
+	// These two pipes let NoteReady find the supervisor and the command's own processes.
+	lifelineInfo, inputInfo os.FileInfo
+	supervisor              string
+	own                     []string
 
 	mu    sync.Mutex
 	calls int
@@ -93,10 +100,12 @@ func Start(c Command) (*Process, error) {
 		return nil, err
 	}
 	p := &Process{lifeline: lifeline, gone: make(chan struct{})}
+	p.lifelineInfo, _ = lifeline.Stat()
+	p.inputInfo, _ = c.Input.Stat()
 	go func() {
 		defer close(p.gone)
 		defer lifeline.Close()
-		if _ = parent.Wait(); parent.ProcessState.ExitCode() < 0 {
+		if p.killedAll = parent.Wait() == nil; parent.ProcessState.ExitCode() < 0 {
 			// The supervisor itself was killed.
 			_ = syscall.Kill(-parent.Process.Pid, syscall.SIGKILL)
 		}
@@ -106,6 +115,12 @@ func Start(c Command) (*Process, error) {
 
 // Gone is closed once the command has ended, with all that it started.
 func (p *Process) Gone() <-chan struct{} { return p.gone }
+
+// KilledAll waits until the command is Gone, and reports whether it is certain that nothing of it is left.
+func (p *Process) KilledAll() bool {
+	<-p.gone
+	return p.killedAll
+}
 
 // Stop gives the command time to end by itself, and then uses signals. It returns when the command is Gone.
 func (p *Process) Stop() {

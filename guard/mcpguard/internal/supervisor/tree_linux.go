@@ -17,34 +17,52 @@ func adoptOrphans() { _ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
 // signalOthers signals every descendant of this process.
 func signalOthers(s syscall.Signal) {
-	self := strconv.Itoa(os.Getpid())
-	processes, err := os.ReadDir("/proc")
-	if seenAs, _ := os.Readlink("/proc/self"); err != nil || seenAs != self {
-		// Its numbers are those of another namespace.
+	self, err := os.Readlink("/proc/self")
+	if err != nil {
 		signalGroup(s)
 		return
 	}
-	children := map[string][]int{}
-	for _, process := range processes {
-		if id, err := strconv.Atoi(process.Name()); err == nil {
-			parent := parentOf(process.Name())
-			children[parent] = append(children[parent], id)
-		}
-	}
+	children := allChildren()
 	for below := children[self]; len(below) > 0; below = below[1:] {
-		_ = syscall.Kill(below[0], s)
-		id := strconv.Itoa(below[0])
-		below = append(below, children[id]...)
-		delete(children, id)
+		if self == strconv.Itoa(os.Getpid()) {
+			id, _ := strconv.Atoi(below[0])
+			_ = syscall.Kill(id, s)
+		} else if process, err := os.Open("/proc/" + below[0]); err == nil {
+			// Its number is that of another namespace.
+			_ = unix.PidfdSendSignal(int(process.Fd()), s, nil, 0)
+			process.Close()
+		}
+		below = append(below, children[below[0]]...)
+		delete(children, below[0])
 	}
 }
 
-// parentOf returns "" for a process that has gone.
-func parentOf(id string) string {
+// allChildren reads all of /proc, and returns each process's children.
+func allChildren() map[string][]string {
+	processes, _ := os.ReadDir("/proc")
+	children := map[string][]string{}
+	for _, process := range processes {
+		if _, err := strconv.Atoi(process.Name()); err == nil {
+			parent := parentOf(process.Name())
+			children[parent] = append(children[parent], process.Name())
+		}
+	}
+	return children
+}
+
+// The places of some fields of a process's stat file, counted from its state.
+const stateField, parentField, threadsField = 0, 1, 17
+
+// statOf returns "" for a process that has gone.
+func statOf(id string, field int) string {
 	stat, _ := os.ReadFile("/proc/" + id + "/stat")
-	// The state and the parent follow the name, which is in brackets and may hold anything.
-	if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 1 {
-		return string(fields[1])
+	// The state follows the name, which is in brackets and may hold anything.
+	if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > field {
+		return string(fields[field])
 	}
 	return ""
 }
+
+func parentOf(id string) string { return statOf(id, parentField) }
+
+func isZombie(id string) bool { return statOf(id, stateField) == "Z" && statOf(id, threadsField) == "1" }

@@ -29,6 +29,8 @@ type Request struct {
 	Params mcpwire.Object
 	// Attempt is the id of the fenced attempt, if this is one.
 	Attempt string
+	// HoldsRevoke means that a revoke waits for this call, and so must wait for the helpers that it leaves.
+	HoldsRevoke bool
 	// own means that the answer is for the gateway, which reads it whole.
 	own bool
 	// root pays for the room of any other large answer.

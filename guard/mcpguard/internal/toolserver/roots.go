@@ -39,6 +39,11 @@ type rootProcess struct {
 	tasks map[string]bool
 	// tokens has the carriers that have used it and are not known to be revoked.
 	tokens map[ident.Carrier]string
+	// effects counts each carrier's calls under way that hold a revoke, and holds has its permit for helpers.
+	effects map[ident.Carrier]int
+	holds   map[ident.Carrier]*hold
+	// ending means that its helpers have lost their authority. It takes no more calls, and is killed after the last.
+	ending bool
 }
 
 func (p *rootProcess) started() bool {
@@ -57,6 +62,8 @@ type rootProcesses struct {
 
 	mu     sync.Mutex
 	byRoot map[ident.Root]*rootProcess
+	// running has the processes by their link's run, until they have ended with all their helpers.
+	running map[string]*rootProcess
 	// lostUpTo has, by root, the Number of the last session that began before the root lost a process.
 	lostUpTo recent.Map[uint64]
 	// untold has the carriers that have yet to hear of such a loss.
@@ -65,12 +72,17 @@ type rootProcesses struct {
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.
 func (t *rootProcesses) call(ctx context.Context, client Client, request Request) (Reply, Route, error) {
-	p, err := t.take(client)
+	p, err := t.take(client, request.HoldsRevoke)
 	if p == nil {
 		return Reply{SessionLost: err == nil}, Route{}, err
 	}
 	mayWork, task := false, ""
-	defer func() { t.release(p, mayWork, task) }()
+	defer func() {
+		// A task's own permit covers its helpers, until AfterTask.
+		if isLast := t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task); isLast && task == "" {
+			t.coverHelpers(p, client.Carrier, client.Token, request.Fenced)
+		}
+	}()
 	if !p.started() {
 		var fenced <-chan struct{}
 		if request.Fenced != nil {
@@ -94,7 +106,7 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 }
 
 // take returns nil and no error if the client's state is lost.
-func (t *rootProcesses) take(client Client) (*rootProcess, error) {
+func (t *rootProcesses) take(client Client, isEffect bool) (*rootProcess, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	root, carrier := client.Carrier.Birth, client.Carrier.String()
@@ -108,6 +120,9 @@ func (t *rootProcesses) take(client Client) (*rootProcess, error) {
 		return nil, nil
 	}
 	p := t.byRoot[root]
+	if p != nil && p.ending {
+		return nil, errEnding
+	}
 	if p == nil {
 		var victim *rootProcess
 		if len(t.byRoot) >= t.limit {
@@ -119,16 +134,21 @@ func (t *rootProcesses) take(client Client) (*rootProcess, error) {
 		p = &rootProcess{
 			root: root, ready: make(chan struct{}), gone: make(chan struct{}),
 			tokens: map[ident.Carrier]string{}, tasks: map[string]bool{},
+			effects: map[ident.Carrier]int{}, holds: map[ident.Carrier]*hold{},
 		}
 		p.life, p.end = context.WithCancel(t.server.life)
 		t.byRoot[root] = p
 		t.server.workers.Go(func() { t.run(p, victim) })
 	}
 	p.users, p.tokens[client.Carrier] = p.users+1, client.Token
+	if isEffect {
+		p.effects[client.Carrier]++
+	}
 	return p, nil
 }
 
-func (t *rootProcesses) release(p *rootProcess, mayWork bool, task string) {
+// release reports whether the call was the last of its carrier's that held a revoke.
+func (t *rootProcesses) release(p *rootProcess, carrier ident.Carrier, isEffect, mayWork bool, task string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p.users, p.lastUsed, p.mayWork = p.users-1, time.Now(), p.mayWork || mayWork
@@ -136,6 +156,13 @@ func (t *rootProcesses) release(p *rootProcess, mayWork bool, task string) {
 		p.tasks[task] = true
 	}
 	t.dropIfBroken(p)
+	if isEffect {
+		if p.effects[carrier]--; p.effects[carrier] == 0 {
+			delete(p.effects, carrier)
+			return true
+		}
+	}
+	return false
 }
 
 // need is what would be lost with a process, from the least to the most.
@@ -234,8 +261,17 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 		close(p.ready)
 		return
 	}
+	p.link.process.command.NoteReady()
 	s.watch(p.link)
-	defer s.closeLink(p.link)
+	t.mu.Lock()
+	t.running[p.link.run] = p
+	t.mu.Unlock()
+	defer func() {
+		s.closeLink(p.link)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.running, p.link.run)
+	}()
 	close(p.ready)
 	for ticks := time.Tick(rootCheckInterval); p.life.Err() == nil; {
 		select {
@@ -251,6 +287,11 @@ func (t *rootProcesses) dropIfOver(p *rootProcess) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.dropIfBroken(p)
+	if p.ending && len(p.effects)+len(p.tasks) == 0 {
+		p.link.process.command.Hurry()
+		t.drop(p)
+		return
+	}
 	lastUsed := p.lastUsed
 	// ask is false if the process has been used meanwhile.
 	ask := func(question func() bool) bool {
@@ -285,10 +326,8 @@ func (t *rootProcesses) dropIfOver(p *rootProcess) {
 }
 
 func (t *rootProcesses) withRun(run string) *rootProcess {
-	for _, p := range t.byRoot {
-		if p.started() && p.link.run == run && !p.link.broken() {
-			return p
-		}
+	if p := t.running[run]; p != nil && p.life.Err() == nil && !p.link.broken() {
+		return p
 	}
 	return nil
 }

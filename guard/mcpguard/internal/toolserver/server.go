@@ -50,6 +50,9 @@ type Sink interface {
 	// MayHaveOpenTask reports whether a resolver may still need the agent's session that has this id at the server.
 	// A carrier with no ordinal stands for all of its root's.
 	MayHaveOpenTask(ctx context.Context, agent Agent, session string) bool
+	// Hold runs a function under a permit of the carrier's, or returns why it got none. The function is given a
+	// context that ends when a revoke or a suspension waits, and reports whether all its work is over for certain.
+	Hold(ctx context.Context, token string, while func(fenced context.Context) (over bool)) error
 }
 
 // Config has either a URL or a Command.
@@ -103,7 +106,9 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 	}
 	s.id, s.room = rand.Text(), spool.NewRoom(s.log)
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
-	s.roots = rootProcesses{server: s, limit: config.Processes, byRoot: map[ident.Root]*rootProcess{}}
+	s.roots = rootProcesses{
+		server: s, limit: config.Processes, byRoot: map[ident.Root]*rootProcess{}, running: map[string]*rootProcess{},
+	}
 	switch {
 	case (config.URL == "") == (len(config.Command) == 0):
 		return nil, errors.New("the tool server needs either a URL or a command; give one")
