@@ -81,9 +81,10 @@ func (s *spy) Lead(leader replica.Leader) replica.Role {
 		s.process.w.note(ledAtNextVersion, s.group.Name)
 	}
 	term := s.process.node.status(s.group.ID).Term
+	// A process that has crashed inside its step runs to the end of that, and has no term.
 	if f := s.facts; term > f.term {
 		f.term, f.leader = term, s.process
-	} else if term == f.term && f.leader != s.process {
+	} else if term == f.term && f.leader != s.process && !s.process.dead {
 		history.Violate(history.OneLog,
 			"nodes %d and %d both lead term %d of %s", f.leader.node.id, s.process.node.id, term, s.group.Name)
 	}
