@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // fleet is one shard's quarter of the storm: roots of 300 carriers at 12 services.
@@ -165,5 +166,23 @@ func BenchmarkRender(b *testing.B) {
 		if f.want(err, ""); !response.Final {
 			b.Fatal("it is not final")
 		}
+	}
+}
+
+// BenchmarkLateSpawn is a leader's work to refuse a spawn under one of 1,000 final roots of 2,000 carriers.
+func BenchmarkLateSpawn(b *testing.B) {
+	const roots, carriers = 1000, 2000
+	f := &fleet{rig: newRig(b), services: mail}
+	for i := range roots {
+		root := f.root(issuer, fmt.Sprint("drill-1-", i), 0)
+		_, err := f.ask(root, &pb.Spawns{Spawns: []*pb.Spawn{f.spawnOf(itself(root), carriers)}})
+		f.want(cmp.Or(err, f.cut(root)), "")
+		f.finish(root)
+		f.roots = append(f.roots, root)
+	}
+	f.restart()
+	for b.Loop() {
+		_, err := f.spawn(ident.Carrier{Birth: f.roots[rand.N(roots)], Ordinal: 1}, fmt.Sprint("late", rand.Int()))
+		f.want(err, reason.Revoked)
 	}
 }

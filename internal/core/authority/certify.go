@@ -21,7 +21,7 @@ type Certifier struct {
 	// Signers has the authority's keys, by id. Active names the one that signs what is new.
 	Signers map[string]certificate.Signer
 	Active  string
-	// Room, if set, keeps a manifest's memory from one certificate to the next. That is a quarter of what one allocates.
+	// Room, if set, keeps a manifest's memory for the next certificate. That is a quarter of what one allocates.
 	Room *[]certificate.Entry
 }
 

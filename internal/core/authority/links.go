@@ -24,11 +24,12 @@ const (
 	// first has been wanted for maxYield. That bounds the delay of evidence, and never its rate.
 	manyRevokes = 256
 	maxYield    = 1500 * time.Millisecond
-	// deliveryTimeout is for a partition that answers nothing, and still says that it leads.
-	deliveryTimeout = 10 * time.Second
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.
 	recheckEvery = 500 * time.Millisecond
 )
+
+// A delivery times out only at a partition that answers nothing, and still says that it leads.
+var deliveryOptions = replica.CallOptions{Urgent: true, Timeout: 10 * time.Second}
 
 // links delivers the feeds, and passes on what the partitions answer.
 type links struct {
@@ -183,7 +184,7 @@ func (r *links) sendItems(l *link, now replica.Instant) {
 	}
 	d := &delivery{offset: l.sent, items: items, wanted: wanted, sentAt: now, probeAt: now + callTimeout}
 	l.sent, l.deliveries, l.deliveredAt = end, append(l.deliveries, d), now
-	r.call(l, request, wanted, replica.CallOptions{Urgent: true, Timeout: deliveryTimeout}, func(delivered *pb.Delivered) {
+	r.call(l, request, wanted, deliveryOptions, func(delivered *pb.Delivered) {
 		for _, place := range delivered.GetConfirmed() {
 			if int(place) < len(items) {
 				r.revoker.confirm(viewRoot(items[place].Fence.GetRoot()), l.partition)
@@ -227,7 +228,7 @@ func (r *links) probe(l *link, now replica.Instant) {
 		d.probeAt = now + callTimeout
 	}
 	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied}
-	r.call(l, request, nil, replica.CallOptions{Urgent: true, Timeout: deliveryTimeout}, func(answer *pb.Delivered) {
+	r.call(l, request, nil, deliveryOptions, func(answer *pb.Delivered) {
 		if answer == nil {
 			return
 		}

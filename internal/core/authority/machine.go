@@ -191,19 +191,22 @@ func (m *machine) Apply(entry replica.Entry) any {
 	}
 	m.version, m.manifestLimit = entry.Version, int(e.ManifestLimit)
 	m.stream.BeginEntry(entry.Version)
+	m.trim()
 	batch := e.GetBatch()
 	if batch == nil {
 		return []result{m.run(&e, entry, e.TimeMs)}
 	}
 	results := make([]result, len(batch.Entries))
 	for i, command := range batch.Entries {
-		results[i] = m.run(command, entry, e.TimeMs)
+		// A trim encodes records that have changed. In a mass revoke they are about to change again.
+		if results[i] = m.run(command, entry, e.TimeMs); m.pending.sorted.Len() <= manyRevokes {
+			m.trim()
+		}
 	}
 	return results
 }
 
 func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) result {
-	m.trim()
 	for _, route := range e.Routes {
 		m.routes.Put(route.Service, route)
 	}

@@ -94,7 +94,8 @@ func TestASpanThatWasStoredAheadOfItsEventsIsMended(t *testing.T) {
 		g.tell(&pb.Subscribe{Revision: 1, Webhooks: []uint64{1}})
 		a, b := g.ended("a"), g.ended("b")
 		g.restart()
-		damaged := &pb.Outbox{Revision: 1, Subscriptions: []*pb.Subscription{{Webhook: 1, Fresh: stored, Retries: &pb.Span{}}}}
+		subscription := &pb.Subscription{Webhook: 1, Fresh: stored, Retries: &pb.Span{}}
+		damaged := &pb.Outbox{Revision: 1, Subscriptions: []*pb.Subscription{subscription}}
 		g.want(g.shardOf(a).Commit(func(w store.Writer) { w.Set([]byte("Ooutbox"), store.Encode(damaged)) }), "")
 		g.shardOf(a).open()
 		g.wantEvents(1, false, eventFinal, a, b)

@@ -93,7 +93,8 @@ func adoptedBytes(root ident.Root, adopted []*pb.Adoption, i int) int {
 		return 0
 	}
 	a, tally := adopted[i], tallyBytes
-	if i == 0 || !certificate.SharesCounts(ident.CarrierFromKey(adopted[i-1].Carrier), ident.CarrierFromKey(a.Carrier)) {
+	carrierAt := func(i int) ident.Carrier { return ident.CarrierFromKey(adopted[i].Carrier) }
+	if i == 0 || !certificate.SharesCounts(carrierAt(i-1), carrierAt(i)) {
 		tally += len(a.Carrier) + tallyOverhead
 	}
 	return len(a.Spec.Services)*tally + 4*(releaseBytes+len(a.Carrier)+len(root))

@@ -121,4 +121,7 @@ func (l *Ledger) Root(root ident.Root) *RootLedger {
 	return rl
 }
 
+// InMemory is Root for one that is in memory, and otherwise returns nil.
+func (l *Ledger) InMemory(root ident.Root) *RootLedger { return l.cache.find(root) }
+
 func cloneRoot(root ident.Root) ident.Root { return ident.Root(strings.Clone(string(root))) }

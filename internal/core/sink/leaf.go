@@ -23,8 +23,9 @@ type leafSource struct {
 }
 
 func (m *machine) leafSource(root ident.Root) leafSource {
-	fence := m.roots.Get(string(root))
-	source := leafSource{root, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, m.ledger.Root(root).Rows(), nil}
+	fence, rows := m.roots.Get(string(root)), m.ledger.Root(root)
+	rows.Retire()
+	source := leafSource{root, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil}
 	for _, p := range m.permits.ofRoot(root) {
 		permit := &leafv1.OpenPermit{Carrier: p.admit.Carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
 		source.open = append(source.open, permit)
