@@ -59,7 +59,8 @@ A root that was live may always lack its last seconds. Its export says so and ex
 ## What went wrong on the way
 
 - A new leader uploaded its predecessor's last batches again, as it always had. After a rotation it signed them with a key that an earlier point lacked, and so broke that point.
-  Three of the first seeds with rotations found it. A sound batch is now left alone.
+  Three of the first seeds with rotations found it. Leaving a sound batch alone was not enough: two more seeds broke it, since a bad read can make one look damaged.
+  A group now names only batches that its log knows to be uploaded, which costs one small entry for each point.
 - A sweep begins at a checkpoint, which an idle group makes every 30 s. A mended archive would have waited that long, and a sweep by the count of batches began too early to shorten anything. A sweep now asks for its checkpoint.
 - A restore used to fall back to the generation before when the newest had written nothing. Then the second of two restores always succeeds, whatever the conditional write says. That needs `--older-point` now.
 - An export read a lost root's batches without checking their signatures.

@@ -57,8 +57,8 @@ the old place until ` + "`rootfence archive check`" + ` finds the new one sound.
 				"Copy each node.json and keys.json in %s to its node, and do a rolling restart.\n",
 				setting.After(), filepath.Dir(config.SettingsPath(dir, "NODE")))
 			if setting.MovedFrom != "" {
-				say(command.OutOrStdout(), "Keep %s until then, and until `rootfence archive check` finds the new place sound.",
-					setting.MovedFrom)
+				say(command.OutOrStdout(),
+					"Keep %s until `rootfence archive check` finds the new place sound.", setting.MovedFrom)
 			}
 			return err
 		},

@@ -73,7 +73,8 @@ func (s *lostSite) exits(status int, line string, texts ...string) string {
 	output, _ := command.CombinedOutput()
 	lacks := func(text string) bool { return !bytes.Contains(output, []byte(text)) }
 	if command.ProcessState.ExitCode() != status || slices.ContainsFunc(texts, lacks) {
-		s.d.Fatalf("`%s` should exit %d and say %q, and ended as %v: %s", line, status, texts, command.ProcessState, output)
+		s.d.Fatalf("`%s` should exit %d and say %q, and ended as %v: %s",
+			line, status, texts, command.ProcessState, output)
 	}
 	return string(output)
 }
@@ -279,7 +280,8 @@ func TestAClusterWithoutARestorePointIsUnhealthy(t *testing.T) {
 	s.exits(3, "status")
 	s.Until("a node's metrics have the time without a point", func() bool {
 		return slices.ContainsFunc(s.Cluster.File.Nodes, func(n client.ClusterNode) bool {
-			reply := must.Get(http.Get(n.URL + "/metrics"))
+			reply, err := http.Get(n.URL + "/metrics")
+			s.Must(err)
 			defer reply.Body.Close()
 			return regexp.MustCompile(`archive_lag_seconds{group="control",service=""} [1-9]`).
 				Match(must.Get(io.ReadAll(reply.Body)))
@@ -397,7 +399,8 @@ func TestARestorePrintsTheSettingsAndAppliesNone(t *testing.T) {
 	s := startSite(t, local.Spec{Colocate: true, Services: []local.Service{crm}, Webhook: withdrawn + "/hook/" + secret})
 	s.exits(0, "service set crm --upstream "+current+" --resolver "+current+"/resolve --timeout 90s")
 	s.exits(0, "service declare crm --final-status 500,502")
-	s.exits(0, "provider set idp --issuer https://idp.test --audience fence --email-label owner --keys-url "+current+"/keys")
+	s.exits(0, "provider set idp --issuer https://idp.test --audience fence --email-label owner "+
+		"--keys-url "+current+"/keys")
 	s.awaitPoint()
 	s.lose()
 	for _, path := range s.objects("") {
@@ -415,10 +418,13 @@ func TestARestorePrintsTheSettingsAndAppliesNone(t *testing.T) {
 	}
 	token := s.Root("next", 1, "crm")[0].Token
 	order := func(key string) {
-		request := must.Get(http.NewRequestWithContext(s.Ctx, "POST", s.Cluster.File.Nodes[0].ProxyURL+"/orders", nil))
+		url := s.Cluster.File.Nodes[0].ProxyURL + "/orders"
+		request := must.Get(http.NewRequestWithContext(s.Ctx, http.MethodPost, url, nil))
 		request.Header.Set("Authorization", "Bearer "+token)
 		request.Header.Set("Idempotency-Key", key)
-		s.Must(must.Get(http.DefaultClient.Do(request)).Body.Close())
+		reply, err := http.DefaultClient.Do(request)
+		s.Must(err)
+		s.Must(reply.Body.Close())
 	}
 	order("before")
 	commands := 0

@@ -25,6 +25,7 @@ func TestRestorePointScripts(t *testing.T) {
 		{"roots are certified while points are gathered", three, certifiedWhileGathering},
 		{"a partition goes down before it has uploaded certified rows", three, partitionIsBehind},
 		{"the store loses its last seconds", three, storeLosesItsLastSeconds},
+		{"a leader with a new key misreads a batch that a point names", three, newKeyMeetsABadRead},
 		{"an idle group sweeps", three, idleGroupSweeps},
 	})
 }
@@ -107,10 +108,35 @@ func storeLosesItsLastSeconds(w *world) {
 	s := w.restoreFrom(point)
 	for _, root := range []*history.Root{live, ended} {
 		detail, err := ask(s, w.shard(root.ID), inspection(root))
-		if err != nil || (detail.Loss == nil) != (root == ended) || len(w.checkRestoredRows(s, root, detail, true)) == 0 {
+		if err != nil || (detail.Loss == nil) != (root == ended) ||
+			len(w.checkRestoredRows(s, root, detail, true)) == 0 {
 			history.Violate(history.P3, "the mended archive lacks %s or its rows: %v", root, err)
 		}
 	}
+}
+
+// If it took the batch for damaged and replaced it, the point would lack the key.
+func newKeyMeetsABadRead(w *world) {
+	w.awaitPoint()
+	w.agent()
+	w.persist("a point with the payment", func() bool {
+		point, err := archive.Points{Store: w.objects, Generation: 1}.Find(nil, false,
+			func(*archive.Point) error { return nil })
+		return err == nil && point.Position(w.paymentService().ID).Last.RowsBytes > 0
+	})
+	w.node(6).crash(false)
+	w.addedKeys, w.usedKey = 1, 1
+	w.stormy, w.objects.fault, w.objects.chance, w.objects.faultyUntil = true, "damaged", 0.6, forever
+	for _, id := range w.paymentService().Members {
+		w.node(id).crash(false)
+		w.node(id).start()
+	}
+	w.sleep(5 * time.Second)
+	w.stormy = false
+	if _, err := findPoint(w.objects.after(len(w.objects.changes)), w.trust, false); err != nil {
+		history.Violate(history.P3, "the store has lost nothing, and %v", err)
+	}
+	w.node(6).start()
 }
 
 func idleGroupSweeps(w *world) {

@@ -175,9 +175,8 @@ func (w *world) checkRestoredRows(
 			history.Violate(history.P4, "the restored cluster has %s, and not its partition of %s", root, service)
 		}
 	}
-	found, err := authority.FindRows(detail, s.layout, func(g *topology.Group, r *pb.FindRows) (*pb.ArchivedRows, error) {
-		return ask(s, g.ID, r)
-	})
+	found, err := authority.FindRows(detail, s.layout,
+		func(g *topology.Group, r *pb.FindRows) (*pb.ArchivedRows, error) { return ask(s, g.ID, r) })
 	if err != nil || len(found.Partitions) != len(detail.Partitions) || whole && len(found.Missing) > 0 {
 		history.Violate(history.P3, "the restored rows of %s are %+v (%v)", root, found, err)
 	}

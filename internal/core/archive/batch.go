@@ -180,8 +180,7 @@ func (b *Batch) CheckContent() error {
 	return err
 }
 
-// ship uploads a batch, unless the archive has another under its number. It replaces only a damaged copy, since
-// a restore point may name a sound one, and lack the key that this node signs with.
+// ship uploads a batch, unless the archive has another under its number. It replaces only a damaged copy.
 func (f Folder) ship(s sealed, config *Config, owner string) error {
 	number, signer := s.info.Number, config.Signers[owner]
 	there, err := f.OpenBatch(number)

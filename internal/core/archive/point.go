@@ -195,7 +195,7 @@ func (ps Points) Find(pinned *certificate.Trust, older bool, check func(*Point) 
 	if err != nil {
 		return nil, err
 	}
-	var first error = ErrNoPoint
+	first := ErrNoPoint
 	var lost []*BatchError
 	for number, unusable := newest, 0; number > 0 && unusable < maxUnusable; number-- {
 		p, err := ps.Open(number, pinned)

@@ -305,6 +305,7 @@ func (p *Point) learn(d *draft, last *Point) {
 
 var (
 	errLastLost = errors.New("the store has lost a part of the last restore point")
+	errOlder    = errors.New("it has less history than the last restore point")
 	errUnasked  = errors.New("it has only just been added")
 )
 
@@ -318,7 +319,7 @@ func (p *Point) settle(g *topology.Group, d *draft, last *Point) (*pb.GroupPosit
 		case batch.Info.WholeFrom == 0:
 			err = errSweeping
 		case sent.Batch < before.GetLast().GetNumber():
-			err = errSlow // A new leader uploads its predecessor's last batches again.
+			err = errOlder
 		default:
 			return &pb.GroupPosition{
 				Group: uint32(g.ID), Last: batch.Info, Digest: batch.Digest(), Behind: sent.Behind,

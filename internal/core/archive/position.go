@@ -71,9 +71,12 @@ func (w *Worker) Position(reply replica.Answer[*pb.Position]) {
 	})
 }
 
+// answerAskers names only batches that the log knows to be uploaded. The next leader may upload any other again,
+// with a key that the point lacks.
 func (w *Worker) answerAskers(now replica.Instant) replica.Instant {
+	shipped := w.host.Stream.state.Shipped
 	w.askers = slices.DeleteFunc(w.askers, func(a asker) bool {
-		uploaded, err := w.uploaded >= a.want.Batch, w.notReady()
+		uploaded, err := shipped >= a.want.Batch, w.notReady()
 		switch {
 		case err != nil:
 			refusePosition(a.reply, err)
@@ -82,7 +85,7 @@ func (w *Worker) answerAskers(now replica.Instant) replica.Instant {
 		case now < a.until:
 			return false
 		case w.auditor.passed:
-			a.reply(w.describe(&pb.Position{Batch: w.uploaded, Behind: true}), nil)
+			a.reply(w.describe(&pb.Position{Batch: shipped, Behind: true}), nil)
 		default:
 			refusePosition(a.reply, cmp.Or(w.ship.failure, errUnaudited))
 		}
@@ -90,6 +93,10 @@ func (w *Worker) answerAskers(now replica.Instant) replica.Instant {
 	})
 	if len(w.askers) == 0 {
 		return replica.Never
+	}
+	if w.uploaded > shipped && !w.logging {
+		w.logging = true
+		w.Propose(&pb.ArchiveEntry{}, func() { w.logging = false })
 	}
 	return w.askers[0].until
 }

@@ -57,6 +57,8 @@ type Worker struct {
 	sweeper  sweeper
 	auditor  auditor
 	askers   []asker
+	// logging says that an entry is under way for the askers, which says what has been uploaded.
+	logging bool
 }
 
 // task is a duty that runs again and again, one run at a time.

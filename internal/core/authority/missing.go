@@ -52,10 +52,11 @@ func FindRows(
 		if rows.Packed {
 			continue
 		}
-		if created, err := time.Parse(time.RFC3339, d.Root.CreatedAt); err == nil && created.UnixMilli() <= gap.BeforeMs {
+		created, err := time.Parse(time.RFC3339, d.Root.CreatedAt)
+		if err == nil && created.UnixMilli() <= gap.BeforeMs {
 			found.Missing = append(found.Missing, fmt.Sprintf("any at %s before %s", g.Name, formatTime(gap.BeforeMs)))
 		}
-		// The certificate of an epoch that the restore ended counts no rows, and says that the last seconds are unknown.
+		// An incomplete certificate counts no rows, and says that the last seconds are unknown.
 		if gap.AfterMs != 0 && !rows.Drained && (d.Loss == nil || gap.Stale) {
 			found.Missing = append(found.Missing, fmt.Sprintf("any at %s after %s", g.Name, formatTime(gap.AfterMs)))
 		}

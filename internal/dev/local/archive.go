@@ -83,8 +83,11 @@ func (c *Cluster) awaitRestorePoint(ctx context.Context) error {
 	defer cancel()
 	_ = poll(ctx, func() (bool, error) {
 		health, err := operator.Cluster(client.Options{}).GetHealth(ctx, &apiv1.GetHealthRequest{})
+		if err != nil {
+			return true, err
+		}
 		p := health.GetRestorePoint()
-		return err != nil || topology.Version(health.ClusterVersion) < topology.FourthVersion ||
+		return topology.Version(health.ClusterVersion) < topology.FourthVersion ||
 			p.GetNumber() > 0 && p.AgeMs < uint64((time.Since(since)+firstPointWait).Milliseconds()), nil
 	})
 	return nil

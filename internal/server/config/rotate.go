@@ -54,7 +54,7 @@ func (p *Plan) RotateSigning(step Step) (changed bool, err error) {
 	return changed, nil
 }
 
-// signKeyChanges has each of the authority's keys vouch for the next, so that a restore can begin from an old trust file.
+// signKeyChanges has each of the authority's keys vouch for the next, so that an old trust file serves a restore.
 func (p *Plan) signKeyChanges() {
 	seeds := p.Secrets.Signing[certificate.Authority].Keys
 	ids := slices.Sorted(maps.Keys(seeds))

@@ -187,7 +187,9 @@ func (c *checker) pieceTogether(f folder, record *Record) (*archive.Point, error
 	listed, err := f.unsignedKeys()
 	for ; err == nil && listed != nil; listed = listed.Earlier {
 		for _, key := range listed.Keys {
-			same := func(k certificate.TrustedKey) bool { return k.Signer == key.Signer && k.PublicKey.Equal(key.PublicKey) }
+			same := func(k certificate.TrustedKey) bool {
+				return k.Signer == key.Signer && k.PublicKey.Equal(key.PublicKey)
+			}
 			if known := c.trust.Of(listed.Cluster); known == nil || !slices.ContainsFunc(known.Keys, same) {
 				err = fmt.Errorf("%s has the key %.80q, which the trust file lacks", f.name(trustFolder), key.ID)
 			}

@@ -33,7 +33,8 @@ func TestAWriteBesideAnUnmountedArchiveFails(t *testing.T) {
 	must.Do(t, claimed{store, keeper}.Put("pack", []byte("rows")))
 
 	for when, store := range []archive.Store{unmounting{store, dir}, store} {
-		if err := (claimed{store, keeper}).Put("pack", []byte("rows")); !errors.Is(err, errUnclaimed) || archive.IsLoss(err) {
+		err := claimed{store, keeper}.Put("pack", []byte("rows"))
+		if !errors.Is(err, errUnclaimed) || archive.IsLoss(err) {
 			t.Errorf("write %d got %v", when, err)
 		}
 	}

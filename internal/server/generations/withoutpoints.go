@@ -53,7 +53,8 @@ func (f folder) unsignedPoint(record *Record, pinned *certificate.Trust) (*archi
 		return nil, err
 	}
 	p := &archive.Point{RestorePoint: &pb.RestorePoint{Map: &apiv1.ClusterMap{}}, Store: f.store}
-	if protojson.Unmarshal(text, p.Map) != nil || p.Map.ClusterId != record.Cluster || p.Map.Generation != f.generation {
+	if protojson.Unmarshal(text, p.Map) != nil ||
+		p.Map.ClusterId != record.Cluster || p.Map.Generation != f.generation {
 		return nil, fmt.Errorf("the newest of %s: %w", f.name(mapsFolder), archive.ErrDamaged)
 	}
 	if p.Layout, err = topology.New(p.Map); err != nil {

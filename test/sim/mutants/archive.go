@@ -69,7 +69,12 @@ var archiveMutants = []mutant{
 		"ask(topology.KindAuthority, func() {\n\t\task(topology.KindSink, func() {",
 		"ask(topology.KindSink, func() {\n\t\task(topology.KindAuthority, func() {"}}},
 	{"ENDS_INSIDE_ENTRY", []edit{{archive + "stream.go", "if s.version < topology.FourthVersion {", "if true {"}}},
-	{"NO_FLUSH", []edit{{archive + "position.go", "want.Batch, w.seal.dueAt = s.Open(), 0", "want.Batch = w.uploaded"}}},
+	{"NO_FLUSH", []edit{
+		{archive + "position.go", "want.Batch, w.seal.dueAt = s.Open(), 0", "want.Batch = w.uploaded"},
+	}},
+	{"NAMES_UNLOGGED_UPLOADS", []edit{
+		{archive + "position.go", "shipped := w.host.Stream.state.Shipped", "shipped := w.uploaded"},
+	}},
 	{"SILENT_FALLBACK", []edit{{archive + "pointmaker.go", "older.Behind = true", ""}}},
 	{"MAP_FIRST", []edit{
 		{archive + "pointmaker.go", "	layout, err := topology.New(state.Map)",
@@ -78,7 +83,9 @@ var archiveMutants = []mutant{
 	}},
 	{"OLD_ROWS_STAY_BEHIND", []edit{{sink + "archived.go", "range e.Copies {", "range e.Copies[:0] {"}}},
 	{"HOLE_GOES_UNNOTICED", []edit{{archive + "audit.go", "case IsLoss(err) && again:", "case false:"}}},
-	{"KEY_CHANGES_ARE_DROPPED", []edit{{archive + "point.go", "follow(believed, p.KeyChanges)", "follow(believed, nil)"}}},
+	{"KEY_CHANGES_ARE_DROPPED", []edit{
+		{archive + "point.go", "follow(believed, p.KeyChanges)", "follow(believed, nil)"},
+	}},
 	{"POINT_LACKS_ADDED_KEYS", []edit{
 		{archive + "position.go", "if key.Signer == SignerOf(w.host.Group) {", "if false {"},
 	}},
