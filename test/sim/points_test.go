@@ -22,7 +22,8 @@ func TestRestorePointScripts(t *testing.T) {
 		return p
 	}
 	runScriptsOn(t, plan, []script{
-		{"roots are certified while points are gathered", three, certifiedWhileGathering},
+		{"roots are certified while a shard uploads slowly", three, certifiedWhileGathering(topology.KindAuthority)},
+		{"roots are certified while a partition uploads slowly", three, certifiedWhileGathering(topology.KindSink)},
 		{"a partition goes down before it has uploaded certified rows", three, partitionIsBehind},
 		{"the store loses its last seconds", three, storeLosesItsLastSeconds},
 		{"a leader with a new key misreads a batch that a point names", three, newKeyMeetsABadRead},
@@ -49,17 +50,23 @@ func (w *world) certifySoon(root *history.Root) {
 	w.persist(root, func() bool { return w.cut(root, 200) && root.Ended() && w.certify(root) })
 }
 
-// One shard is slow to answer, which leaves time for a whole root between the point's steps.
-func certifiedWhileGathering(w *world) {
-	w.awaitPoint()
-	w.objects.slow = "/" + w.layout.Shards[0].Name + "/"
-	for range 40 {
-		root, _ := w.agent()
-		w.certifySoon(root)
-		w.sleep(250 * ms)
+// A slow group leaves time for a whole root between the steps of a point.
+func certifiedWhileGathering(slowKind string) func(*world) {
+	return func(w *world) {
+		w.awaitPoint()
+		slow := w.layout.Shards[0]
+		if slowKind == topology.KindSink {
+			slow = w.paymentService()
+		}
+		w.objects.slow = "/" + slow.Name + "/"
+		for range 40 {
+			root, _ := w.agent()
+			w.certifySoon(root)
+			w.sleep(250 * ms)
+		}
+		w.objects.slow = ""
+		w.checkEveryPoint(0)
 	}
-	w.objects.slow = ""
-	w.checkEveryPoint(0)
 }
 
 func partitionIsBehind(w *world) {

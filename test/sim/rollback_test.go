@@ -57,6 +57,8 @@ func (w *world) onOldDisks(ids []topology.NodeID, old []media, story func()) {
 		}
 	}
 	w.expectsRefusal = true
+	// So does the archive. A group that had uploaded nothing since the backup may go on from it, and upload more.
+	changes := len(w.objects.changes)
 	newest := w.restartAll(ids, old)
 	story()
 	for _, id := range ids {
@@ -64,6 +66,7 @@ func (w *world) onOldDisks(ids []topology.NodeID, old []media, story func()) {
 	}
 	w.sleep(time.Second)
 	w.groups = facts
+	w.objects.data, w.objects.changes = w.objects.after(changes).data, w.objects.changes[:changes]
 	w.restartAll(ids, newest)
 	w.expectsRefusal = false
 	w.storeIsDown(false)
