@@ -15,7 +15,9 @@ import (
 // heartbeatInterval keeps a holder's silence under the second after which the sink may call a resolver.
 const heartbeatInterval = 300 * time.Millisecond
 
-var errWaiting = reason.InProgress.Errorf("an earlier call with this key is still waiting for the sink; try again")
+// errWaiting claims no open attempt, since the earlier call may be a replay of a key that is settled.
+var errWaiting = reason.OutcomeUnknown.Errorf(
+	"the sink has not yet answered an earlier call with this key; try again with the same key")
 
 // heartbeat looks after the jobs that stay at one step from one beat to the next. One timer serves them all, and a
 // quick job never meets it. It checks the permits of slow acts, in one batch, which tells the sink that their holder

@@ -136,7 +136,7 @@ func TestARetryOfAnEffectThatWaitsForTheSinkDoesNotReachIt(t *testing.T) {
 		}
 		do(effect)
 		time.Sleep(time.Second)
-		if _, err := g.Do(t.Context(), effect, upstream); !errors.Is(err, reason.InProgress) {
+		if _, err := g.Do(t.Context(), effect, upstream); !errors.Is(err, reason.OutcomeUnknown) {
 			t.Errorf("the retry got %v", err)
 		}
 		// Only the sink can tell which of two payloads came first.
@@ -147,7 +147,7 @@ func TestARetryOfAnEffectThatWaitsForTheSinkDoesNotReachIt(t *testing.T) {
 		}
 		close(sink.stalled)
 		calling.Wait()
-		if _, err := g.Do(t.Context(), effect, upstream); errors.Is(err, reason.InProgress) {
+		if _, err := g.Do(t.Context(), effect, upstream); errors.Is(err, reason.OutcomeUnknown) {
 			t.Errorf("a retry after the end got %v", err)
 		}
 	})
