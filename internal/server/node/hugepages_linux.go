@@ -38,24 +38,30 @@ func useHugePages(ctx context.Context) error {
 	if err := unix.Sysinfo(&system); err != nil {
 		return err
 	}
-	defer debug.FreeOSMemory()
-	blocks := make([][]byte, min(int64(system.Totalram)*int64(system.Unit)/2, maxHugeHeap)/hugeBlock)
+	pages, err := markBlocks(min(int64(system.Totalram)*int64(system.Unit)/2, maxHugeHeap) / hugeBlock)
+	// Until they are freed the blocks count as heap, and touchAhead would touch them all.
+	debug.FreeOSMemory()
+	if err == nil && os.Getenv("RF_NOTOUCH") == "" {
+		go touchAhead(ctx, pages)
+	}
+	return err
+}
+
+// markBlocks returns the addresses of the huge pages that it has asked for.
+func markBlocks(count int64) (pages []uintptr, _ error) {
+	blocks := make([][]byte, count)
 	for i := range blocks {
 		blocks[i] = make([]byte, hugeBlock)
 	}
-	pages := make([]uintptr, 0, len(blocks)*hugeBlock/hugePage)
 	for _, block := range blocks {
 		if err := unix.Madvise(block, unix.MADV_HUGEPAGE); err != nil {
-			return err
+			return nil, err
 		}
 		for at := 0; at < hugeBlock; at += hugePage {
 			pages = append(pages, uintptr(unsafe.Pointer(&block[at])))
 		}
 	}
-	if os.Getenv("RF_NOTOUCH") == "" {
-		go touchAhead(ctx, pages)
-	}
-	return nil
+	return pages, nil
 }
 
 // touchAhead has the kernel back the pages that the heap will grow into next. In a virtual machine the first touch
