@@ -80,12 +80,12 @@ func (a *activity) effect(row *ledger.Row) *apiv1.Effect {
 }
 
 func (a *activity) addOpen(p *permit) {
-	if !a.wants(p.admit.Carrier) {
+	if !a.wants(p.carrier) {
 		return
 	}
-	a.of(detached(p.admit.Carrier)).OpenPermits++
+	a.of(detached(p.carrier)).OpenPermits++
 	if len(a.Open) < OpenShown {
-		row := attemptRow(&p.admit, p.attempt, ident.Open, stamp{timeMs: p.timeMs})
+		row := attemptRow(p.admit(), p.attempt, ident.Open, stamp{timeMs: p.timeMs})
 		a.Open = append(a.Open, a.effect(&row))
 	}
 }

@@ -62,7 +62,7 @@ func (r *role) endDeclared(now replica.Instant) replica.Instant {
 	for _, p := range due[:min(len(due), maxExpiring)] {
 		outcome, reliesOn := p.declaredEnd(owner, now)
 		settle := Op{
-			Kind: Settle, Carrier: p.admit.Carrier, Layout: p.admit.Layout, Key: p.admit.Key, Attempt: p.attempt,
+			Kind: Settle, Carrier: p.carrier, Layout: p.admit().Layout, Key: p.admit().Key, Attempt: p.attempt,
 			Outcome: outcome, Declaration: []byte(reliesOn),
 		}
 		ops = settle.Append(ops)
@@ -75,11 +75,11 @@ func (r *role) endDeclared(now replica.Instant) replica.Instant {
 // declaredEnd returns the outcome that the declarations give a permit now, and the one relied on, or ident.Open.
 // A declaration that was made after the holder stopped counts too.
 func (p *permit) declaredEnd(owner *apiv1.Declarations, now replica.Instant) (ident.Outcome, string) {
-	switch owner = declared.At(owner, codec.View(p.admit.VoidScope)); {
+	switch owner = declared.At(owner, codec.View(p.admit().VoidScope)); {
 	case owner == nil:
 	case p.laterNoEffects(owner) != "":
 		return ident.Read, p.laterNoEffects(owner)
-	case p.admit.Read && owner.ReadsHaveNoEffects:
+	case p.admit().Read && owner.ReadsHaveNoEffects:
 		return ident.Read, declared.Reads
 	case p.status == declared.Accepted && declared.IsFinal(owner, p.status):
 		return ident.Committed, declared.FinalStatus(p.status)
@@ -99,7 +99,7 @@ func (p *permit) timeLeft(owner *apiv1.Declarations, now replica.Instant) time.D
 // prospect returns, for a permit whose holder has stopped, the declaration that would end it,
 // and how much of the declared time is left.
 func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
-	owner, now := declared.At(r.declarations(), codec.View(p.admit.VoidScope)), r.leader.Now()
+	owner, now := declared.At(r.declarations(), codec.View(p.admit().VoidScope)), r.leader.Now()
 	if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
 		return "", uint64(expiryInterval.Milliseconds())
 	}
@@ -108,7 +108,7 @@ func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
 	}
 	switch {
 	case owner != r.declarations(): // A new declaration would be about another upstream.
-	case p.admit.Read:
+	case p.admit().Read:
 		wouldEnd = declared.Reads
 	case p.isJob(): // Its 202 is known not to be final.
 	case p.status != 0:

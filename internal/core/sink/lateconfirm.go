@@ -16,7 +16,7 @@ const confirmLateFor = 200 * time.Millisecond
 
 func (r *role) expectLateConfirmations(unconfirmed [][]byte) {
 	for _, key := range unconfirmed {
-		if len(r.permits.byRoot[viewRoot(key)]) > 0 {
+		if len(r.permits.byRoot.of(viewRoot(key))) > 0 {
 			r.unconfirmed[ident.Root(key)] = r.leader.Now() + confirmLateFor
 		}
 	}

@@ -27,7 +27,7 @@ func (m *machine) leafSource(root ident.Root) leafSource {
 	rows.Retire()
 	source := leafSource{root, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil}
 	for _, p := range m.permits.ofRoot(root) {
-		permit := &leafv1.OpenPermit{Carrier: p.admit.Carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
+		permit := &leafv1.OpenPermit{Carrier: p.carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
 		source.open = append(source.open, permit)
 	}
 	return source

@@ -131,7 +131,7 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 	}
 	if query.dueOnly {
 		for root := range r.permits.awaited {
-			consider(r.permits.byRoot[root])
+			consider(r.permits.byRoot.of(root))
 		}
 		for _, p := range r.neglectedPermits(now) {
 			if !r.permits.awaited[p.root] {
@@ -139,7 +139,7 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 			}
 		}
 	} else {
-		for _, open := range r.permits.byRoot {
+		for _, open := range r.permits.byRoot.all() {
 			consider(open)
 		}
 	}
@@ -157,8 +157,9 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 }
 
 func (q *listQuery) selects(p *permit) bool {
-	return p.attempt > q.after && (p.admit.Voidable || !q.voidableOnly) &&
-		strings.HasPrefix(codec.View(p.admit.Holder), q.holderPrefix)
+	admit := p.admit()
+	return p.attempt > q.after && (admit.Voidable || !q.voidableOnly) &&
+		strings.HasPrefix(codec.View(admit.Holder), q.holderPrefix)
 }
 
 // neglectedPermits searches only now and then, since every fence makes the resolvers list.
@@ -187,18 +188,19 @@ func (r *role) neglected(p *permit, now moment) bool {
 // describe spells a guard's permit so that Settle refuses it, since that guard may still be sending.
 // Only the lists of a resolver and of a dead holder's successor have it as it was admitted.
 func (r *role) describe(p *permit, now moment, query listQuery) *apiv1.Permit {
+	admit := p.admit()
 	forPeople := !query.voidableOnly && query.holderPrefix == ""
 	id := permitid.ID{
 		Cluster: r.names.Cluster, Service: r.names.Group.Service, Layout: r.names.Group.Layout,
-		Carrier: p.admit.Carrier, Key: p.admit.Key, Attempt: p.attempt,
-		Listed: forPeople && strings.HasSuffix(codec.View(p.admit.Holder), ident.GuardMark),
+		Carrier: p.carrier, Key: admit.Key, Attempt: p.attempt,
+		Listed: forPeople && strings.HasSuffix(codec.View(admit.Holder), ident.GuardMark),
 	}
 	out := &apiv1.Permit{
 		Permit: id.String(), AttemptId: r.names.AttemptID(p.attempt), Service: id.Service,
 		Carrier: id.Carrier.String(), Key: string(id.Key), Root: p.root.Name(), Epoch: p.root.Epoch(),
-		Holder: string(p.admit.Holder), Operation: string(p.admit.Operation), PayloadDigest: p.admit.PayloadDigest,
+		Holder: string(admit.Holder), Operation: string(admit.Operation), PayloadDigest: admit.PayloadDigest,
 		AgeMs: uint64(p.age(now.wall).Milliseconds()), Fenced: r.fenced(p.root), Overdue: r.silence(p, now) >= OverdueAfter,
-		Voidable: p.admit.Voidable, VoidScope: string(p.admit.VoidScope), HolderState: r.holderState(p),
+		Voidable: admit.Voidable, VoidScope: string(admit.VoidScope), HolderState: r.holderState(p),
 		Suspended: p.suspended,
 	}
 	if p.stop != nil {

@@ -15,21 +15,21 @@ import (
 // A call that the service's owner has declared to have no effects holds no revoke. Its Admit names that declaration,
 // so what follows depends on the log alone. No Admit before version 4 names one.
 
-func (p *permit) hasNoEffects() bool { return len(p.admit.Declaration) > 0 }
+func (p *permit) hasNoEffects() bool { return p.noEffects }
 
 // fileReads ends such calls of a root, in the entry that fences or suspends it. So no row follows a signed leaf,
 // and the fence is confirmed at once. It comes before the fence is set, since the entry reports the root itself.
 func (m *machine) fileReads(root ident.Root) {
 	var reads []*permit
-	for _, p := range m.permits.byRoot[root] {
+	for _, p := range m.permits.byRoot.of(root) {
 		if p.hasNoEffects() {
 			reads = append(reads, p)
 		}
 	}
 	slices.SortFunc(reads, byAttempt)
 	for _, p := range reads {
-		row := attemptRow(&p.admit, p.attempt, ident.Read, stamp{timeMs: p.timeMs})
-		row.Declaration = p.admit.Declaration
+		row := attemptRow(p.admit(), p.attempt, ident.Read, stamp{timeMs: p.timeMs})
+		row.Declaration = p.admit().Declaration
 		freeIfUnanswered(&row)
 		m.permits.close(p)
 		m.ledger.Root(root).Append(&row)
@@ -44,7 +44,7 @@ func (p *permit) asRead(op *Op) *Op {
 		return op
 	}
 	read := *op
-	read.Outcome, read.Declaration, read.ExternalRef = ident.Read, p.admit.Declaration, nil
+	read.Outcome, read.Declaration, read.ExternalRef = ident.Read, p.admit().Declaration, nil
 	if op.Outcome == ident.Unknown {
 		read.Payload = nil
 	}
@@ -74,12 +74,12 @@ func (m *machine) releaseUnused(op *Op) {
 func (p *permit) laterNoEffects(owner *apiv1.Declarations) string {
 	// A guard shortens a long operation, by up to one character more than it must.
 	const longestCharacter = 4
-	operation := codec.View(p.admit.Operation)
+	operation := codec.View(p.admit().Operation)
 	if len(owner.GetNoEffects()) == 0 || len(operation) > limits.Operation-longestCharacter {
 		return ""
 	}
 	// The gateway's operation is the tool's name, and only its tools' calls are voidable.
-	if p.admit.Voidable && !callpattern.IsRequest(operation) {
+	if p.admit().Voidable && !callpattern.IsRequest(operation) {
 		operation = callpattern.ToolPrefix + operation
 	}
 	return declared.NoEffects(owner, operation)

@@ -21,9 +21,13 @@ type permit struct {
 	attempt uint64
 	root    ident.Root
 	timeMs  int64
-	// admit is the operation that opened it. It points into encoded.
-	admit   Op
+	// encoded is the operation that opened it, into which carrier and key point.
 	encoded []byte
+	carrier ident.Carrier
+	key     string
+	// hash and sameHash are permits.byEffect's.
+	hash     uint64
+	sameHash *permit
 	// position is its place in permits.byRoot, and slot that in permits.order.
 	position, slot int
 	// stop is the operation that said that the holder has stopped sending, or nil. It points into encodedStop.
@@ -34,6 +38,8 @@ type permit struct {
 	// fencedBytes is what it adds to permits.fencedBytes.
 	fencedBytes int
 	closed      bool
+	// exclusive and noEffects repeat what its admission says.
+	exclusive, noEffects bool
 	// suspended says that its root is.
 	suspended bool
 
@@ -47,12 +53,22 @@ type permit struct {
 	seenAt replica.Instant
 }
 
+// admit returns the operation that opened it.
+func (p *permit) admit() *Op { return p.readAdmit(new(Op)) }
+
+func (p *permit) readAdmit(op *Op) *Op {
+	if !op.Decode(&codec.Reader{Rest: p.encoded}) {
+		panic("sink: a permit holds a malformed operation")
+	}
+	return op
+}
+
 // isFenced reports whether its root is fenced, and is false for nil.
 func (p *permit) isFenced() bool { return p != nil && p.fencedBytes > 0 }
 
 // row describes a permit whose holder has stopped.
 func (p *permit) row() ledger.Row {
-	row := attemptRow(&p.admit, p.attempt, ident.Open, stamp{timeMs: p.timeMs})
+	row := attemptRow(p.admit(), p.attempt, ident.Open, stamp{timeMs: p.timeMs})
 	row.Result, row.ExternalRef = p.stop.Payload, p.publicRef()
 	return row
 }
@@ -61,7 +77,7 @@ func (p *permit) publicRef() []byte { return []byte(externalref.Public(string(p.
 
 // isJob reports that the permit waits for a job, which the proxy follows to its end.
 func (p *permit) isJob() bool {
-	return p.stop != nil && p.admit.Voidable && bytes.HasPrefix(p.stop.ExternalRef, []byte(externalref.Job))
+	return p.stop != nil && p.admit().Voidable && bytes.HasPrefix(p.stop.ExternalRef, []byte(externalref.Job))
 }
 
 // Answers that open permits keep are stored with them, so they are bounded. The same
@@ -71,16 +87,11 @@ const (
 	maxKeptBytesRoot = 2 << 20
 )
 
-type effectID struct {
-	carrier ident.Carrier
-	key     string
-}
-
 // permits holds a partition's open permits. They are short-lived, so a checkpoint stores them all.
 type permits struct {
 	order    permitOrder
-	byEffect map[effectID]*permit
-	byRoot   map[ident.Root][]*permit
+	byEffect effectIndex
+	byRoot   *rootIndex
 	// awaited has the roots of byRoot that are fenced or suspended.
 	awaited map[ident.Root]bool
 	// fencedBytes is the part of bytes that fenced roots hold.
@@ -96,6 +107,8 @@ type permits struct {
 	newlyFenced bool
 	// closing has those that the last entry closed, which its results may still name. Later ones reuse the spare.
 	closing, spare []*permit
+	// noise keeps prefetching reads from being compiled away.
+	noise byte
 }
 
 // maxSpare is about what one entry opens.
@@ -110,7 +123,7 @@ func (ps *permits) recycle() {
 
 func loadPermits(records []*pb.PermitRecord) permits {
 	ps := permits{
-		byEffect: map[effectID]*permit{}, byRoot: map[ident.Root][]*permit{}, awaited: map[ident.Root]bool{},
+		byEffect: effectIndex{}, byRoot: new(rootIndex), awaited: map[ident.Root]bool{},
 		stopped: map[uint64]*permit{}, keptByRoot: map[ident.Root]int{}, unanswered: map[twinID]*permit{},
 	}
 	for _, r := range records {
@@ -122,36 +135,24 @@ func loadPermits(records []*pb.PermitRecord) permits {
 	return ps
 }
 
-func effectOf(carrier ident.Carrier, key []byte) effectID {
-	return effectID{carrier, codec.View(key)}
-}
-
 func (ps *permits) find(carrier ident.Carrier, key []byte) *permit {
-	return ps.byEffect[effectOf(carrier, key)]
+	return ps.byEffect.find(carrier, key)
 }
 
 // open copies the operation, so that a permit does not keep its whole entry alive.
-func (ps *permits) open(admit []byte, root ident.Root, attempt uint64, timeMs int64) (p *permit) {
-	if last := len(ps.spare) - 1; last >= 0 {
-		p, ps.spare = ps.spare[last], ps.spare[:last]
-		*p = permit{}
-	} else {
-		p = new(permit)
-	}
-	stored := storePermit(attempt, timeMs, root, admit)
+func (ps *permits) open(encoded []byte, root ident.Root, attempt uint64, timeMs int64) *permit {
+	p, stored := takeSpare(&ps.spare), storePermit(attempt, timeMs, root, encoded)
+	*p = permit{}
 	p.attempt, p.timeMs, p.root, p.encoded = stored.read()
+	admit := p.admit()
+	p.carrier, p.key, p.hash = admit.Carrier, codec.View(admit.Key), hashEffect(admit.Carrier, admit.Key)
+	if p.exclusive, p.noEffects = admit.Exclusive, len(admit.Declaration) > 0; p.exclusive {
+		ps.unanswered[twinOf(admit)] = p
+	}
 	ps.order.add(p, stored)
-	if !p.admit.Decode(&codec.Reader{Rest: p.encoded}) {
-		panic("sink: a permit holds a malformed operation")
-	}
-	ps.byEffect[effectOf(p.admit.Carrier, p.admit.Key)] = p
-	if p.admit.Exclusive {
-		ps.unanswered[twinOf(&p.admit)] = p
-	}
+	ps.byEffect.add(p)
+	ps.byRoot.add(p)
 	ps.bytes += len(p.root) + len(p.encoded)
-	open := ps.byRoot[p.root]
-	p.position = len(open)
-	ps.byRoot[p.root] = append(open, p)
 	return p
 }
 
@@ -195,9 +196,9 @@ func (ps *permits) countStop(p *permit, sign int) {
 
 // noteFence takes the root's permits out of what live roots share. It may be repeated.
 func (ps *permits) noteFence(root ident.Root) {
-	for _, p := range ps.byRoot[root] {
+	for _, p := range ps.byRoot.of(root) {
 		ps.awaited[p.root] = true
-		ps.newlyFenced = ps.newlyFenced || p.admit.Voidable
+		ps.newlyFenced = ps.newlyFenced || p.admit().Voidable
 		if p.fencedBytes == 0 {
 			p.fencedBytes = len(p.root) + len(p.encoded)
 			if p.stop != nil {
@@ -211,7 +212,7 @@ func (ps *permits) noteFence(root ident.Root) {
 // close removes the permit, and reports whether it was its root's last.
 func (ps *permits) close(p *permit) (last bool) {
 	p.closed, ps.closing = true, append(ps.closing, p)
-	delete(ps.byEffect, effectOf(p.admit.Carrier, p.admit.Key))
+	ps.byEffect.remove(p)
 	ps.order.remove(p)
 	ps.admitTwins(p)
 	ps.bytes -= len(p.root) + len(p.encoded)
@@ -220,21 +221,14 @@ func (ps *permits) close(p *permit) (last bool) {
 		delete(ps.stopped, p.attempt)
 		ps.countStop(p, -1)
 	}
-	open := ps.byRoot[p.root]
-	end := len(open) - 1
-	if end == 0 {
-		delete(ps.byRoot, p.root)
+	if last = ps.byRoot.remove(p); last {
 		delete(ps.awaited, p.root)
-		return true
 	}
-	open[end].position = p.position
-	open[p.position], open[end] = open[end], nil
-	ps.byRoot[p.root] = open[:end]
-	return false
+	return last
 }
 
 func byAttempt(a, b *permit) int { return cmp.Compare(a.attempt, b.attempt) }
 
 func (ps *permits) ofRoot(root ident.Root) []*permit {
-	return slices.SortedFunc(slices.Values(ps.byRoot[root]), byAttempt)
+	return slices.SortedFunc(slices.Values(ps.byRoot.of(root)), byAttempt)
 }

@@ -55,7 +55,7 @@ func (r *role) oldPermits(now moment) iter.Seq[*permit] {
 func (r *role) gauges() *pb.Gauges {
 	age, current := r.view.age(r.leader.Now())
 	g := &pb.Gauges{
-		ViewCurrent: current, ViewAgeMs: uint64(age.Milliseconds()), OpenPermits: uint64(len(r.permits.byEffect)),
+		ViewCurrent: current, ViewAgeMs: uint64(age.Milliseconds()), OpenPermits: uint64(r.permits.order.open),
 		LedgerRows: r.ledger.Rows(),
 	}
 	now := r.moment()

@@ -105,7 +105,7 @@ func (r *role) recall(op *Op, w *waitingOp, s carrierRoots) (status Status, need
 
 // hasRoomForPermit estimates the root's other permits at this one's size. That matters only to a root near its share.
 func (r *role) hasRoomForPermit(root ident.Root, size int) bool {
-	own := len(r.permits.byRoot[root]) + r.reserved.byRoot[root]
+	own := len(r.permits.byRoot.of(root)) + r.reserved.byRoot[root]
 	used := r.permits.bytes + r.reserved.bytes
 	return own < maxOpenPermitsRoot && share.Fits(size, own*size, used, maxPermitBytes) &&
 		share.Fits(size, own*size, used-r.permits.fencedBytes, maxPermitBytes/2)

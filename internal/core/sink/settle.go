@@ -23,7 +23,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 		return Recorded
 	}
 	row := &m.row
-	*row = attemptRow(&open.admit, open.attempt, op.Outcome, at)
+	*row = attemptRow(open.admit(), open.attempt, op.Outcome, at)
 	if open.stop != nil && !op.Outcome.FreesKey() {
 		row.Result, row.ExternalRef = open.stop.Payload, open.publicRef()
 	}
@@ -91,7 +91,7 @@ func (m *machine) giveUp(op *Op, s carrierRoots, known Status, at stamp, out *ap
 	switch {
 	case known == Permitted:
 		open := m.permits.find(op.Carrier, op.Key)
-		row := attemptRow(&open.admit, open.attempt, ident.Failed, at)
+		row := attemptRow(open.admit(), open.attempt, ident.Failed, at)
 		return m.close(s, open, &row, out)
 	case m.result.Row.Outcome != 0: // The key or the holder is spent already.
 		return known

@@ -27,7 +27,10 @@ func (ps *permits) awaitsTwin(admit *Op) bool {
 
 // admitTwins is for a permit that has its upstream's answer, or has closed.
 func (ps *permits) admitTwins(p *permit) {
-	if p.admit.Exclusive && ps.unanswered[twinOf(&p.admit)] == p {
-		delete(ps.unanswered, twinOf(&p.admit))
+	if !p.exclusive {
+		return
+	}
+	if twin := twinOf(p.admit()); ps.unanswered[twin] == p {
+		delete(ps.unanswered, twin)
 	}
 }
