@@ -2,10 +2,8 @@ package client
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,18 +17,14 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-var maxLinger = func() time.Duration {
-	if n, err := strconv.Atoi(os.Getenv("RF_LINGER")); err == nil {
-		return time.Duration(n) * time.Microsecond
-	}
-	return 2 * time.Millisecond
-}()
-
 const (
 	// A message costs as much as a hundred of the calls in it. So while earlier calls are unanswered,
-	// a batch follows the last by lingerPerCall for each call in that, up to maxLinger.
+	// a batch follows the last by lingerPerCall for each call in that, up to the client's longest linger.
 	// A blocked caller cannot fill the batch by sending more, so its call does not linger.
 	lingerPerCall = 400 * time.Microsecond
+	// That is lingerPerNode for each node that it sends effects to, within these bounds.
+	// So a busy client begins about as many rounds in either layout.
+	lingerPerNode, minLongest, maxLinger = time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond
 	// A batch also lingers for this part of the time that answers take. A fleet's many thin streams
 	// would otherwise send a message for nearly every call, and the more so the busier the network is.
 	lingerParts = 4
@@ -73,7 +67,9 @@ func (n *node) batcherFor(g *group) *batcher {
 		b := &batcher{client: g.client, node: n, spawns: spawns, ready: make(chan struct{}, 1)}
 		b.lanes.Store(new([]*lane))
 		n.batchers[spawns] = b
-		g.client.start(b.run)
+		if g.client.start(b.run); !spawns {
+			g.client.sinkNodes.Add(1)
+		}
 	}
 	return n.batchers[spawns]
 }
@@ -129,10 +125,20 @@ func (b *batcher) run() {
 			}
 		}
 		if next.calls > 0 {
-			nextAt = now + lingerAfter(next.calls, time.Duration(b.answerTime.Load()))
+			nextAt = b.nextBatch(now, next.calls)
 			_ = s.SendMsg(raw(next.message())) // a failure ends the stream, and the receiver hears why
 		}
 	}
+}
+
+// nextBatch lets busy batchers send at the same moments. The nodes' rounds then coincide, and share their syncs.
+func (b *batcher) nextBatch(now instant, calls int) instant {
+	linger := lingerAfter(calls, time.Duration(b.answerTime.Load()))
+	longest := min(max(time.Duration(b.client.sinkNodes.Load())*lingerPerNode, minLongest), maxLinger)
+	if linger < longest {
+		return now + min(linger, longest)
+	}
+	return (now + longest).Round(longest)
 }
 
 // lingerAfter returns how long the batch after one of that many calls waits for more.

@@ -18,8 +18,8 @@ func TestAThinStreamLingersOnlyWhileAnswersAreSlow(t *testing.T) {
 		took, want time.Duration
 	}{
 		{100, time.Millisecond, lingerPerCall},
-		{1, time.Minute, 500 * time.Microsecond},
-		{100, 4 * time.Millisecond, time.Millisecond},
+		{1, time.Minute, 800 * time.Microsecond},
+		{100, 12 * time.Millisecond, 3 * time.Millisecond},
 		{100, time.Second, maxLinger},
 		{30, time.Millisecond, lingerPerCall},
 	} {

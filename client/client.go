@@ -64,8 +64,10 @@ type Client struct {
 
 	routes atomic.Pointer[routes]
 	// watching is set while the watcher ticks. wake starts it again.
-	watching atomic.Bool
-	wake     chan struct{}
+	// sinkNodes counts the batchers of effects.
+	sinkNodes atomic.Int64
+	watching  atomic.Bool
+	wake      chan struct{}
 
 	// mapMu orders changes of routes and nodes. It is taken before any group's lock.
 	mapMu sync.Mutex

@@ -2,35 +2,23 @@ package host
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"runtime/pprof"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
 )
 
-func envd(name string, d time.Duration) time.Duration {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return time.Duration(n) * time.Microsecond
-	}
-	return d
-}
-
-var (
+const (
 	// Another runner is woken when the queue holds workPerRunner for each, or has not moved for that long.
 	// What turns have put out leaves after as long too, even if the queue is never empty.
-	workPerRunner = envd("RF_WORK", 500*time.Microsecond)
+	workPerRunner = 500 * time.Microsecond
 	// The next round begins gapPerCall after the last for each call in that but the first, up to maxGap.
 	// So a lone caller never waits, and many share each round's messages and syncs.
-	gapPerCall = 500 * time.Microsecond
-	maxGap     = envd("RF_GAP", 1500*time.Microsecond)
-)
-
-const (
+	// maxGap is a little less than a busy client's linger, so that its batch begins a round at once.
+	gapPerCall, maxGap = 500 * time.Microsecond, 2500 * time.Microsecond
 	// stuckAfter is when the timer looks at the queue, if nothing else does.
 	stuckAfter = 5 * time.Millisecond
 	// maxSleep keeps the arithmetic of an actor that never wants to wake within range.

@@ -13,31 +13,24 @@ const (
 	maxQueued     = replica.MaxFrame
 	frameOverhead = 64
 
-	// maxInline is the most that the caller of Flush encrypts and writes itself.
-	maxInline = 256 << 10
-
 	firstRetry = 10 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
 )
 
-// link is one lane to one node: a queue, and a goroutine that dials and makes the writes that may block.
-// The usual write is made by whoever flushes, which saves waking a thread.
+// link is one lane to one node: a queue, and the goroutine that dials and writes.
 type link struct {
 	route
 	transport *Transport
 	address   string
 	stop      context.CancelFunc
-	// handed makes the goroutine the writer, and heard says that the node has just dialled this one.
-	handed, heard chan struct{}
+	// filled says that the queue has frames to flush, and heard that the node has just dialled this one.
+	filled, heard chan struct{}
 
 	mu     sync.Mutex
 	queue  [][]byte
 	queued int
-	// writing says that there is a writer. It goes on until the queue is empty.
-	writing bool
 
-	// The rest belongs to the writer.
-	batch [][]byte
+	// The rest belongs to the goroutine.
 	conn  *outgoing
 	retry time.Duration
 }
@@ -45,7 +38,7 @@ type link struct {
 func (t *Transport) startLink(r route, address string) *link {
 	ctx, stop := context.WithCancel(t.ctx)
 	l := &link{
-		route: r, transport: t, address: address, stop: stop, handed: make(chan struct{}, 1),
+		route: r, transport: t, address: address, stop: stop, filled: make(chan struct{}, 1),
 		heard: make(chan struct{}, 1),
 	}
 	t.workers.Go(func() { l.run(ctx) })
@@ -78,58 +71,28 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-func (l *link) flush() {
-	l.mu.Lock()
-	taken, small := l.writing || l.queued == 0, l.queued <= maxInline
-	if l.writing = l.writing || !taken; !taken && small && l.connected() {
-		l.takeBatch()
-		l.mu.Unlock()
-		l.finishBatch(l.conn.write(l.batch, false))
-		l.mu.Lock()
-		l.writing = l.queued > 0 || l.connected() && l.conn.socket.unsent()
-	}
-	if l.writing && !taken {
-		signal(l.handed)
-	}
-	l.mu.Unlock()
-}
-
-// takeBatch needs the mutex.
-func (l *link) takeBatch() { l.batch, l.queue, l.queued = l.queue, l.batch[:0], 0 }
-
-func (l *link) finishBatch(sent bool) {
-	if !sent {
-		l.transport.dropped.Add(uint64(len(l.batch)))
-	}
-	clear(l.batch)
-}
-
 func (l *link) run(ctx context.Context) {
+	var batch [][]byte
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-l.handed:
+		case <-l.filled:
 		}
-		for more := true; more && ctx.Err() == nil; {
-			l.mu.Lock()
-			l.takeBatch()
-			l.mu.Unlock()
-			l.finishBatch(l.connect(ctx) && l.conn.write(l.batch, true))
-			l.mu.Lock()
-			more = l.queued > 0
-			l.writing = more
-			l.mu.Unlock()
+		l.mu.Lock()
+		batch, l.queue, l.queued = l.queue, batch[:0], 0
+		l.mu.Unlock()
+		if !l.connect(ctx) || l.conn.write(batch) != nil {
+			l.transport.dropped.Add(uint64(len(batch)))
 		}
+		clear(batch)
 	}
 }
-
-func (l *link) connected() bool { return l.conn != nil && !l.conn.broken.Load() }
 
 // connect makes sure of a connection. After a failure it waits a little, while
 // new frames queue, unless the node shows meanwhile that it is back.
 func (l *link) connect(ctx context.Context) bool {
-	if l.connected() {
+	if l.conn != nil && !l.conn.broken.Load() {
 		return true
 	}
 	t := l.transport

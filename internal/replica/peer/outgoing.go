@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -27,8 +26,8 @@ const (
 	lengthSize = 4
 	// recordSize is the most that one TLS record holds.
 	recordSize = 16 << 10
-	// socketBuffer is about the most that one system call reads or writes.
-	socketBuffer = 128 << 10
+	// socketBuffer is the most that one system call reads or writes.
+	socketBuffer = 64 << 10
 	// maxProxyReply bounds a proxy's answer to CONNECT.
 	maxProxyReply = 16 << 10
 )
@@ -41,6 +40,19 @@ type outgoing struct {
 	frames *bufio.Writer
 	sent   *atomic.Uint64
 	broken atomic.Bool
+}
+
+// corked is a socket that holds its writes until a flush, once it has a buffer.
+type corked struct {
+	net.Conn
+	buffer *bufio.Writer
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	if c.buffer == nil {
+		return c.Conn.Write(p)
+	}
+	return c.buffer.Write(p)
 }
 
 // dial returns a connection that the node has accepted. It closes when ctx ends.
@@ -61,14 +73,14 @@ func (t *Transport) dial(ctx context.Context, to topology.NodeID, address string
 		err = t.introduce(out, to, address)
 	}
 	if err == nil {
-		err = errors.Join(socket.SetDeadline(time.Time{}), out.socket.cork())
+		err = socket.SetDeadline(time.Time{})
 	}
 	if err != nil {
 		forget()
 		out.close()
 		return nil, err
 	}
-	out.frames = bufio.NewWriterSize(out.tls, recordSize)
+	out.socket.buffer, out.frames = bufio.NewWriterSize(socket, socketBuffer), bufio.NewWriterSize(out.tls, recordSize)
 	t.workers.Go(func() {
 		defer forget()
 		out.watch()
@@ -133,10 +145,8 @@ func (o *outgoing) watch() {
 	}
 }
 
-// write reports whether the connection has taken the frames. Unless it may block, some may stay unsent until the next.
-func (o *outgoing) write(frames [][]byte, mayBlock bool) bool {
+func (o *outgoing) write(frames [][]byte) error {
 	size := 0
-	o.socket.mayBlock = mayBlock
 	for _, frame := range frames {
 		// A bufio.Writer keeps its first error, so Flush reports these.
 		_, _ = o.frames.Write(binary.BigEndian.AppendUint32(o.frames.AvailableBuffer(), uint32(len(frame))))
@@ -145,14 +155,14 @@ func (o *outgoing) write(frames [][]byte, mayBlock bool) bool {
 	}
 	err := o.frames.Flush()
 	if err == nil {
-		err = o.socket.flush()
+		err = o.socket.buffer.Flush()
 	}
 	if err != nil {
 		o.close()
-		return false
+		return err
 	}
 	o.sent.Add(uint64(size))
-	return true
+	return nil
 }
 
 func (o *outgoing) close() {

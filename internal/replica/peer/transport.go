@@ -127,14 +127,12 @@ func (t *Transport) Queue(to topology.NodeID, lane replica.Lane, frame []byte) {
 
 // Flush sends the queued frames, those of each link in one write. It never blocks.
 func (t *Transport) Flush() {
-	var room [16]*link
 	t.filling.Lock()
-	filled := append(room[:0], t.filled...)
-	t.filled = t.filled[:0]
-	t.filling.Unlock()
-	for _, l := range filled {
-		l.flush()
+	defer t.filling.Unlock()
+	for _, l := range t.filled {
+		signal(l.filled)
 	}
+	t.filled = t.filled[:0]
 }
 
 // addLink returns nil if the map has no address for the node, or the Transport is closed.

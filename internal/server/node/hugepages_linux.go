@@ -41,7 +41,7 @@ func useHugePages(ctx context.Context) error {
 	pages, err := markBlocks(min(int64(system.Totalram)*int64(system.Unit)/2, maxHugeHeap) / hugeBlock)
 	// Until they are freed the blocks count as heap, and touchAhead would touch them all.
 	debug.FreeOSMemory()
-	if err == nil && os.Getenv("RF_NOTOUCH") == "" {
+	if err == nil {
 		go touchAhead(ctx, pages)
 	}
 	return err

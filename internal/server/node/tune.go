@@ -27,7 +27,7 @@ const (
 // tune applies the settings that the environment does not override, until ctx ends.
 func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 	settings := c.Runtime
-	if settings.HugePages && os.Getenv("RF_NOHUGE") == "" {
+	if settings.HugePages {
 		if err := useHugePages(ctx); err != nil {
 			log.Warn("running without huge pages, which costs more CPU", "error", err)
 		}
