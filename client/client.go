@@ -63,11 +63,11 @@ type Client struct {
 	end  context.CancelFunc
 
 	routes atomic.Pointer[routes]
-	// watching is set while the watcher ticks. wake starts it again.
 	// sinkNodes counts the batchers of effects.
 	sinkNodes atomic.Int64
-	watching  atomic.Bool
-	wake      chan struct{}
+	// watching is set while the watcher ticks. wake starts it again.
+	watching atomic.Bool
+	wake     chan struct{}
 
 	// mapMu orders changes of routes and nodes. It is taken before any group's lock.
 	mapMu sync.Mutex

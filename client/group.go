@@ -49,8 +49,9 @@ type group struct {
 	// learntAt is when the leader was last set, and replacedAt when it last took another's place.
 	learntAt, replacedAt instant
 	answeredAt           instant
-	// used and troubled say what has happened since the last sweep.
-	used, troubled bool
+	// used and troubled say what has happened since the last sweep. used may be read without the lock.
+	used     atomic.Bool
+	troubled bool
 
 	retries retryBudget
 	lanes   map[*node]*lane
@@ -168,7 +169,9 @@ func (g *group) release(calls, bytes int) {
 
 func (g *group) dispatchArrivals(now instant) {
 	g.arrivals.drain(func(c *call) {
-		g.used = true
+		if !g.used.Load() {
+			g.used.Store(true)
+		}
 		g.dispatch(c, now)
 	})
 }
@@ -265,15 +268,16 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 }
 
 // sweep ends, moves and retries the calls that are due for it. It returns whether
-// the group is in use, the nodes that should be asked whether they are alive and who
+// one has waited for a tick, the nodes that should be asked whether they are alive and who
 // leads, and how long it held the lock.
-func (g *group) sweep() (inUse bool, doubted []*node, held time.Duration) {
+func (g *group) sweep() (late bool, doubted []*node, held time.Duration) {
 	var out endings
 	g.mu.Lock()
 	now := g.client.now()
 	g.dispatchArrivals(now)
 	stalled := g.troubled
 	for c := range g.calls.all() {
+		late = late || now-c.began > tick || c.retryAt != 0
 		if now-c.began > stallAfter {
 			stalled = true
 			if c.node != nil && c.node != c.pinned && now-instant(c.node.heard.Load()) > stallAfter &&
@@ -286,17 +290,17 @@ func (g *group) sweep() (inUse bool, doubted []*node, held time.Duration) {
 	for _, l := range g.lanes {
 		l.dropEnded()
 	}
-	inUse = g.used || g.calls.len() > 0
+	inUse := g.used.Swap(false) || g.calls.len() > 0
 	if stalled && (g.answeredAt == 0 || now-g.answeredAt > stallAfter) {
 		doubted = append(doubted, g.members...)
 	} else if inUse && g.leader != nil && g.leader.suspect.Load() {
 		doubted = append(doubted, g.leader)
 	}
-	g.used, g.troubled = false, false
+	g.troubled = false
 	held = g.client.now() - now
 	g.mu.Unlock()
 	g.deliver(out)
-	return inUse, doubted, held
+	return late, doubted, held
 }
 
 // sweepCall may register the call again. If the sweep then meets it again, it finds nothing to do.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,9 +30,11 @@ const (
 type routes struct {
 	*topology.Map
 	groups map[topology.GroupID]*group
-	byID   map[topology.NodeID]*node
-	byName map[string]*node
-	all    []*node
+	// watched has the same groups, for the watcher.
+	watched []*group
+	byID    map[topology.NodeID]*node
+	byName  map[string]*node
+	all     []*node
 	// unlisted has the URLs that the client was given and the map lacks, such as a forwarded port.
 	unlisted []*node
 	// hosts has the nodes that hold a shard.
@@ -139,8 +142,11 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	// The call needs no key, but a node keeps a connection that has shown one.
 	key, _ := metadata.FromOutgoingContext(c.life)
 	ctx = metadata.NewOutgoingContext(ctx, key)
-	askedAt := c.now()
-	answer, err := apiv1.NewClusterClient(n.keyedConn(ctx)).GetMap(ctx, &apiv1.GetMapRequest{})
+	askedAt, request := c.now(), &apiv1.GetMapRequest{}
+	if known := c.routes.Load(); known != nil && known.ClusterVersion() >= topology.FourthVersion {
+		request.KnownVersion = known.Proto.Version
+	}
+	answer, err := apiv1.NewClusterClient(n.keyedConn(ctx)).GetMap(ctx, request)
 	if err != nil {
 		return reason.Unavailable.Errorf("%s did not answer (%s); %s", n.url, messageOf(rpc.FromGRPC(err)),
 			whatToCheck(n.url))
@@ -200,7 +206,7 @@ func (c *Client) adopt(p *apiv1.ClusterMap) (*routes, error) {
 		r.groups[listed.ID].setMembers(r.members(listed))
 	}
 	r.unlisted = slices.DeleteFunc(slices.Clone(c.seeds), func(n *node) bool { return slices.Contains(r.all, n) })
-	r.hosts = r.members(r.Shards...)
+	r.hosts, r.watched = r.members(r.Shards...), slices.Collect(maps.Values(r.groups))
 	c.routes.Store(r)
 	return r, nil
 }

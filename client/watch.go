@@ -1,14 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
-	// tick is how soon a retry, a timeout or an ended context is noticed.
-	tick = 10 * time.Millisecond
+	// tick is how soon a retry, a timeout or an ended context is noticed. While every call
+	// is answered within one, the watcher looks only every calmTick, since a fleet has thousands of clients.
+	tick, calmTick = 10 * time.Millisecond, 30 * time.Millisecond
 	// A group rests for sweepRest times as long as its last sweep held its lock,
 	// so that a long queue cannot starve the callers and answers that would shorten it.
 	sweepRest = 5
@@ -23,13 +25,13 @@ const (
 
 // watch is the one timer behind all calls. It sleeps while there are none.
 func (c *Client) watch() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
 	for refreshedAt := c.now(); ; {
 		select {
 		case <-c.life.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 		}
 		if now := c.now(); now-refreshedAt > refreshInterval {
 			known := slices.Concat(c.routes.Load().all, c.seeds)
@@ -38,16 +40,16 @@ func (c *Client) watch() {
 		}
 		// Clear the flag before the sweep. A call that arrives too late for the sweep then wakes the watcher again.
 		c.watching.Store(false)
-		if c.sweep() {
+		if next := c.sweep(); next > 0 {
 			c.watching.Store(true)
+			timer.Reset(next)
 			continue
 		}
-		ticker.Stop()
 		select {
 		case <-c.life.Done():
 		case <-c.wake:
 		}
-		ticker.Reset(tick)
+		timer.Reset(calmTick)
 	}
 }
 
@@ -60,17 +62,22 @@ func (c *Client) wakeWatcher() {
 	}
 }
 
-// sweep reports whether any group is in use.
-func (c *Client) sweep() (busy bool) {
-	for _, g := range c.routes.Load().groups {
-		now := c.now()
-		if now < g.restUntil {
-			busy = true
+// sweep returns how soon the next is due, or 0 if no group is in use.
+func (c *Client) sweep() (next time.Duration) {
+	for _, g := range c.routes.Load().watched {
+		if g.heldCalls.Load() == 0 && !g.used.Load() {
 			continue
 		}
-		inUse, doubted, held := g.sweep()
+		now := c.now()
+		if now < g.restUntil {
+			next = tick
+			continue
+		}
+		late, doubted, held := g.sweep()
 		g.restUntil = now + held + min(sweepRest*held, maxRest)
-		busy = busy || inUse
+		if next = cmp.Or(next, calmTick); late {
+			next = tick
+		}
 		for _, n := range doubted {
 			c.probe(n, now)
 		}
@@ -81,7 +88,7 @@ func (c *Client) sweep() (busy bool) {
 			}
 		}
 	}
-	return busy
+	return next
 }
 
 // probe asks a node who leads, which also shows that it is awake.

@@ -23,7 +23,10 @@ const (
 )
 
 type GetMapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the map that the caller has. If the node's is no newer, the answer's map has only
+	// its cluster's id and its version. From cluster version 4.
+	KnownVersion  uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -56,6 +59,13 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
 	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetMapRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
 }
 
 type GetMapResponse struct {
@@ -3114,8 +3124,9 @@ var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\x0f\n" +
-	"\rGetMapRequest\"\x91\x02\n" +
+	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"4\n" +
+	"\rGetMapRequest\x12#\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\x91\x02\n" +
 	"\x0eGetMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12C\n" +
 	"\aleaders\x18\x02 \x03(\v2).rootfence.v1.GetMapResponse.LeadersEntryR\aleaders\x12\x12\n" +

@@ -105,17 +105,20 @@ func (s *Server) Run(ctx context.Context) {
 }
 
 // GetMap implements apiv1.ClusterServer.
-func (s *Server) GetMap(context.Context, *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
+func (s *Server) GetMap(_ context.Context, request *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
 	m := s.config.Cache.Map()
 	reply := &apiv1.GetMapResponse{
-		Map:     proto.CloneOf(m.Proto),
-		Leaders: map[uint32]uint64{},
+		Map:     &apiv1.ClusterMap{ClusterId: m.Proto.ClusterId, Version: m.Proto.Version},
+		Leaders: make(map[uint32]uint64, len(m.Groups)),
 		Node:    uint64(s.config.Self),
 	}
-	for _, n := range reply.Map.Nodes {
-		n.PeerAddress = ""
+	if known := request.GetKnownVersion(); known == 0 || known < m.Proto.Version {
+		reply.Map = proto.CloneOf(m.Proto)
+		for _, n := range reply.Map.Nodes {
+			n.PeerAddress = ""
+		}
+		reply.Map.Groups, reply.AddedPartitions = topology.SplitAdded(reply.Map.Groups)
 	}
-	reply.Map.Groups, reply.AddedPartitions = topology.SplitAdded(reply.Map.Groups)
 	for _, g := range m.Groups {
 		if leader := s.config.Host.LeaderOf(g.ID); leader != 0 {
 			reply.Leaders[uint32(g.ID)] = uint64(leader)
