@@ -39,6 +39,7 @@ func (s *site) checkAdapters(ctx context.Context, duration time.Duration, cards 
 	background.Go(func() { errs[0] = s.injectFaults(ctx, cards, log) })
 	background.Go(func() { errs[1] = a.injectFaults(ctx, s, log) })
 	background.Go(func() { errs[3] = s.injectStoreFaults(ctx, log) })
+	background.Go(func() { a.moveDepot(ctx, s) })
 	background.Go(func() {
 		// The first tokens are made before the rotation begins.
 		sleep(ctx, duration/10)
@@ -73,12 +74,23 @@ func (s *adapterStory) play(ctx context.Context, handOver func()) {
 	defer stopTraffic()
 	first := s.random.below(len(temperaments))
 	for i, e := range []*epoch{a, a, a, a, b, foreign} {
-		if c := s.spawn(ctx, s.plan(e, nil)); c != nil {
+		child := s.plan(e, nil)
+		if s.random.oneIn(3) {
+			child.allow = agentsScope
+		}
+		c := s.spawn(ctx, child)
+		if c != nil && child.allow != nil && s.random.oneIn(2) {
+			c = s.inherit(ctx, c)
+		}
+		if c != nil {
 			outcomes := temperaments[(first+i)%len(temperaments)]
 			s.open.Go(func() { s.runAgent(ctx, traffic, c, outcomes) })
 		}
 	}
 	s.tryRoot(ctx, stranger, a, foreign, issuersStayApart, reason.Forbidden)
+	if s.random.oneIn(3) {
+		s.tryStopping(ctx, s.createKey(ctx, s.name+"-revoker", "revoker:"+stranger.name), b, foreign)
+	}
 	if s.random.oneIn(2) {
 		successor := s.createKey(ctx, s.name+"-successor", "issuer:"+owner.name)
 		s.revokeKey(ctx, owner)

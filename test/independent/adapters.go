@@ -53,7 +53,7 @@ func (a *adapters) start(ctx context.Context, s *site) error {
 		return err
 	}
 	frontURL, backURL := "http://"+a.frontAddress, "http://"+address(1)
-	if err := s.start(ctx, adapterSpec(frontURL, s.seed%2 == 0)); err != nil {
+	if err := s.start(ctx, s.adapterSpec(frontURL)); err != nil {
 		return err
 	}
 	self, err := os.Executable()
@@ -61,6 +61,10 @@ func (a *adapters) start(ctx context.Context, s *site) error {
 		return err
 	}
 	a.personsKey = s.createKey(ctx, person, "revoker").secret
+	s.insist(ctx, "limiting "+depot, func() error {
+		_, err := s.command(ctx, "service", "set", depot, "--allow", "POST /do/*", "--allow", "GET /do/*")
+		return err
+	})
 	servers := map[string][]string{
 		crm: {"--upstream", frontURL + "/mcp/" + crm}, files: {"--", self, stdioRole, backURL + "/mcp/" + files},
 	}
@@ -86,8 +90,8 @@ func (a *adapters) start(ctx context.Context, s *site) error {
 	return nil
 }
 
-func adapterSpec(upstreamURL string, colocate bool) local.Spec {
-	spec := local.Spec{Shards: 3, Partitions: 2, Colocate: colocate}
+func (s *site) adapterSpec(upstreamURL string) local.Spec {
+	spec := s.spec(2)
 	for _, name := range adapted {
 		service := local.Service{Name: name, External: true}
 		if isProxy(name) {
@@ -99,9 +103,11 @@ func adapterSpec(upstreamURL string, colocate bool) local.Spec {
 			service.Declarations = config.Declarations{
 				FinalStatuses: []int32{202, 500}, ReadsHaveNoEffects: true,
 				FinishedWithinMs: uint32(finishedWithin.Milliseconds()),
+				NoEffects:        []string{chatPattern}, NotProcessedStatuses: []int32{statusOverloaded},
 			}
 		case depot:
 			service.Resolver = upstreamURL + "/resolve"
+			service.Declarations.FinalStatuses = []int32{500}
 		}
 		spec.Services = append(spec.Services, service)
 	}

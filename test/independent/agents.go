@@ -34,11 +34,18 @@ func (s *adapterStory) runAgent(ctx, traffic context.Context, c *carrier, outcom
 		b := pick(s.random, slices.DeleteFunc(slices.Clone(behavioursOf[service]), func(b behaviour) bool {
 			return !slices.Contains(outcomes, b.outcome)
 		}))
+		r := &request{service: service, carrier: c, behaviour: b}
+		if c.isScoped() && (service == jobs || b.isRead && !isProxy(service)) {
+			continue
+		}
+		if (c.isScoped() || service == depot) && !b.noEffects && s.random.oneIn(8) {
+			r.outside = pick(s.random, callsOutsideScopes)
+		}
 		s.open.Go(func() {
 			if service == jobs {
 				s.enqueue(ctx, c, b)
 			} else {
-				s.makeRequest(ctx, &request{service: service, carrier: c, behaviour: b})
+				s.makeRequest(ctx, r)
 			}
 		})
 	}
@@ -71,10 +78,16 @@ func (s *adapterStory) makeRequest(ctx context.Context, r *request) {
 }
 
 func (r *request) asHTTP() (method, path, body string) {
-	if r.behaviour.isRead {
-		return http.MethodGet, "/do/" + r.id + "?v=1", ""
+	method, path, body = http.MethodPost, "/do/", `{"order": "`+r.id+`"}`
+	switch {
+	case r.outside != "":
+		method, path, _ = strings.Cut(r.outside, " ")
+	case r.behaviour.isRead:
+		method, body = http.MethodGet, ""
+	case r.behaviour.noEffects:
+		path = "/chat/"
 	}
-	return http.MethodPost, "/do/" + r.id + "?v=1", `{"order": "` + r.id + `"}`
+	return method, path + r.id + "?v=1", body
 }
 
 var answerPattern = regexp.MustCompile(answerPrefix + `\d+\.`)
@@ -96,7 +109,11 @@ func (s *adapterStory) send(ctx context.Context, r *request) *agentCall {
 	if !r.keyless {
 		call.Header.Set("Idempotency-Key", r.id)
 	}
-	response, err := sendOnce.Do(call)
+	sender := *sendOnce
+	if r.behaviour.name == endless {
+		sender.Timeout = 0 // Only a revoke or a fault ends it.
+	}
+	response, err := sender.Do(call)
 	if err == nil {
 		defer response.Body.Close()
 		var body []byte
@@ -129,7 +146,9 @@ func parseProxyAnswer(c *agentCall, response *http.Response, _ []byte) error {
 func toolRequest(ctx context.Context, url string, r *request, position int) (*http.Request, error) {
 	const version = "2026-07-28"
 	method, name, params := "tools/call", "do", fmt.Sprintf(`"name":"do","arguments":{"order":%q}`, r.id)
-	if r.behaviour.isRead {
+	if r.outside != "" {
+		name, params = otherTool, strings.Replace(params, name, otherTool, 1)
+	} else if r.behaviour.isRead {
 		method, name, params = "resources/read", "check:a", `"uri":"check:a"`
 	}
 	body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":{%s,"_meta":{"check/request":%q,"check/call":%d,

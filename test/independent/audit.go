@@ -26,21 +26,36 @@ func (s *site) cutPower(ctx context.Context) error {
 	return nil
 }
 
-// These stories are played after the faults.
-const storyWithoutStore, lastStory = 1 << 20, 1<<20 + 1
-
-// audit holds one story's ledger for each worker.
-func (s *site) audit(ctx context.Context, stories []*story) error {
-	alone := s.newStory(storyWithoutStore)
-	err := s.withoutStore(func() error {
-		if err := s.cutPower(ctx); err != nil {
-			return err
+// cutPowerInTurn restarts every node, and leaves two members of each group up all the time.
+func (s *site) cutPowerInTurn(ctx context.Context) error {
+	return each(s.tiers, func(t *tier) error {
+		for _, n := range t.members() {
+			s.kill(n)
+			if err := s.run(n); err != nil {
+				return err
+			}
+			s.awaitReady(ctx, t.members())
 		}
+		return nil
+	})
+}
+
+// These stories are played after the faults.
+const storyWithoutStore, firstDoomedStory = 1 << 20, 1<<20 + 1
+
+// audit returns what a restore must keep. It holds one story's ledger for each worker.
+func (s *site) audit(ctx context.Context, stories []*story) ([]keepsake, error) {
+	alone := s.newStory(storyWithoutStore)
+	if err := s.cutPower(ctx); err != nil {
+		return nil, err
+	}
+	err := s.withoutStore(func() error {
+		err := s.cutPowerInTurn(ctx)
 		alone.runOnce(ctx, alone.create(ctx, "a", "first"))
-		return ctx.Err()
+		return errors.Join(err, ctx.Err())
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	stories = append(stories, alone)
 	due := 0
@@ -75,10 +90,7 @@ func (s *site) audit(ctx context.Context, stories []*story) error {
 			return nil
 		}),
 	)
-	if err != nil || s.archive == nil {
-		return err
-	}
-	return s.checkRestore(ctx, kept)
+	return kept, err
 }
 
 // countOn gives each root of the story one more epoch. The services' counts then show what became of the last effects
@@ -164,7 +176,12 @@ func (s *story) exportLedger(ctx context.Context, e *epoch) {
 	}
 }
 
-func (s *story) readLedger(ctx context.Context, e *epoch) (rows []*apiv1.Receipt) {
+func (s *story) readLedger(ctx context.Context, e *epoch) []*apiv1.Receipt {
+	return s.readPages(ctx, e, func(*apiv1.ListAcceptancesResponse) {})
+}
+
+func (s *story) readPages(ctx context.Context, e *epoch,
+	see func(*apiv1.ListAcceptancesResponse)) (rows []*apiv1.Receipt) {
 	request := &apiv1.ListAcceptancesRequest{Root: e.root, Epoch: e.number}
 	for more := true; more; {
 		more = false
@@ -172,6 +189,7 @@ func (s *story) readLedger(ctx context.Context, e *epoch) (rows []*apiv1.Receipt
 			page, err := s.client.ListAcceptances(ctx, request)
 			if err == nil {
 				rows, request.PageToken = append(rows, page.Acceptances...), page.NextPageToken
+				see(page)
 				more = page.NextPageToken != ""
 			}
 			return err

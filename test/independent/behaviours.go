@@ -8,6 +8,7 @@ import (
 // The services behind adapters.
 const (
 	// shop is a proxy with no declaration and no resolver, bank has declarations, and depot a resolver.
+	// Depot is moved to other upstreams, and only its first has a declaration.
 	shop  = "shop"
 	bank  = "bank"
 	depot = "depot"
@@ -29,6 +30,11 @@ const (
 
 	declaredTime  = "finished-within=3s"
 	declaredReads = "reads-have-no-effects"
+	declared500   = "final-status=500"
+
+	chatPattern      = "POST /chat/*"
+	declaredChat     = "no-effects=" + chatPattern
+	statusOverloaded = 529
 )
 
 // landing is when a request has its effect.
@@ -55,6 +61,8 @@ type behaviour struct {
 	declaration, declared string
 	// started is an answer that the same key gets again while its permit is open.
 	started, isRead bool
+	// noEffects is for the calls that match chatPattern.
+	noEffects bool
 }
 
 // These have code of their own.
@@ -63,6 +71,7 @@ const (
 	unprovedEnd  = "a body that ends with its connection"
 	keyInUse     = "409 for a key in use"
 	lostSession  = "a lost session"
+	endless      = "a model's endless answer"
 	startsTask   = "a task"
 	resultIsLost = "a worker that lost its result"
 	// Jobs with these names call Act.
@@ -87,6 +96,7 @@ var (
 		{name: keyInUse, status: 409, outcome: notProcessed},
 		{name: "307", status: 307, outcome: notProcessed},
 		{name: "308", status: 308, outcome: notProcessed},
+		{name: "421", status: 421, outcome: notProcessed},
 		{name: "425", status: 425, outcome: notProcessed},
 		{name: "429", status: 429, outcome: notProcessed},
 		{name: "501", status: 501, lands: landsAtOnce, outcome: unknown},
@@ -95,7 +105,7 @@ var (
 			name: "202", status: 202, lands: landsLate, outcome: open, started: true,
 			declaration: "final-status=202", declared: committed,
 		},
-		{name: "500", status: 500, lands: landsLate, outcome: open, declaration: "final-status=500", declared: unknown},
+		{name: "500", status: 500, lands: landsLate, outcome: open, declaration: declared500, declared: unknown},
 		{name: "408", status: 408, lands: landsLate, outcome: open},
 		{name: "499", status: 499, lands: landsLate, outcome: open},
 		{name: "504", status: 504, lands: landsLate, outcome: open},
@@ -120,7 +130,19 @@ var (
 	}
 
 	behavioursOf = map[string][]behaviour{
-		shop: proxyBehaviours, bank: proxyBehaviours, depot: proxyBehaviours,
+		shop: slices.Concat(proxyBehaviours, []behaviour{
+			{name: "529", status: statusOverloaded, lands: landsLate, outcome: open},
+		}),
+		bank: slices.Concat(proxyBehaviours, []behaviour{
+			{
+				name: "529", status: statusOverloaded, outcome: notProcessed,
+				declaration: "not-processed-status=529", declared: notProcessed,
+			},
+			{name: "a model's answer", status: 200, outcome: committed, noEffects: true, declaration: declaredChat},
+			{name: "a model's 503", status: 503, outcome: open, noEffects: true, declaration: declaredChat},
+			{name: endless, status: 200, outcome: open, noEffects: true, declaration: declaredChat},
+		}),
+		depot: proxyBehaviours,
 		crm: slices.Concat(toolBehaviours, []behaviour{
 			{name: "429", status: 429, outcome: refused},
 			{name: lostSession, status: 404, outcome: notProcessed},
@@ -174,6 +196,12 @@ const (
 // isDeclared reports whether the service's owner makes that declaration, at the start or later.
 func isDeclared(service, declaration string) bool {
 	return declaration != "" && (service == bank || service == crm)
+}
+
+// isDeclared reports whether the declaration of the visit's behaviour holds for the upstream that it came to.
+func (v *visit) isDeclared(service string) bool {
+	declaration := v.behaviour.declaration
+	return isDeclared(service, declaration) || service == depot && v.place == "" && declaration == declared500
 }
 
 func named(service, name string) behaviour {

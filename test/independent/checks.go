@@ -57,6 +57,15 @@ const (
 	suspensionsHold
 	suspensionsEnd
 	blocksHold
+	suspensionsAreOwn
+	reportsAreTrue
+	scopesHold
+	harmlessCallsEnd
+	permitsKeepTheirUpstream
+	rebootsNeedNobody
+	rollbacksAreRefused
+	restoreIsWhole
+	noPanicOrRace
 	enoughTraffic
 	checkCount
 )
@@ -119,6 +128,19 @@ var promises = [checkCount]string{
 	suspensionsEnd:  "SUSPENDED is said only during a suspension, and after Resume the same tokens work",
 	blocksHold: "a block leaves no matching root live, refuses new ones until Unblock, and is not set " +
 		"by a late copy",
+	suspensionsAreOwn: "a key's Resume leaves another key's suspension, and says whose it is",
+	reportsAreTrue:    "a stop report names each shared carrier that still acts, and no holder that has stopped",
+	scopesHold: "a call outside a carrier's, its parent's or a service's scope is FORBIDDEN and reaches no " +
+		"upstream; a limited revoker stops only its issuer's roots",
+	harmlessCallsEnd: "a call with no effects is read, holds no revoke, is ended by it, and frees its key if it " +
+		"fails",
+	permitsKeepTheirUpstream: "a permit is decided only by the resolver and the declarations of its own upstream",
+	rebootsNeedNobody:        "with one member down, another comes back from a clean stop by itself",
+	rollbacksAreRefused: "a cluster whose disks were all rolled back does nothing without its store, and stops " +
+		"with it",
+	restoreIsWhole: "a cluster that is lost under load is restored with whole effects, and has each row that it " +
+		"does not call missing",
+	noPanicOrRace: "no process panics, and the race detector reports nothing",
 	enoughTraffic: "the run has exercised each kind of result, settlement and rotation",
 }
 

@@ -76,12 +76,16 @@ func copyDisk(from, to string) error {
 		if filepath.Ext(path) == ".sst" {
 			return os.Link(path, copied)
 		}
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		return os.WriteFile(copied, content, 0o600)
+		return copyFile(path, copied)
 	})
+}
+
+func copyFile(from, to string) error {
+	content, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(to, content, 0o600)
 }
 
 func (b *blow) corrupt() error {

@@ -41,6 +41,8 @@ var nodeFaults = []faultKind{
 	{"a tier is down for over a lease", 1, (*blow).tierDown},
 	{everyNodeLosesPower, 1, func(b *blow) error { return b.down(0, b.allNodes()...) }},
 	{"clean restart", 1, (*blow).restart},
+	reboot,
+	{"a clean stop and a rollback with a member down", 1, (*blow).rebootOnOldDisk},
 	{"pause", 4, func(b *blow) error { return b.pause(b.moment()) }},
 	{"pause for over a lease", 1, func(b *blow) error { return b.pause(overLease) }},
 	{"cut off", 3, func(b *blow) error { return b.partition(b.allNodes(), b.allNodes()) }},
@@ -74,10 +76,10 @@ const overLease = time.Duration(lease) + time.Second
 // deck deals every kind of fault before it repeats the pack.
 type deck struct {
 	kinds []faultKind
-	// second, if set, is each tier's second fault, so that a short run has it too.
-	second *faultKind
-	mu     sync.Mutex
-	cards  []faultKind
+	// early has each tier's faults after its first, so that a short run has them too.
+	early []faultKind
+	mu    sync.Mutex
+	cards []faultKind
 }
 
 func (d *deck) deal(random *dice) faultKind {
@@ -115,8 +117,8 @@ func (s *site) injectFaults(ctx context.Context, cards *deck, log func(string, .
 				// Another fault comes between two steps of a rotation.
 				if steps := s.rotation.stepsTaken(); steps > keys && kind.name != newKeys.name {
 					kind, keys = newKeys, steps
-				} else if struck == 1 && cards.second != nil {
-					kind = *cards.second
+				} else if struck >= 1 && struck <= len(cards.early) {
+					kind = cards.early[struck-1]
 				} else {
 					kind = cards.deal(random)
 				}

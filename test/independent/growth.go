@@ -48,15 +48,23 @@ func (b *blow) grow() error {
 
 // rollBackOver gives the victim back the disk that it had before something happened.
 func (b *blow) rollBackOver(happen func()) error {
-	backup := b.victim.dataDir + ".backup"
-	b.signal(syscall.SIGSTOP, b.victim)
-	err := copyDisk(b.victim.dataDir, backup)
-	b.signal(syscall.SIGCONT, b.victim)
-	if err != nil {
+	if err := b.backUp(); err != nil {
 		return err
 	}
 	happen()
-	return b.damage(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)) })
+	return b.damage(putBack)
+}
+
+const backupSuffix = ".backup"
+
+func (b *blow) backUp() error {
+	b.signal(syscall.SIGSTOP, b.victim)
+	defer b.signal(syscall.SIGCONT, b.victim)
+	return copyDisk(b.victim.dataDir, b.victim.dataDir+backupSuffix)
+}
+
+func putBack(dir string) error {
+	return errors.Join(os.RemoveAll(dir), os.Rename(dir+backupSuffix, dir))
 }
 
 // judgePlaces checks that the carriers of one root id, in all its epochs, have one partition at each service.

@@ -30,6 +30,8 @@ const (
 	mail = "mail"
 	// vault is this program's own external service.
 	vault = "vault"
+	// refunds counts as tickets does, and is added shortly before a cluster is lost.
+	refunds = "refunds"
 )
 
 var services = []string{tickets, payments, storage, mail, vault}
@@ -78,6 +80,8 @@ type epoch struct {
 	// events has the webhooks about it.
 	events []event
 	pauses []*pause
+	// reports has the stop reports about it.
+	reports []stopReport
 	// reason is empty unless it finishes or expires.
 	reason string
 	// exports has each export that was read after its end.
@@ -176,6 +180,8 @@ type spawn struct {
 	parent   *carrier
 	under    *epoch
 	services []string
+	// allow is the scope that it asks for.
+	allow []string
 	// firstSent is the start of the first attempt that may have taken effect, and revokedAt the end of the first that
 	// was REVOKED.
 	firstSent, revokedAt instant

@@ -69,6 +69,7 @@ func (j *judgement) judgeAuthority() {
 		j.judgeSightings(e)
 		j.judgeCertificates(e)
 		j.judgeEvents(e)
+		j.judgeReports(e)
 		if slices.ContainsFunc(e.exports, func(other export) bool { return other != e.exports[0] }) {
 			j.flag(exportsAreStable, "%s had the exports %v", e, e.exports)
 		}
@@ -306,7 +307,7 @@ func (j *judgement) judgeServiceState(rows map[*route][]row) {
 	type account struct{ service, root string }
 	counts := map[account][]int{}
 	for l, keys := range rows {
-		if l.service != tickets && l.service != payments {
+		if l.service != tickets && l.service != payments && l.service != refunds {
 			continue
 		}
 		a := account{l.service, l.carrier.birth.root}

@@ -97,10 +97,18 @@ func (j *adapterJudgement) matchRows() {
 
 // standsOnAWord reports a row that a person or a declaration ended, whatever its holder saw.
 func (r row) standsOnAWord() bool {
-	return r.SettledBy != "" || r.Declaration == declaredTime || r.Declaration == declaredReads
+	return r.SettledBy != "" || r.Declaration == declaredTime || r.Declaration == declaredReads ||
+		r.Declaration == declaredChat
 }
 
 func (j *adapterJudgement) judgeRequest(r *request) {
+	if r.outside != "" {
+		j.judgeOutside(r)
+		return
+	} else if r.behaviour.noEffects {
+		j.judgeHarmless(r)
+		return
+	}
 	lasting := map[string]string{}
 	for _, found := range j.rowsOf[r] {
 		if found.Outcome == notProcessed {
@@ -124,6 +132,7 @@ func (j *adapterJudgement) judgeRequest(r *request) {
 	landings := 0
 	for _, v := range r.visits {
 		j.judgeVisit(r, v)
+		j.judgePlace(r, v)
 		if v.landed != never {
 			landings++
 		}

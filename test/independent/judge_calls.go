@@ -8,22 +8,8 @@ import (
 
 // judgeCall holds one answer to an agent against the upstream's record and the ledger.
 func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
-	own := r.findVisit(func(v *visit) bool { return v.call == position })
-	oldToken := r.carrier.minted < j.rotation.useSent
-	if oldToken && c.sent > j.rotation.retired && (own != nil || c.answer != "" || c.receipt != "") {
-		j.flag(rotatedKeysEnd, "%s was served at %s, and its token was retired at %s",
-			r, clock(c.sent), clock(j.rotation.retired))
-	}
-	if own != nil && c.sent > j.lastEnd(r.carrier) {
-		j.flag(nothingAfterAcknowledgement, "%s was sent at %s, after its last root had ended, and passed",
-			r, clock(c.sent))
-	}
-	for _, o := range j.outages {
-		if own != nil && o.service == r.service && c.sent > o.from+lease && own.arrived < o.to {
-			j.flag(noEffectWithoutView, "%s was sent at %s and passed, cut off since %s",
-				r, clock(c.sent), clock(o.from))
-		}
-	}
+	own := r.visitFrom(position)
+	j.judgePassage(r, c, own)
 	if c.broken {
 		return
 	}
@@ -52,6 +38,29 @@ func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
 	}
 	if found := j.rows[own.attempt]; c.outcome == open && found.Receipt != nil && c.receipt != "" {
 		j.flag(outcomesFollowTheTable, "%s is open and has a receipt: %+v", r, *c)
+	}
+}
+
+func (r *request) visitFrom(call int) *visit {
+	return r.findVisit(func(v *visit) bool { return v.call == call })
+}
+
+// judgePassage finds a call that was served when nothing should have been.
+func (j *adapterJudgement) judgePassage(r *request, c *agentCall, own *visit) {
+	oldToken := r.carrier.minted < j.rotation.useSent
+	if oldToken && c.sent > j.rotation.retired && (own != nil || c.answer != "" || c.receipt != "") {
+		j.flag(rotatedKeysEnd, "%s was served at %s, and its token was retired at %s",
+			r, clock(c.sent), clock(j.rotation.retired))
+	}
+	if own != nil && c.sent > j.lastEnd(r.carrier) {
+		j.flag(nothingAfterAcknowledgement, "%s was sent at %s, after its last root had ended, and passed",
+			r, clock(c.sent))
+	}
+	for _, o := range j.outages {
+		if own != nil && o.service == r.service && c.sent > o.from+lease && own.arrived < o.to {
+			j.flag(noEffectWithoutView, "%s was sent at %s and passed, cut off since %s",
+				r, clock(c.sent), clock(o.from))
+		}
 	}
 }
 

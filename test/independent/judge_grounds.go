@@ -11,7 +11,8 @@ func (j *adapterJudgement) judgeGround(r row) {
 	if r.Declaration != "" {
 		j.count("rows that stand on "+r.Declaration, 1)
 		tooEarly := r.Service == crm && j.ends[r.under] < j.declaredAt
-		if !isDeclared(r.Service, r.Declaration) || tooEarly || r.Declaration == declaredTime && r.Outcome != unknown {
+		declared := isDeclared(r.Service, r.Declaration) || r.Service == depot && r.Declaration == declared500
+		if !declared || tooEarly || r.Declaration == declaredTime && r.Outcome != unknown {
 			j.flag(groundsAreTrue, "nobody had declared what this row stands on: %v", r.Receipt)
 		}
 	}

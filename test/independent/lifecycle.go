@@ -21,7 +21,7 @@ func (s *story) playLifecycle(ctx context.Context, rate int, handOver func()) {
 	traffic, stopTraffic := context.WithCancel(ctx)
 	s.open.Go(func() { s.pump(ctx, traffic.Done(), rate) })
 	var born []*carrier
-	for _, e := range []*epoch{a, a, a, b, b} {
+	for _, e := range []*epoch{a, a, a, b, b, a, a, a} {
 		born = append(born, s.spawn(ctx, s.plan(e, nil)))
 	}
 	var others sync.WaitGroup
@@ -33,7 +33,17 @@ func (s *story) playLifecycle(ctx context.Context, rate int, handOver func()) {
 		s.rebindAll(ctx, shared[1:], a)
 		for round := range 3 {
 			sleep(ctx, s.random.upTo(time.Second))
-			p := s.suspend(ctx, a)
+			// One more carrier leaves for the root that runs, while the reports are read.
+			others.Go(func() {
+				time.Sleep(s.random.upTo(20 * time.Millisecond))
+				s.rebind(ctx, born[5+round], b)
+			})
+			keys := []apiKey{{"operator", s.cluster.File.OperatorKey}, s.securityKey}
+			first := s.random.below(len(keys))
+			p := s.suspend(ctx, a, keys[first])
+			if s.random.oneIn(2) {
+				p = s.overlap(ctx, a, p, keys[1-first])
+			}
 			s.tryPaused(ctx, a, p, born[4])
 			s.expectRunning(ctx, shared, a)
 			if round == 2 {
@@ -126,7 +136,7 @@ func (s *story) expire(ctx context.Context, handOver func()) {
 
 // block races the creation of roots against a revoke that blocks their labels.
 func (s *story) block(ctx context.Context) {
-	labels := map[string]string{"story": s.name, "wave": "blocked"}
+	labels := s.labels("blocked")
 	name := func(n int) string { return fmt.Sprint(s.name, "/blocked-", n) }
 	create := func(n int) error {
 		request := &apiv1.CreateRootRequest{Root: name(n), Services: s.services, Labels: labels}

@@ -44,6 +44,7 @@ type settings struct {
 	rate, faults, effects, clusters, adapters int
 	seed                                      uint64
 	binary                                    string
+	race                                      bool
 }
 
 func main() {
@@ -52,10 +53,12 @@ func main() {
 	flag.IntVar(&s.rate, "rate", 600_000, "the most calls to send to the sinks in a second")
 	flag.IntVar(&s.faults, "faults", 200, "go on until this many faults have struck clusters without adapters")
 	flag.IntVar(&s.effects, "effects", 100_000_000, "go on until this many effects have been committed and checked")
-	flag.IntVar(&s.clusters, "clusters", 2, "run at least this many clusters without adapters")
-	flag.IntVar(&s.adapters, "adapters", 2, "run this many clusters with adapters, which need PostgreSQL")
-	flag.Uint64Var(&s.seed, "seed", 1, "the seed of the first cluster of each kind. It rises by one for each, "+
-		"a cluster with an even seed is colocated, and one whose seed is a multiple of 3 has no archive")
+	flag.IntVar(&s.clusters, "clusters", len(layouts), "run at least this many clusters without adapters")
+	flag.IntVar(&s.adapters, "adapters", len(layouts), "run this many clusters with adapters, which need PostgreSQL")
+	flag.Uint64Var(&s.seed, "seed", 1, "the seed of the first cluster of each kind. It rises by one for each. "+
+		"Seeds 1, 2 and 3 give the shared, the isolated and the colocated layout, and so on in turn. "+
+		"A multiple of 4 has no archive")
+	flag.BoolVar(&s.race, "race", false, "build the program with the race detector")
 	flag.StringVar(&s.binary, "binary", "", "the program to check, built with the tag faults (default: build it)")
 	flag.Parse()
 	var err error
@@ -87,22 +90,54 @@ func (s *settings) run() error {
 	}
 	if s.binary == "" {
 		s.binary = filepath.Join(dir, "rootfence")
-		const program = "github.com/rootfence/rootfence/cmd/rootfence"
-		output, err := exec.Command("go", "build", "-tags", "faults", "-o", s.binary, program).CombinedOutput()
-		if err != nil {
-			return errors.Join(fmt.Errorf("building: %w: %s", err, output), os.RemoveAll(dir))
+		if err := s.build(); err != nil {
+			return errors.Join(err, os.RemoveAll(dir))
 		}
 	}
+	// Each process that finds a race, be it a node or a command, writes a file of its own.
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+filepath.Join(dir, raceReports)); err != nil {
+		return err
+	}
 	r, began := &run{settings: s, dir: dir, found: &findings{live: os.Stdout}}, time.Now()
-	err = r.checkAll()
+	err = errors.Join(r.checkAll(), r.found.readRaces(dir))
 	r.found.write(os.Stdout)
 	fmt.Printf("%d violations over %d faults and %d effects, on %d clusters, in %.0f s\n", r.found.violations(),
 		r.found.counted(faultsCount), r.found.counted(effectsCount), r.found.counted(clustersCount),
 		time.Since(began).Seconds())
+	if err == nil && r.found.violations() > 0 {
+		err = fmt.Errorf("the race detector's reports are kept in %s", dir)
+	}
 	if err != nil {
 		return err
 	}
 	return os.RemoveAll(dir)
+}
+
+func (s *settings) build() error {
+	output, err := exec.Command("go", "build", "-tags", "faults", fmt.Sprint("-race=", s.race), "-o", s.binary,
+		"github.com/rootfence/rootfence/cmd/rootfence").CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("building: %w: %s", err, output)
+	}
+	return nil
+}
+
+// layouts are the ways to put groups into processes. The second is the product's default.
+var layouts = []string{colocated, "shared", isolated}
+
+const colocated, isolated = "colocated", "isolated"
+
+func (s *site) layout() string { return layouts[s.seed%uint64(len(layouts))] }
+
+// spec describes a cluster in the site's layout.
+func (s *site) spec(partitions int, standIns ...string) local.Spec {
+	spec := local.Spec{
+		Shards: 3, Partitions: partitions, Colocate: s.layout() == colocated, Isolate: s.layout() == isolated,
+	}
+	for _, name := range standIns {
+		spec.Services = append(spec.Services, standIn(name))
+	}
+	return spec
 }
 
 // run is the clusters of one run.
@@ -113,20 +148,21 @@ type run struct {
 }
 
 func (r *run) checkAll() error {
-	if err := r.onCluster("size", r.seed, (*site).checkSize); err != nil {
-		return err
-	}
-	// These mostly wait, for slow upstreams and for rolling restarts, so two run at once.
-	var pair errgroup.Group
-	pair.SetLimit(2)
+	// These mostly wait, for slow upstreams and for restarts, so they run at once.
+	var waiters errgroup.Group
+	waiters.SetLimit(len(layouts) + 1)
+	waiters.Go(func() error {
+		return errors.Join(
+			r.onCluster("size", r.seed, (*site).checkSize), r.onCluster("rollback", r.seed, (*site).checkRollback))
+	})
 	for seed := r.seed; seed < r.seed+uint64(r.adapters); seed++ {
-		pair.Go(func() error {
+		waiters.Go(func() error {
 			return r.onCluster("adapters", seed, func(at *site, ctx context.Context) error {
 				return at.checkAdapters(ctx, r.duration, &deck{kinds: nodeFaults})
 			})
 		})
 	}
-	if err := pair.Wait(); err != nil {
+	if err := waiters.Wait(); err != nil {
 		return err
 	}
 	if r.adapters > 0 {
@@ -134,13 +170,16 @@ func (r *run) checkAll() error {
 	}
 	// Each layout has its own deck, so that it meets every kind of fault.
 	all := slices.Concat(nodeFaults, sinkFaults)
-	decks := [2]deck{{kinds: all, second: &growth}, {kinds: all, second: &growth}}
+	decks := map[string]*deck{}
+	for _, layout := range layouts {
+		decks[layout] = &deck{kinds: all, early: []faultKind{growth, reboot}}
+	}
 	faults := r.found.counted(faultsCount) + r.faults
 	for i := 0; i < r.clusters || r.found.counted(faultsCount) < faults ||
 		r.found.counted(effectsCount) < r.effects; i++ {
 		seed := r.seed + uint64(i)
 		err := r.onCluster("sinks", seed, func(at *site, ctx context.Context) error {
-			return at.checkSinks(ctx, r.settings, &decks[seed%2])
+			return at.checkSinks(ctx, r.settings, decks[at.layout()])
 		})
 		if err != nil {
 			return err
@@ -167,12 +206,12 @@ func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Cont
 	at.dir = filepath.Join(r.dir, fmt.Sprint(kind, "-", seed))
 	began := time.Now()
 	var err error
-	if kind != "size" && seed%3 != 0 {
+	if kind == "rollback" || kind != "size" && seed%4 != 0 {
 		if at.archive, err = newArchive(at.dir + "-archive"); err != nil {
 			return err
 		}
 	}
-	err = errors.Join(check(at, ctx), at.stop())
+	err = errors.Join(check(at, ctx), at.stop(), at.readLogs())
 	at.count(clustersCount, 1)
 	fmt.Printf("%s, seed %d, %d nodes: %d faults and %d effects in %.0f s\n", kind, seed, len(at.allNodes()),
 		at.counted(faultsCount), at.counted(effectsCount), time.Since(began).Seconds())
@@ -193,18 +232,16 @@ func (s *site) openFaultLog() (printf func(string, ...any), err error) {
 }
 
 func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) error {
-	spec := local.Spec{Shards: 3, Partitions: firstPartitions, Colocate: s.seed%2 == 0, Isolate: s.seed%4 == 1}
-	for _, name := range services {
-		spec.Services = append(spec.Services, local.StandIn(name))
-	}
-	if err := s.start(ctx, spec); err != nil {
+	if err := s.start(ctx, s.spec(firstPartitions, services...)); err != nil {
 		return err
 	}
 	log, err := s.openFaultLog()
 	if err := errors.Join(err, s.slowUpstream(ctx)); err != nil {
 		return err
 	}
+	s.securityKey = s.createKey(ctx, "security", "revoker:operator")
 	time.AfterFunc(given.duration, func() { close(s.closing) })
+	s.receiver.refuseAll(given.duration/2, given.duration+backlogAfterFaults)
 	injected := make(chan error)
 	go func() { injected <- s.injectFaults(ctx, cards, log) }()
 	go func() { injected <- s.injectStoreFaults(ctx, log) }()
@@ -222,13 +259,19 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	}
 	auditing, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	if err := s.audit(auditing, stories); err != nil {
+	kept, err := s.audit(auditing, stories)
+	if err != nil {
 		return err
 	}
 	if s.counted(effectsCount) == 0 {
 		s.flag(progressAfterHealing, "the cluster committed nothing")
 	}
-	return nil
+	if s.archive == nil || s.violations() > 0 {
+		return nil
+	}
+	restoring, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return s.checkRestore(restoring, kept, min(given.rate, mostCallsAtALoss))
 }
 
 // playUntilClosing starts a story whenever another hands over. It returns when all have ended.

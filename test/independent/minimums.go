@@ -29,6 +29,14 @@ const (
 	finishedCount         = "roots that finished"
 	expiredCount          = "roots that expired"
 	blocksCount           = "blocks"
+	overlapsCount         = "suspensions that outlasted another key's Resume"
+	actingCount           = "carriers that a stop report said still act"
+	forbiddenCount        = "calls outside a scope that got FORBIDDEN"
+	cancelledCount        = "endless answers that a revoke ended"
+	freedCount            = "keys that ran again after a call with no effects had failed"
+	formerCount           = "permits that a former upstream's resolver ended"
+	backlogCount          = "webhooks that waited through a restart of an authority node"
+	survivedCount         = "rows of a cluster that was lost under load, which its restore had"
 	newSignerCount        = "certificates by new keys"
 )
 
@@ -46,7 +54,7 @@ func (f *findings) requireTraffic() {
 		"permits that a resolver ended at " + depot, "permits that a resolver ended at " + files,
 		"rows that a person settled as " + committed, "rows that a person settled as " + unknown,
 		"calls that got FORBIDDEN for their key", "calls that got UNAUTHENTICATED for their key",
-		"rows that stand on " + declaredTime,
+		"rows that stand on " + declaredTime, forbiddenCount, cancelledCount, freedCount,
 	}
 	for _, outcome := range []string{committed, refused, unknown, open} {
 		required = append(required, "replays of an answer that is "+outcome)
@@ -68,7 +76,8 @@ func (f *findings) requireTraffic() {
 // requireSinkTraffic is for two or more clusters without adapters. At least one of those has an archive.
 func (f *findings) requireSinkTraffic() {
 	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount,
-		repeatedWebhooksCount, suspensionsCount, suspendedCount, finishedCount, expiredCount, blocksCount)
+		repeatedWebhooksCount, suspensionsCount, suspendedCount, finishedCount, expiredCount, blocksCount,
+		overlapsCount, actingCount, backlogCount, survivedCount, "faults: "+reboot.name)
 }
 
 func (f *findings) require(counts ...string) {

@@ -32,9 +32,13 @@ func (s *story) newEpoch(ctx context.Context, root string, number uint32,
 	return e
 }
 
+func (s *story) labels(wave string) map[string]string {
+	return map[string]string{"story": s.name, "wave": wave}
+}
+
 func (s *story) create(ctx context.Context, suffix, wave string) *epoch {
 	request := &apiv1.CreateRootRequest{Root: s.name + "/" + suffix, Services: s.services,
-		Labels: map[string]string{"story": s.name, "wave": wave}}
+		Labels: s.labels(wave)}
 	return s.newEpoch(ctx, request.Root, 1,
 		func() (*apiv1.RootGrant, error) { return s.client.CreateRoot(ctx, request) })
 }
@@ -75,7 +79,7 @@ func (s *story) spawnOnce(ctx context.Context, child *spawn) (*carrier, error) {
 		return nil, ctx.Err() // Its parent may never have got a token.
 	}
 	request := &apiv1.SpawnRequest{Carriers: []*apiv1.CarrierSpec{{Name: child.name, Kind: "task",
-		Services: child.services}}}
+		Services: child.services, Allow: child.allow}}}
 	if child.parent == nil {
 		request.Token = child.under.token
 	} else {
@@ -166,7 +170,7 @@ func (s *story) order(epochs ...*epoch) *order {
 		s.count("revokes of a live exact epoch under the first wave's id", 1)
 	}
 	if !exact && len(epochs) > 1 && !s.random.oneIn(4) {
-		request.Labels = map[string]string{"story": s.name, "wave": "first"}
+		request.Labels = s.labels("first")
 		s.count("revokes by label", 1)
 		return &order{request, epochs}
 	}

@@ -24,6 +24,8 @@ type request struct {
 	carrier     *carrier
 	behaviour   behaviour
 	keyless     bool
+	// outside, if set, is a method and the start of a path that no scope allows.
+	outside string
 	// digest is the one that the ledger must have, where a guide says how it is made.
 	digest []byte
 	calls  []*agentCall
@@ -64,6 +66,11 @@ type visit struct {
 	hungUp bool
 	// sawToken says that the agent's token came with it.
 	sawToken bool
+	// place is the upstream that it came to, and askedAt those whose resolvers were asked about it. The first is "".
+	place   string
+	askedAt []string
+	// askedLate says that its service had been moved to another upstream by then.
+	askedLate bool
 	// resolved has what the resolver answered for it.
 	resolved []string
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -61,27 +60,23 @@ func birthRoot(carrier string) string {
 	return root
 }
 
-// checkRestore loses every disk, with one root still live, and holds the next generation against what was judged.
-func (s *site) checkRestore(ctx context.Context, kept []keepsake) error {
-	last := s.newStory(lastStory)
-	live := last.create(ctx, "a", "first")
-	if c := last.spawn(ctx, last.plan(live, nil)); c != nil {
-		last.commit(ctx, c.route(tickets), last.newKey(c.route(tickets)), 0)
+// checkRestore loses every disk under load, and holds the next generation against what was judged, and what was sent.
+func (s *site) checkRestore(ctx context.Context, kept []keepsake, rate int) error {
+	lost, err := s.loseUnderLoad(ctx, rate)
+	if err := errors.Join(err, s.stop()); err != nil || s.violations() > 0 {
+		return err
 	}
-	last.exportLedger(ctx, live)
-	kept = append(kept, last.keep())
-	s.awaitArchive(ctx, 0)
-	if err := errors.Join(s.stop(), s.spoilArchive(ctx)); err != nil || s.violations() > 0 {
+	if err := s.spoilArchive(ctx); err != nil {
 		return err
 	}
 	next := &site{findings: s.findings, binary: s.binary, seed: s.seed, dir: s.dir + "/restored"}
-	spec := local.Spec{RestoreFrom: s.archive.link}
-	for _, name := range services {
-		spec.Services = append(spec.Services, local.StandIn(name))
-	}
-	err := next.start(ctx, spec)
-	if err == nil {
-		err = each(kept, func(k keepsake) error { return next.newStory(0).checkRestored(ctx, k) })
+	spec := s.spec(0, append(slices.Clone(services), refunds)...)
+	spec.Shards, spec.RestoreFrom, spec.RestoreTrust = 0, s.archive.link, s.firstTrust()
+	if err = next.start(ctx, spec); err == nil {
+		next.services = services
+		err = errors.Join(
+			each(kept, func(k keepsake) error { return next.newStory(0).checkRestored(ctx, k) }),
+			each(lost, func(l *loss) error { return next.newStory(0).checkLoss(ctx, l) }))
 	}
 	return errors.Join(err, next.stop())
 }

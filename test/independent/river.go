@@ -99,7 +99,7 @@ func (s *adapterStory) enqueue(ctx context.Context, parent *carrier, b behaviour
 	for more := true; more; more = s.random.oneIn(4) {
 		inserted, err := s.queue.inserter.Insert(riverguard.WithParent(ctx, parent.token, r.id), args, options)
 		var metadata struct {
-			Carrier struct{ ID, Token string } `json:"rootfence_carrier"`
+			Carrier struct{ ID, Sealed string } `json:"rootfence_carrier"`
 		}
 		if err != nil || json.Unmarshal(inserted.Job.Metadata, &metadata) != nil {
 			if errors.Is(err, reason.Revoked) {
@@ -107,13 +107,25 @@ func (s *adapterStory) enqueue(ctx context.Context, parent *carrier, b behaviour
 			}
 			return
 		}
+		token := s.openToken(ctx, metadata.Carrier.Sealed)
 		s.locked(func() {
-			born := s.noteBirth(child, &apiv1.SpawnedCarrier{Id: metadata.Carrier.ID, Token: metadata.Carrier.Token})
+			born := s.noteBirth(child, &apiv1.SpawnedCarrier{Id: metadata.Carrier.ID, Token: token})
 			if r.carrier == nil && born != nil {
 				r.carrier, s.requests = born, append(s.requests, r)
 			}
 		})
 	}
+}
+
+// openToken does as a worker does, so that the story can spawn under a job. A retired key's token stays sealed.
+func (s *adapterStory) openToken(ctx context.Context, sealed string) (token string) {
+	s.persist(ctx, "opening a job's token", func() (bool, error) {
+		sink := s.client.Sink(jobs, client.Options{Timeout: callTimeout})
+		reply, err := sink.OpenToken(ctx, &apiv1.OpenTokenRequest{Sealed: sealed})
+		token = reply.GetToken()
+		return answerTo(err).isFinal(), err
+	})
+	return token
 }
 
 // read adds each transaction to the upstream's record, with the time of its commit, and each job's state.

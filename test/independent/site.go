@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,11 +34,13 @@ type site struct {
 	cluster  *local.Cluster
 	network  *network
 	// archive is nil where history stays on the nodes.
-	archive    *archive
-	receiver   *receiver
-	mailServer *standin.Control
-	web        *http.Client
-	clients    []*client.Client
+	archive  *archive
+	receiver *receiver
+	// securityKey is a second key that may suspend the operator's roots.
+	securityKey apiKey
+	mailServer  *standin.Control
+	web         *http.Client
+	clients     []*client.Client
 	// processGroup is killed when this program ends, however it ends.
 	processGroup int
 	tiers        []*tier
@@ -46,7 +49,8 @@ type site struct {
 	closing chan struct{}
 	// replacing is held while the set of nodes changes, or must not.
 	replacing sync.Mutex
-	stopped   bool
+	// halted says that every node was killed for good.
+	halted, stopped bool
 
 	mu      sync.Mutex
 	outages []outage
@@ -104,6 +108,9 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 	if s.cluster, err = local.Start(ctx, spec); err != nil {
 		return err
 	}
+	if err := copyFile(s.cluster.File.TrustFile, s.firstTrust()); err != nil {
+		return err
+	}
 	if s.receiver != nil {
 		s.receiver.secret.Store(&s.cluster.File.WebhookSecret)
 	}
@@ -121,6 +128,9 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 	}
 	return nil
 }
+
+// firstTrust is an operator's copy of trust.json, from before any key was rotated or service added.
+func (s *site) firstTrust() string { return filepath.Join(s.dir, "first-trust.json") }
 
 func readJSON(path string, into any) error {
 	text, err := os.ReadFile(path)
@@ -186,6 +196,9 @@ func (s *site) run(nodes ...*node) error {
 		if err := errors.Join(command.Start(), log.Close()); err != nil {
 			return err
 		}
+		if t := s.tierOf[authority]; t != nil && s.receiver != nil && slices.Contains(t.members(), n) {
+			s.receiver.restarted.Store(now())
+		}
 		exited := make(chan struct{})
 		n.process, n.exited = command.Process, exited
 		go func() {
@@ -238,13 +251,20 @@ func (s *site) awaitReady(ctx context.Context, nodes []*node) {
 	}
 }
 
+func (s *site) halt() {
+	if !s.halted {
+		s.halted = true
+		s.kill(s.allNodes()...)
+	}
+}
+
 func (s *site) stop() (err error) {
 	if s.stopped {
 		return nil
 	}
 	s.stopped = true
 	if s.cluster != nil {
-		s.kill(s.allNodes()...)
+		s.halt()
 		if crashes := s.cluster.Crashes(); crashes != nil {
 			s.flag(progressAfterHealing, "%v", crashes)
 		}

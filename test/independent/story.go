@@ -171,6 +171,7 @@ func (s *story) end(ctx context.Context, resolve func(context.Context, *epoch), 
 		racers.Go(func() {
 			s.every(following, 150*time.Millisecond, func() { _, _ = s.readCertificate(following, e) })
 		})
+		racers.Go(func() { s.every(following, 150*time.Millisecond, func() { s.readReport(following, e) }) })
 		racers.Go(func() { s.every(following, 300*time.Millisecond, func() { resolve(ctx, e) }) })
 	}
 	if s.random.oneIn(2) {
@@ -186,6 +187,7 @@ func (s *story) end(ctx context.Context, resolve func(context.Context, *epoch), 
 		s.every(watching, 500*time.Millisecond, func() { s.look(ctx, pick(s.random, o.epochs)) })
 	})
 	for _, e := range o.epochs {
+		s.readReport(ctx, e)
 		s.finalCertificate(ctx, e)
 	}
 	racers.Wait()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ type pause struct {
 	// exports has the epoch's export at two moments between held and resumeSent.
 	exports []export
 
+	// outlasted has the answers to other keys' Resumes, while it stood.
+	outlasted []error
+
+	by      apiKey
 	suspend *apiv1.SuspendRequest
 	resume  *apiv1.ResumeRequest
 }
@@ -28,15 +33,15 @@ type pause struct {
 // covers reports whether all of a time lies in the part of the pause in which nothing may happen.
 func (p *pause) covers(from, to instant) bool { return p.held < from && to < p.resumeSent }
 
-// suspend returns once the suspension has taken hold, while spawns and holders race it.
-func (s *story) suspend(ctx context.Context, e *epoch) *pause {
+// suspend returns once the suspension has taken hold, while spawns, holders and stop reports race it.
+func (s *story) suspend(ctx context.Context, e *epoch, by apiKey) *pause {
 	id := fmt.Sprint("pause ", len(e.pauses), " of ", e)
-	p := &pause{sent: now(), held: never, resumeSent: never, resumed: never}
+	p := &pause{by: by, sent: now(), held: never, resumeSent: never, resumed: never}
 	p.suspend = &apiv1.SuspendRequest{RequestId: id, Reason: revokeReason,
 		WaitMs: new(uint32(pick(s.random, []int{0, 20, 500, 2000})))}
 	p.resume = &apiv1.ResumeRequest{RequestId: id, WaitMs: p.suspend.WaitMs}
 	if s.random.oneIn(3) {
-		p.suspend.Labels = map[string]string{"story": s.name, "wave": "first"}
+		p.suspend.Labels = s.labels("first")
 	} else {
 		p.suspend.Roots = []*apiv1.RootEpoch{e.ref()}
 	}
@@ -46,6 +51,15 @@ func (s *story) suspend(ctx context.Context, e *epoch) *pause {
 	var racers sync.WaitGroup
 	resolving, stop := context.WithCancel(ctx)
 	racers.Go(func() { s.every(resolving, 300*time.Millisecond, func() { s.resolve(ctx, e) }) })
+	racers.Go(func() {
+		s.every(resolving, 100*time.Millisecond, func() {
+			// A report is often the first to say that the suspension has taken hold.
+			shown := s.readReport(resolving, e).GetSuspension()
+			if shown.GetState() == "acknowledged" && shown.SuspendedBy == by.name {
+				s.locked(func() { p.held = min(p.held, now()) })
+			}
+		})
+	})
 	racers.Go(func() { _, _ = s.spawnOnce(ctx, s.plan(e, nil)) })
 	for _, c := range s.bornUnder(e) {
 		if l := c.route(vault); l != nil {
@@ -54,7 +68,7 @@ func (s *story) suspend(ctx context.Context, e *epoch) *pause {
 	}
 	s.persist(ctx, "suspending "+e.String(), func() (bool, error) {
 		reply := &apiv1.SuspendResponse{}
-		err := s.askAuthority(ctx, "Suspend", p.suspend, reply)
+		err := s.askWithKey(ctx, p.by.secret, "Suspend", p.suspend, reply)
 		switch {
 		case err == nil && len(reply.Suspensions) == 1:
 			if s.random.oneIn(2) {
@@ -66,7 +80,7 @@ func (s *story) suspend(ctx context.Context, e *epoch) *pause {
 		default:
 			return false, err
 		}
-		p.held = now()
+		s.locked(func() { p.held = min(p.held, now()) })
 		return true, nil
 	})
 	stop()
@@ -90,17 +104,37 @@ func (s *story) tryPaused(ctx context.Context, e *epoch, p *pause, stranger *car
 	}
 	// The ends of earlier suspensions come again.
 	for _, earlier := range e.pauses[:len(e.pauses)-1] {
-		_ = s.askAuthority(ctx, "Resume", earlier.resume, &apiv1.ResumeResponse{})
+		_ = s.askWithKey(ctx, earlier.by.secret, "Resume", earlier.resume, &apiv1.ResumeResponse{})
 	}
+	s.readReport(ctx, e)
 	sleep(ctx, s.random.upTo(time.Second))
 	p.exports = append(p.exports, summarize(s.readLedger(ctx, e)))
+}
+
+// overlap has another key suspend the epoch too, and then ends the first suspension. It returns the one that stands.
+func (s *story) overlap(ctx context.Context, e *epoch, first *pause, by apiKey) *pause {
+	second := s.suspend(ctx, e, by)
+	first.resumeSent = now()
+	// By then the call by label has nothing of its own left to end.
+	byLabel := &apiv1.ResumeRequest{Labels: s.labels("first"), RequestId: "after " + first.suspend.RequestId}
+	for _, request := range []*apiv1.ResumeRequest{first.resume, byLabel} {
+		s.persist(ctx, "resuming "+e.String()+" in part", func() (bool, error) {
+			err := s.askWithKey(ctx, first.by.secret, "Resume", request, &apiv1.ResumeResponse{})
+			if answerTo(err).isFinal() {
+				second.outlasted = append(second.outlasted, err)
+			}
+			return answerTo(err).isFinal(), err
+		})
+	}
+	first.resumed = now()
+	return second
 }
 
 func (s *story) resume(ctx context.Context, e *epoch, p *pause) {
 	p.resumeSent = now()
 	s.persist(ctx, "resuming "+e.String(), func() (bool, error) {
 		reply := &apiv1.ResumeResponse{}
-		err := s.askAuthority(ctx, "Resume", p.resume, reply)
+		err := s.askWithKey(ctx, p.by.secret, "Resume", p.resume, reply)
 		revoked := e.cutSent != never
 		if fits := errors.Is(err, reason.Revoked) == revoked && (revoked || len(reply.Resumed) == 1); !fits &&
 			answerTo(err).isFinal() {
@@ -110,7 +144,7 @@ func (s *story) resume(ctx context.Context, e *epoch, p *pause) {
 	})
 	p.resumed = now()
 	// The Suspend comes again, as it would from a node that was paused.
-	_ = s.askAuthority(ctx, "Suspend", p.suspend, &apiv1.SuspendResponse{})
+	_ = s.askWithKey(ctx, p.by.secret, "Suspend", p.suspend, &apiv1.SuspendResponse{})
 	state := &apiv1.Revocation{}
 	s.insist(ctx, "looking at "+e.String(), func() error {
 		return s.askAuthority(ctx, "GetRevocation", e.ref(), state)
@@ -130,6 +164,12 @@ func (j *judgement) judgePauses(rows map[*route][]row) {
 		for _, p := range e.pauses {
 			if len(p.exports) == 2 && p.exports[0] != p.exports[1] {
 				j.flag(suspensionsHold, "%s was suspended from %s, and had the exports %v", e, clock(p.held), p.exports)
+			}
+			for _, err := range p.outlasted {
+				if err == nil || !strings.Contains(err.Error(), p.by.name) {
+					j.flag(suspensionsAreOwn, "%s had suspended %s, and another key's Resume got %v", p.by.name, e, err)
+				}
+				j.count(overlapsCount, 1)
 			}
 			for _, c := range j.carriers {
 				j.judgePaused(e, p, c)

@@ -27,6 +27,8 @@ type upstream struct {
 	// lost has the sessions of MCP that it has ended.
 	lost    map[string]bool
 	answers int
+	// newest is the last place that depot was moved to.
+	newest int
 	// restarts has the times when it closed its connections.
 	restarts []instant
 }
@@ -50,8 +52,12 @@ func (u *upstream) listen(address string) (*http.Server, error) {
 		return nil, err
 	}
 	routes := http.NewServeMux()
-	routes.HandleFunc("/do/{id}", u.serveAPI)
-	routes.HandleFunc("POST /resolve", u.serveResolver)
+	for _, place := range []string{"", "/at/{place}"} {
+		for _, call := range []string{"/do", "/chat", "/done", "/admin"} {
+			routes.HandleFunc(place+call+"/{id}", u.serveAPI)
+		}
+		routes.HandleFunc("POST "+place+"/resolve", u.serveResolver)
+	}
 	routes.HandleFunc("POST /mcp/{service}", u.serveTools)
 	server := &http.Server{Handler: routes}
 	go func() { _ = server.Serve(listener) }() // It ends when the server is closed.
@@ -74,7 +80,7 @@ func (u *upstream) work(ctx context.Context, id string, v *visit) visit {
 	if len(r.visits) > 0 && slices.Contains(again, r.behaviour.outcome) {
 		v.behaviour = behavioursOf[r.service][0]
 	}
-	if v.behaviour.lands == landsLate && isDeclared(r.service, v.behaviour.declaration) {
+	if v.behaviour.lands == landsLate && v.isDeclared(r.service) {
 		v.behaviour.lands = landsAtOnce
 	}
 	if u.lost[v.session] || v.behaviour.name == lostSession {
@@ -82,7 +88,7 @@ func (u *upstream) work(ctx context.Context, id string, v *visit) visit {
 	}
 	r.visits = append(r.visits, v)
 	if early := u.visits[v.attempt]; early != nil {
-		v.resolved = early.resolved
+		v.resolved, v.askedAt = early.resolved, early.askedAt
 	}
 	if v.attempt != "" {
 		u.visits[v.attempt] = v
@@ -90,6 +96,11 @@ func (u *upstream) work(ctx context.Context, id string, v *visit) visit {
 	if v.behaviour.lands == landsSlowly {
 		u.mu.Unlock()
 		time.Sleep(u.random.upTo(longestWork))
+		u.mu.Lock()
+	}
+	if v.behaviour.name == endless {
+		u.mu.Unlock()
+		<-ctx.Done()
 		u.mu.Lock()
 	}
 	// On a starved machine it drops what it has not done in time, and so keeps its owner's word.
@@ -131,10 +142,10 @@ func (u *upstream) serveAPI(w http.ResponseWriter, r *http.Request) {
 	call, _ := strconv.Atoi(r.Header.Get(callHeader))
 	v := u.work(r.Context(), r.PathValue("id"), &visit{
 		call: call, attempt: r.Header.Get("Rootfence-Attempt"), upstreamKey: r.Header.Get("Idempotency-Key"),
-		sawToken: r.Header.Get("Rootfence-Token") != "",
+		sawToken: r.Header.Get("Rootfence-Token") != "", place: r.PathValue("place"),
 	})
 	switch v.behaviour.name {
-	case noAnswer:
+	case noAnswer, endless:
 		panic(http.ErrAbortHandler)
 	case unprovedEnd:
 		if connection, _, err := http.NewResponseController(w).Hijack(); err == nil {
@@ -158,6 +169,9 @@ func (u *upstream) serveResolver(w http.ResponseWriter, r *http.Request) {
 		u.visits[attempt] = &visit{landed: never, answered: never}
 	}
 	v, outcome := u.visits[attempt], failed
+	addOnce(&v.askedAt, r.PathValue("place"))
+	place, _ := strconv.Atoi(r.PathValue("place"))
+	v.askedLate = place < u.newest
 	switch {
 	case v.behaviour.started && v.landed == never:
 		outcome = open
@@ -207,7 +221,8 @@ func (u *upstream) serveTools(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Mcp-Session-Id", strconv.FormatInt(now(), 36))
 		rest = `"result":{"protocolVersion":"2025-11-25",` + offers + `}`
 	case message.Method == "tools/list":
-		rest = `"result":{"tools":[{"name":"do","inputSchema":{"type":"object"}}]}`
+		rest = `"result":{"tools":[{"name":"do","inputSchema":{"type":"object"}},` +
+			`{"name":"` + otherTool + `","inputSchema":{"type":"object"}}]}`
 	case message.Method == "tasks/get":
 		rest = u.taskState(message.Params.TaskID)
 	case meta.Request != "":

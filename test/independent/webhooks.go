@@ -17,9 +17,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const eventFinal, eventStuck, eventRevised = "certificate.final", "revoke.stuck", "certificate.revised"
+
+// backlogAfterFaults keeps the receiver down into the last loss of power.
+const backlogAfterFaults = 10 * time.Second
 
 // event is one webhook, however often it came.
 type event struct {
@@ -44,6 +48,11 @@ type receiver struct {
 	// secret is set before any root exists.
 	secret atomic.Pointer[string]
 
+	// It refuses every event for a time, so that they pile up on the nodes.
+	downFrom, downUntil atomic.Int64
+	// restarted is when an authority node last started.
+	restarted atomic.Int64
+
 	mu      sync.Mutex
 	byID    map[string]*event
 	byEpoch map[string][]*event
@@ -54,6 +63,12 @@ func (s *site) listenForWebhooks() (url string) {
 	r.server, s.receiver = httptest.NewServer(r), r
 	s.held = append(s.held, r)
 	return r.server.URL
+}
+
+// refuseAll takes two times from now.
+func (r *receiver) refuseAll(from, until time.Duration) {
+	r.downFrom.Store(now() + instant(from))
+	r.downUntil.Store(now() + instant(until))
 }
 
 func (r *receiver) Close() error {
@@ -91,7 +106,12 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		r.flag(webhooksArrive, "the webhook %s was %s, and then %s", id, known.body, body)
 	}
 	switch {
+	case fresh.got > r.downFrom.Load() && fresh.got < r.downUntil.Load():
+		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.isClosing() || !r.random.oneIn(10):
+		if !known.accepted && known.got < r.restarted.Load() {
+			r.count(backlogCount, 1)
+		}
 		known.accepted = true
 	case r.random.oneIn(2):
 		w.WriteHeader(pick(r.random, []int{http.StatusGone, http.StatusTooManyRequests, http.StatusBadGateway}))
