@@ -39,7 +39,7 @@ func TestNoRangeOrEncodingShowsTheCredential(t *testing.T) {
 			}
 			_, _ = io.Copy(w, slice.Body)
 		case "/v1/capped":
-			r.Header.Set("Range", "bytes=0-75")
+			r.Header.Set("Range", "bytes=0-"+r.URL.Query().Get("at"))
 			fallthrough
 		default:
 			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(content))
@@ -80,7 +80,9 @@ func TestNoRangeOrEncodingShowsTheCredential(t *testing.T) {
 	check("GET /", "bytes=50-5000", 50, end)
 	check("GET /", "bytes=-5000", 0, end)
 	// Each of its two hyphens may be escaped, and it may have a line break.
-	check("GET /capped", "bytes=0-", 0, 75-(len(secret)+2*14+20-1))
+	check("GET /capped?at=75", "bytes=0-", 0, 75-(len(secret)+2*14+20-1))
+	// This cap falls inside the secret, and leaves nothing that is safe to show.
+	get("GET /capped?at=55", "bytes=0-", reason.AnswerUnavailable)
 	for _, beyond := range []string{fmt.Sprintf("bytes=%d-", len(whole)), "bytes=5000-", "bytes=-0"} {
 		if a := get("GET /", beyond, ""); a.status != 416 {
 			t.Errorf("%s got %v", beyond, a)

@@ -130,6 +130,11 @@ func TestAnArchiveThatFailsAndARestore(t *testing.T) {
 }
 
 func TestEveryKindOfFault(t *testing.T) {
+	t.Run("shared", func(t *testing.T) { everyKindOfFault(t, false) })
+	t.Run("isolated", func(t *testing.T) { everyKindOfFault(t, true) })
+}
+
+func everyKindOfFault(t *testing.T, isolate bool) {
 	w := parse(t, `"duration_s": 20, "external_services": [1],
 		"storms": [{"at_s": 1, "roots": 36, "over_s": 18, "pick": "random", "replace_after_s": 0.1}],
 		"faults": [
@@ -142,7 +147,7 @@ func TestEveryKindOfFault(t *testing.T) {
 			{"at_s": 11, "for_s": 1, "kind": "rollback", "target": "authority"},
 			{"at_s": 17, "for_s": 0.5, "kind": "power_loss", "target": "product"}]`)
 	report, err := drill.Run(t.Context(), w, drill.Options{
-		Binary: localtest.Binary(t, "-tags=faults"), Dir: t.TempDir(), Log: logTo(t),
+		Binary: localtest.Binary(t, "-tags=faults"), Dir: t.TempDir(), Isolate: isolate, Log: logTo(t),
 	})
 	requireClean(t, report, err, map[string]int64{
 		"ledger_rows": 1000, "certificates": 36, "faults": 8, "lease_probes": 3,

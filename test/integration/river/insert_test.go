@@ -14,12 +14,15 @@ import (
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/riverdriver/riverpgxv5"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/pgguard"
 	"github.com/rootfence/rootfence/guard/riverguard"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/token"
 )
 
 func batch(customers int) (jobs []river.InsertManyParams) {
@@ -59,6 +62,18 @@ func TestEveryJobOfALargeBatchHasItsOwnCarrier(t *testing.T) {
 	)
 	r.Must(err)
 	r.pg.Want("2500", "SELECT count(DISTINCT metadata #>> '{rootfence_carrier,id}') FROM river_job")
+	rows, _ := r.pg.Pool.Query(r.Ctx, // ForEachRow has the error.
+		"SELECT metadata #>> '{rootfence_carrier,id}', metadata #>> '{rootfence_carrier,sealed}' FROM river_job")
+	var id, sealed string
+	sink := r.Client.Sink(service, client.Options{})
+	_, err = pgx.ForEachRow(rows, []any{&id, &sealed}, func() error {
+		opened := must.Get(sink.OpenToken(r.Ctx, &apiv1.OpenTokenRequest{Sealed: sealed}))
+		if owner := must.Get(token.Parse(opened.Token)).Carrier.String(); owner != id {
+			t.Errorf("the job of %s has the token of %s", id, owner)
+		}
+		return nil
+	})
+	r.Must(err)
 }
 
 func TestABadInsertInsertsAndSpawnsNothing(t *testing.T) {
