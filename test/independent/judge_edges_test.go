@@ -132,13 +132,15 @@ func newLoss() *loss {
 func TestARestoreThatIsNotWholeIsFound(t *testing.T) {
 	findsEach(t, restoreIsWhole, newLoss, map[string]func(*loss){
 		"a row that is missing before the stated time": func(l *loss) { l.knownUntil = at(35) },
-		"a row that the archive's check had promised":  func(l *loss) { l.safeUntil, l.missing = at(35), []string{"some"} },
-		"state without its row":                        func(l *loss) { l.next[tickets]++ },
-		"a row without its state":                      func(l *loss) { l.next[tickets]-- },
-		"another receipt":                              func(l *loss) { l.epochs[0].ledger[1].TimeMs++ },
-		"a root that is still live":                    func(l *loss) { l.state.Forced = false },
-		"a lost root that verifies as stopped":         func(l *loss) { l.status = 0 },
-		"a lost root whose export claims to be whole":  func(l *loss) { l.knownUntil = never },
+		"a row that the archive's check had promised": func(l *loss) {
+			l.safeUntil, l.missing = at(35), []string{"some"}
+		},
+		"state without its row":                       func(l *loss) { l.next[tickets]++ },
+		"a row without its state":                     func(l *loss) { l.next[tickets]-- },
+		"another receipt":                             func(l *loss) { l.epochs[0].ledger[1].TimeMs++ },
+		"a root that is still live":                   func(l *loss) { l.state.Forced = false },
+		"a lost root that verifies as stopped":        func(l *loss) { l.status = 0 },
+		"a lost root whose export claims to be whole": func(l *loss) { l.knownUntil = never },
 		"a certificate that lacks rows in silence": func(l *loss) {
 			l.state, l.knownUntil, l.status = &apiv1.Revocation{Acknowledged: true}, never, 0
 		},

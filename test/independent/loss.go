@@ -60,7 +60,8 @@ func (s *site) addService(ctx context.Context) error {
 	}
 	var members []*node
 	for _, n := range added {
-		if output, err := exec.CommandContext(ctx, s.binary, "bootstrap", "--config", n.Config).CombinedOutput(); err != nil {
+		output, err := exec.CommandContext(ctx, s.binary, "bootstrap", "--config", n.Config).CombinedOutput()
+		if err != nil {
 			return fmt.Errorf("bootstrapping %s: %w: %s", n.Name, err, output)
 		}
 		members = append(members, &node{name: n.Name, url: n.URL, argv: s.serve(n.Config)})

@@ -44,7 +44,7 @@ type settings struct {
 	rate, faults, effects, clusters, adapters int
 	seed                                      uint64
 	binary                                    string
-	race                                      bool
+	race, scenes                              bool
 }
 
 func main() {
@@ -59,6 +59,7 @@ func main() {
 		"Seeds 1, 2 and 3 give the shared, the isolated and the colocated layout, and so on in turn. "+
 		"A multiple of 4 has no archive")
 	flag.BoolVar(&s.race, "race", false, "build the program with the race detector")
+	flag.BoolVar(&s.scenes, "scenes", true, "also check a certificate's size, and a rollback of every disk")
 	flag.StringVar(&s.binary, "binary", "", "the program to check, built with the tag faults (default: build it)")
 	flag.Parse()
 	var err error
@@ -151,10 +152,12 @@ func (r *run) checkAll() error {
 	// These mostly wait, for slow upstreams and for restarts, so they run at once.
 	var waiters errgroup.Group
 	waiters.SetLimit(len(layouts) + 1)
-	waiters.Go(func() error {
-		return errors.Join(
-			r.onCluster("size", r.seed, (*site).checkSize), r.onCluster("rollback", r.seed, (*site).checkRollback))
-	})
+	if r.scenes {
+		waiters.Go(func() error {
+			return errors.Join(
+				r.onCluster("size", r.seed, (*site).checkSize), r.onCluster("rollback", r.seed, (*site).checkRollback))
+		})
+	}
 	for seed := r.seed; seed < r.seed+uint64(r.adapters); seed++ {
 		waiters.Go(func() error {
 			return r.onCluster("adapters", seed, func(at *site, ctx context.Context) error {

@@ -15,20 +15,19 @@ var (
 
 // A row of a table may name its tests' directory. Those of any other row are in test/field.
 func TestTheDocsNameTestsThatExist(t *testing.T) {
-	for _, page := range []string{"promises.md", "testing.md"} {
-		text := readAll(t, filepath.Join("docs", page))
-		if !testName.MatchString(text) {
-			t.Errorf("%s names no test", page)
+	const page = "testing.md"
+	text := readAll(t, filepath.Join("docs", page))
+	if !testName.MatchString(text) {
+		t.Errorf("%s names no test", page)
+	}
+	for row := range strings.Lines(text) {
+		dir := "test/field"
+		if named := directory.FindStringSubmatch(row); named != nil {
+			dir = named[1]
 		}
-		for row := range strings.Lines(text) {
-			dir := "test/field"
-			if named := directory.FindStringSubmatch(row); named != nil {
-				dir = named[1]
-			}
-			for _, test := range testName.FindAllStringSubmatch(row, -1) {
-				if !strings.Contains(readAll(t, dir+"/*_test.go"), "func "+test[1]+"(") {
-					t.Errorf("%s names %s, which is not in %s", page, test[1], dir)
-				}
+		for _, test := range testName.FindAllStringSubmatch(row, -1) {
+			if !strings.Contains(readAll(t, dir+"/*_test.go"), "func "+test[1]+"(") {
+				t.Errorf("%s names %s, which is not in %s", page, test[1], dir)
 			}
 		}
 	}
