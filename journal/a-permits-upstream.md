@@ -29,13 +29,18 @@ the new one's permits. So the void scope also says that the service has moved. A
 `model/permit.pml` has no violation in 1,881 states, and the model and the simulator both catch `ANY_UPSTREAMS_WORD`.
 
 An upstream that is changed by editing `node.json` has no such name, since nodes of 0.3.0 would then resolve no permit during an upgrade.
-A permit's private part has a digest of the URL instead, so no other upstream is asked about it. The cluster cannot see that edit, and keeps the declarations.
+A permit's private part has a digest of the URL instead, so no other upstream is asked about it. The cluster cannot see that edit, but the node can:
+it keeps a digest of the upstream in its data directory. While that differs and the service has declarations, permits get a place that none of them names.
+Refusing to start was simpler, and would have taken a shared sink, and so every revoke, down with it. A node with an empty disk cannot notice the edit.
 
 ## Which tenant
 
 The proxy cannot know which header chooses a tenant, so it keeps all that the owner has allowed, but not those that may vary between retries.
 They go in the admission, since a resolver is asked after the holder has died. They are in the private part of the void scope, which no auditor
 and no row sees. Its limit rose from 128 to 1,024 bytes. Beyond that the permit is not voidable: asking without the headers is the fault itself.
+
+The credential file can choose a tenant too. So the permit's digest also covers its headers that are neither secret nor about a format, and OAuth's endpoint, client and audience.
+Keeping their values would let the resolver go on, but with a key that may be the other tenant's. A tenant that only the key chooses looks like a rotation, and is not noticed.
 
 ## What is a job
 
@@ -61,9 +66,17 @@ twelve characters of base64, or the end of each event would wait for the next. T
 The first search for breaks was one regular expression, and ran at 8 MB/s on any text with half an anchor. The hostile table found that under load, as a stalling agent
 that delayed its revoke by 2 s. Skipping to candidates gives 440 MB/s (`BenchmarkMask`, on a busy machine). Other texts cost 1.5 to 4 times what they did without this search.
 
-**Other nodes' OAuth tokens.** Nodes could tell each other their tokens, but a node that is cut off or has restarted misses some, and an embedded proxy has no peers.
-So they are masked by form: after `Bearer`, or with this node's token's prefix and length. A bare token with no prefix is not found.
-Masking every word of that length would destroy honest ids and digests.
+**Other nodes' OAuth tokens.** At first they were masked only by form: after `Bearer`, or with this node's token's prefix and length. A bare token reached the agent.
+
+| option | verdict |
+|---|---|
+| Mask or withhold every word of the token's length and alphabet | It destroys honest ids and digests |
+| Mask such words in fields that are named like a token | It misses a plain list, and breaks a `next_page_token` |
+| Keep the tokens in a replicated log | It is complete, but puts live secrets on disk and in the archive |
+| **A node tells the others before it uses a token, and they answer with all that they know** | Chosen. A restarted node learns the rest before its first request |
+
+A node waits a second for a silent peer, since one that is down must not stop the service, and then keeps trying. The form still covers most of what it was not told.
+An answer is masked by the newest secrets, since a long poll can quote a token that did not exist when it was sent.
 
 **URLs.** A key may be in a path, as in a chat's webhook. `secreturl.Hide` keeps only short words and versions.
 

@@ -15,7 +15,8 @@ A revoked agent also read its stream to the end, and the revoke waited for that:
 | **The fence's own entry files the row** | Chosen. The revoke takes two commits, as if no call were open |
 
 The Sink API matches the call, and writes the declaration's name into the admission. `Apply` never reads the map, so replicas cannot differ.
-The field existed, and no earlier admission has it, so the rule needs no test of the version. A suspension files such calls too, but does not cancel them.
+The field existed, and no earlier admission has it, so the rule needs no test of the version. A suspension files such calls too, so that it need not wait for them.
+It does not cancel them: it is no fence, they change nothing, and a resumed agent would have to pay for the answer again.
 
 The partition also turns the holder's own settlement into `read`. So the Python and TypeScript guards need no matcher.
 

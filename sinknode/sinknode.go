@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/node"
 	"github.com/rootfence/rootfence/service"
@@ -33,8 +34,15 @@ type Service struct {
 	Listens bool
 	// Proxy is the configuration's "proxy", or nil.
 	Proxy *ProxySettings
-	// Settings returns what `rootfence service set` has set, or nil. It is for httpguard.Config.
+
+	// The rest are for httpguard.Config.
+
+	// Settings returns what `rootfence service set` has set, or nil.
 	Settings func() *apiv1.ProxySettings
+	// Edited reports that Upstream is not the one that the service's declarations were made for.
+	Edited func() bool
+	// Peers sends a note to Implementation.Hear on the service's other nodes.
+	Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
 }
 
 // ProxySettings has lists of headers and parameters, and PublicURL. They mean what they do in httpguard.Config.
@@ -54,6 +62,8 @@ type Implementation struct {
 	// CheckSettings, if it is set, returns why HTTP's handler could not use the settings, which may be nil.
 	// `rootfence service set` then refuses them, and `rootfence status` says so.
 	CheckSettings func(*apiv1.ProxySettings) error
+	// Hear, if it is set, answers the notes of Service.Peers. It must be quick.
+	Hear func(note []byte) []byte
 }
 
 // Run runs the node whose node.json is at configPath, until ctx ends. It calls
@@ -68,14 +78,22 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 		return err
 	}
 	var cache atomic.Pointer[control.Cache]
-	checks := map[string]func(*apiv1.ProxySettings) error{}
+	var peers atomic.Pointer[admin.Server]
+	codes := map[string]Implementation{}
 	services := node.Services{
 		CheckSettings: func(name string, settings *apiv1.ProxySettings) error {
-			if check := checks[name]; check != nil {
+			if check := codes[name].CheckSettings; check != nil {
 				return check(settings)
 			}
 			return nil
 		},
+		Hear: func(name string, note []byte) []byte {
+			if hear := codes[name].Hear; hear != nil {
+				return hear(note)
+			}
+			return nil
+		},
+		Connect:   peers.Store,
 		Watch:     cache.Store,
 		Atomic:    map[string]service.Atomic{},
 		Upstreams: map[string]guard.Upstream{},
@@ -83,10 +101,17 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 		Resolvers: map[string]guard.Resolver{},
 	}
 	for _, listed := range c.Services {
+		stamp := newUpstreamStamp(c.DataDir, listed.Name, listed.Upstream)
 		s := Service{
 			Name: listed.Name, External: listed.External, Handler: listed.Handler, Upstream: listed.Upstream,
 			Resolver: listed.Resolver, CredentialFile: listed.CredentialFile, Listens: listed.Listen != "",
-			Proxy: listed.Proxy,
+			Proxy: listed.Proxy, Edited: func() bool { return stamp.isOutdated(cache.Load()) },
+			Peers: func(ctx context.Context, note []byte) ([][]byte, bool) {
+				if running := peers.Load(); running != nil {
+					return running.TellPeers(ctx, listed.Name, note)
+				}
+				return nil, false
+			},
 			Settings: func() *apiv1.ProxySettings {
 				if running := cache.Load(); running != nil {
 					return control.FindSettings(running.State(), listed.Name)
@@ -102,7 +127,7 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 			return fmt.Errorf("service %s in %s: %w", s.Name, configPath, err)
 		}
 		code.addTo(services, s.Name)
-		checks[s.Name] = code.CheckSettings
+		codes[s.Name] = code
 	}
 	return node.Run(ctx, c, services, slog.Default().With("node", c.Name))
 }

@@ -2,17 +2,20 @@ package httpguard_test
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/rootfence/rootfence/guard/httpguard"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
@@ -141,6 +144,47 @@ func TestOAuth(t *testing.T) {
 	if a := order(root, "third").sendUntil(t, proxy, http.StatusOK); strings.Contains(a.body, "access-token") {
 		t.Errorf("a token shows in %s", a.body)
 	}
+}
+
+func TestNoNodesBareTokenReachesAnAgent(t *testing.T) {
+	t.Parallel()
+	const honestID = "0123456789ABCDEFGHIJKLMNOP"
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"access_token": %q, "token_type": "bearer", "expires_in": 3600}`, rand.Text())
+	}))
+	t.Cleanup(provider.Close)
+	var seen sync.Map
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		seen.Store(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), true)
+		for token := range seen.Range {
+			fmt.Fprintln(w, token)
+		}
+		fmt.Fprint(w, honestID)
+	}), false, func(s *local.Service) {
+		must.Do(t, os.WriteFile(s.CredentialFile, []byte("oauth_token_url = "+provider.URL+
+			"\noauth_client_id = shop\noauth_client_secret = "+secret), 0o600))
+	})
+	root := r.root(t)
+	askAll := func(tokens int) {
+		t.Helper()
+		var last reply
+		for _, proxy := range slices.Concat(r.proxies, r.proxies) {
+			last = request{line: "GET /log", token: root.Token}.sendUntil(t, proxy, http.StatusOK)
+			if strings.Trim(last.body, "*\n") != honestID {
+				t.Errorf("the agent read %q", last.body)
+			}
+		}
+		if got := strings.Count(last.body, "\n"); got < tokens {
+			t.Errorf("the upstream quotes %d tokens, want %d", got, tokens)
+		}
+	}
+	askAll(len(r.proxies))
+	// A node that restarts has forgotten them all, its own too.
+	must.Do(t, r.Kill(r.nodes[0]))
+	must.Do(t, r.Restart(r.nodes[0]))
+	must.Do(t, r.WaitReady(t.Context()))
+	askAll(len(r.proxies) + 1)
 }
 
 func TestSigningForS3(t *testing.T) {

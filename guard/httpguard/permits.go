@@ -30,18 +30,25 @@ const (
 	upstreamField = "at"
 )
 
-var errUpstreamForgotten = errors.New("the request went to an upstream that the service no longer remembers, " +
-	"and no other can tell what became of it; set that upstream again, or settle the permit")
+var (
+	errUpstreamForgotten = errors.New("the request went to an upstream that the service no longer remembers, " +
+		"and no other can tell what became of it; set that upstream again, or settle the permit")
+	errEditedSince = errors.New("the upstream in node.json, or a line of the credential file that may choose a tenant, " +
+		"has changed since the request; put that back, or settle the permit")
+)
 
 // bind says in the call's effect how its permit may be decided, whatever is set later.
 func (r *rules) bind(c *call) {
 	e := &c.effect
 	e.Voidable, e.VoidScope = r.canDecide(), r.scopeEnd
+	if r.place == "" && r.edited() {
+		e.VoidScope = declared.Moved + declared.Edited
+	}
 	switch {
 	case r.resolver == nil && r.jobs != nil:
-		e.VoidScope = jobScope + r.scopeEnd
+		e.VoidScope = jobScope + e.VoidScope
 	case c.keyless:
-		e.VoidScope = keylessScope + r.scopeEnd
+		e.VoidScope = keylessScope + e.VoidScope
 	}
 	if !e.Voidable {
 		return
@@ -59,6 +66,7 @@ func (r *rules) canDecide() bool { return r.resolver != nil || r.jobs != nil }
 
 // IsResting implements guard.Resting.
 func (l *liveRules) IsResting() bool {
+	l.config.Edited() // It must see a time without declarations, after which new ones apply.
 	r, err := l.current()
 	return (err != nil || !r.canDecide()) && len(l.last.Load().settings.GetFormer()) == 0
 }
@@ -66,6 +74,9 @@ func (l *liveRules) IsResting() bool {
 // Resolve implements guard.Resolver.
 func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
 	scope, place, _ := declared.CutPlace(attempt.VoidScope)
+	if place == declared.Edited {
+		place = ""
+	}
 	r, err := l.at(place)
 	if err != nil {
 		return guard.Resolution{}, err
@@ -75,7 +86,7 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 		return guard.Resolution{}, err
 	}
 	if tenant.Has(upstreamField) && tenant.Get(upstreamField) != r.fingerprint {
-		return guard.Resolution{}, errUpstreamForgotten // The nodes' configuration has been edited since.
+		return guard.Resolution{}, errEditedSince
 	}
 	tenant.Del(upstreamField)
 	if started, isJob := jobOf(attempt.ExternalRef); isJob && r.jobs != nil {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -87,13 +89,60 @@ func TestAnEditedConfigurationDecidesNoOlderPermit(t *testing.T) {
 		Resolver: r.upstream.URL + "/resolve", AllowHeaders: []string{"X-Tenant"},
 	}), "")
 	open := must.Get(localtest.Connect(t, r.File).Guard(service).OpenAttempts(t.Context(), root.Name))
-	for base, isAsked := range map[string]bool{"/v1/": true, "/v2": false} {
+	for _, c := range []struct {
+		base, old, edited string
+		isAsked           bool
+	}{
+		{"/v1/", "", "", true},
+		{"/v2", "", "", false},
+		{"/v1", secret, "a-rotated-secret", true},
+		{"/v1", "application/json", "*/*", true},
+		{"/v1", account, "another-account", false},
+		{"/v1", "X-Account", "# X-Account", false},
+		{"/v1", "Accept", "X-Ledger: 2\nAccept", false},
+	} {
+		file := filepath.Join(t.TempDir(), "headers")
+		must.Do(t, os.WriteFile(file, []byte(strings.Replace(credentials, c.old, c.edited, 1)), 0o600))
 		proxy := must.Get(httpguard.New(httpguard.Config{
-			Upstream: r.upstream.URL + base, Resolver: r.upstream.URL + "/resolve",
+			Upstream: r.upstream.URL + c.base, Resolver: r.upstream.URL + "/resolve", CredentialFile: file,
 		}))
-		if found, err := proxy.Resolver.Resolve(t.Context(), open[0]); (err == nil) != isAsked {
-			t.Errorf("%s got %v, %v", base, found, err)
+		if found, err := proxy.Resolver.Resolve(t.Context(), open[0]); (err == nil) != c.isAsked {
+			t.Errorf("%+v got %v, %v", c, found, err)
 		}
+	}
+}
+
+func TestAnUpstreamEditedInNodeJSONInheritsNoDeclaration(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, new(slowShop), false)
+	outcome := func() string {
+		return request{line: "POST /", token: r.root(t).Token}.send(t, r.proxies[0], "").outcome()
+	}
+	final := &apiv1.Declarations{FinalStatuses: []int32{504}}
+	r.declare(t, final)
+	if got := outcome(); got != "unknown" {
+		t.Fatalf("a declared status is %s", got)
+	}
+
+	for _, node := range r.nodes {
+		path := filepath.Join(filepath.Dir(r.File.TrustFile), "nodes", node, "node.json")
+		edited := strings.ReplaceAll(string(must.Get(os.ReadFile(path))), r.upstream.URL+"/v1", r.upstream.URL+"/v2")
+		must.Do(t, os.WriteFile(path, []byte(edited), 0o600))
+	}
+	r.restartProxies(t)
+	if got := outcome(); got != "open" {
+		t.Errorf("at the new upstream that status is %s", got)
+	}
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	health := must.Get(cluster.GetHealth(t.Context(), &apiv1.GetHealthRequest{}))
+	if !strings.Contains(strings.Join(health.Problems, "\n"), "edited in node.json") {
+		t.Errorf("the problems are %q", health.Problems)
+	}
+
+	r.set(t, &apiv1.ProxySettings{Upstream: r.upstream.URL + "/v2"})
+	r.declare(t, final)
+	if got := outcome(); got != "unknown" {
+		t.Errorf("declared again, the status is %s", got)
 	}
 }
 

@@ -10,6 +10,7 @@ package httpguard
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net/http"
 	"time"
@@ -39,6 +40,11 @@ type Config struct {
 	// Settings, if set, returns what an operator has set on top of this configuration, or nil. It is called for
 	// each request, so it must be quick, and return the same unchanged message for as long as it can.
 	Settings func() *apiv1.ProxySettings
+	// Edited, if set, reports that the service's declarations are about an earlier Upstream, so that none applies.
+	Edited func() bool
+	// Peers, if set, sends a secret note to Hear at the service's other proxies, and returns their answers, and
+	// whether all gave one. Proxies tell each other their OAuth tokens so, since each must mask them all.
+	Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
 	// Upstream is the base URL, below which every request stays.
 	// A user and password in it are sent as Basic authentication.
 	Upstream string
@@ -79,6 +85,9 @@ type Proxy struct {
 // New checks the configuration and reads the credential. It connects to nothing.
 func New(config Config) (*Proxy, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.Edited == nil {
+		config.Edited = func() bool { return false }
+	}
 	p := &Proxy{live: newLiveRules(config), log: config.Log, room: spool.NewRoom(config.Log)}
 	if err := p.live.start(); err != nil {
 		return nil, err
@@ -92,8 +101,15 @@ func New(config Config) (*Proxy, error) {
 // Check returns why this proxy could not use the settings, or nil. It reads their credential file as that is now.
 func (p *Proxy) Check(settings *apiv1.ProxySettings) error {
 	config := p.live.config.with(settings)
-	return cmp.Or(CheckSettings(settings), outbound.Check(config.Upstream, config.CredentialFile))
+	err := cmp.Or(CheckSettings(settings), outbound.Check(config.Upstream, config.CredentialFile))
+	if err == nil && settings.GetUpstream() == "" && config.Edited() {
+		return errEdited
+	}
+	return err
 }
+
+// Hear answers a note from Config.Peers at another proxy.
+func (p *Proxy) Hear(note []byte) []byte { return p.live.keeper.Hear(note) }
 
 // Handler serves agents. It returns only when its effect has ended, even if the caller
 // has gone, so http.Server.Shutdown waits for every permit that can still be settled.

@@ -29,7 +29,9 @@ const (
 )
 
 var (
-	errQuery    = errors.New("the upstream's URL has a query, which is the agents' to set; give only the base URL")
+	errQuery  = errors.New("the upstream's URL has a query, which is the agents' to set; give only the base URL")
+	errEdited = errors.New("its upstream was edited in node.json, so no declaration applies; " +
+		"give the new one to `rootfence service set --upstream`, and declare again what is true of it")
 	errUnusable = reason.Unavailable.Errorf("this node cannot use the settings that the service's owner has made; " +
 		"its log says why")
 )
@@ -50,8 +52,9 @@ type rules struct {
 	setUpstream, place string
 	// scopeEnd is what declared.CutPlace cuts off each permit's void scope.
 	scopeEnd string
-	// fingerprint stands for the upstream's URL, wherever that came from.
+	// fingerprint stands for the upstream's URL, wherever that came from, and the tenant that the credential names.
 	fingerprint string
+	edited      func() bool
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
 	margin int64
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
@@ -121,7 +124,8 @@ func newRules(base Config, settings *apiv1.ProxySettings, keeper *outbound.Keepe
 		jobs: settings.GetJobs(), margin: int64(max(upstream.LongestSecret()-1, 0)), secrets: secrets,
 		setUpstream: settings.GetUpstream(), place: declared.Place(settings.GetUpstream()),
 	}
-	r.fingerprint = fmt.Sprintf("%.6x", sha256.Sum256([]byte(strings.TrimSuffix(upstream.URL.String(), "/"))))
+	address := strings.TrimSuffix(upstream.URL.String(), "/")
+	r.fingerprint, r.edited = fmt.Sprintf("%.6x", sha256.Sum256([]byte(address+secrets.Tenant()))), base.Edited
 	if r.scopeEnd = r.place; len(settings.GetFormer()) > 0 {
 		r.scopeEnd = declared.Moved + r.place
 	}
@@ -172,7 +176,7 @@ type build struct {
 
 func newLiveRules(config Config) *liveRules {
 	l := &liveRules{
-		config: config, keeper: outbound.NewKeeper(config.Log.With("service", config.Service)),
+		config: config, keeper: outbound.NewKeeper(config.Log.With("service", config.Service), config.Peers),
 		complaints: rate.Sometimes{Interval: time.Minute},
 	}
 	l.last.Store(&build{})

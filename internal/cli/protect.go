@@ -27,13 +27,15 @@ func implementProxy(s sinknode.Service) (sinknode.Implementation, error) {
 	if err != nil {
 		return sinknode.Implementation{}, err
 	}
-	return sinknode.Implementation{HTTP: proxy.Handler, Resolver: proxy.Resolver, CheckSettings: proxy.Check}, nil
+	return sinknode.Implementation{
+		HTTP: proxy.Handler, Resolver: proxy.Resolver, CheckSettings: proxy.Check, Hear: proxy.Hear,
+	}, nil
 }
 
 func newProxy(s sinknode.Service) (*httpguard.Proxy, error) {
 	settings := cmp.Or(s.Proxy, &config.Proxy{})
 	return httpguard.New(httpguard.Config{
-		Service: s.Name, Settings: s.Settings,
+		Service: s.Name, Settings: s.Settings, Edited: s.Edited, Peers: s.Peers,
 		Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver,
 		AllowHeaders: settings.AllowHeaders, VaryingHeaders: settings.VaryingHeaders,
 		AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL,

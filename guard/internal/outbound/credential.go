@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -24,9 +26,11 @@ const (
 var (
 	marks = map[string]secrecy{"secret": secret, "public": public}
 
-	// publicEndings are the last words of headers that choose a format, or name an account.
-	publicEndings = strings.Fields(`accept type encoding language charset agent origin referer host prefer control
-		version beta format method locale timezone tz region environment profile
+	// formatEndings are the last words of headers that choose a format, and accountEndings of those that name an
+	// account. Both kinds are public.
+	formatEndings = strings.Fields(`accept encoding language charset agent origin referer prefer control
+		version beta format method locale timezone tz`)
+	accountEndings = strings.Fields(`type host region environment profile
 		account user username email from sudo role group team organization organisation org company customer
 		tenant workspace project shop store site client app application context`)
 	// secretParts are found in the names of headers that prove who is calling.
@@ -35,7 +39,7 @@ var (
 
 var errTwoAuthorizations = errors.New("the credential file repeats the Authorization of the URL's user; keep one")
 
-// Credential is the headers that an upstream trusts. It never changes.
+// Credential is the headers that an upstream trusts. They never change.
 type Credential struct {
 	secrets *Secrets
 	header  http.Header
@@ -45,11 +49,16 @@ type Credential struct {
 	longest int
 	// inSecrets has the bytes of those spellings.
 	inSecrets [256]bool
+
+	user *url.Userinfo
+	// newest is what latest has last made.
+	mu     sync.Mutex
+	newest *Credential
 }
 
 // credential returns what an upstream gets, and what is masked in its answers. user is from its URL, or nil.
 func (s *Secrets) credential(user *url.Userinfo) (*Credential, error) {
-	c := &Credential{header: http.Header{}, public: map[string]bool{}, secrets: s}
+	c := &Credential{header: http.Header{}, public: map[string]bool{}, secrets: s, user: user}
 	if user != nil {
 		if s.file.authorizes() {
 			return nil, errTwoAuthorizations
@@ -75,6 +84,26 @@ func (s *Secrets) credential(user *url.Userinfo) (*Credential, error) {
 	return c, nil
 }
 
+// latest returns the credential to mask by. A slow answer may quote a secret that is newer than its request.
+func (c *Credential) latest() *Credential {
+	s := c.secrets
+	for s.next.Load() != nil {
+		s = s.next.Load()
+	}
+	if s == c.secrets {
+		return c
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newest == nil || c.newest.secrets != s {
+		// A file that this upstream cannot use is not in force.
+		if made, err := s.credential(c.user); err == nil {
+			c.newest = made
+		}
+	}
+	return cmp.Or(c.newest, c)
+}
+
 func basic(user *url.Userinfo) string {
 	password, _ := user.Password()
 	return "Basic " + base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password))
@@ -96,17 +125,41 @@ func parseLine(line string) (name, value string, kind secrecy) {
 
 // secrecyOf goes by the last word first, since X-Auth-Email names an account and X-Account-Key proves one.
 func secrecyOf(header string) secrecy {
-	name := strings.ReplaceAll(strings.ToLower(header), "_", "-")
-	for _, suffix := range []string{"-id", "-name", "-slug"} {
-		name = strings.TrimSuffix(name, suffix)
-	}
-	switch {
-	case slices.Contains(publicEndings, name[strings.LastIndexByte(name, '-')+1:]):
+	switch name, last := wordsOf(header); {
+	case slices.Contains(formatEndings, last) || slices.Contains(accountEndings, last):
 		return public
 	case slices.ContainsFunc(secretParts, func(part string) bool { return strings.Contains(name, part) }):
 		return secret
 	}
 	return unmarked
+}
+
+// wordsOf returns a header's name without an ending that says nothing, and the last word of that.
+func wordsOf(header string) (name, last string) {
+	name = strings.ReplaceAll(strings.ToLower(header), "_", "-")
+	for _, suffix := range []string{"-id", "-name", "-slug"} {
+		name = strings.TrimSuffix(name, suffix)
+	}
+	return name, name[strings.LastIndexByte(name, '-')+1:]
+}
+
+// Tenant returns all of the file that may choose an account at the upstream, but not what only proves a right to it.
+func (s *Secrets) Tenant() string {
+	var lines []string
+	for _, e := range s.file.headers {
+		// A tenant's name is one even if its owner hides it.
+		_, last := wordsOf(e.name)
+		if slices.Contains(accountEndings, last) || e.kind != secret && !slices.Contains(formatEndings, last) {
+			lines = append(lines, "\n"+e.name+": "+e.value)
+		}
+	}
+	for _, name := range []string{oauthURL, oauthID, oauthAudience} {
+		if value := s.file.settings[name]; value != "" {
+			lines = append(lines, "\n"+name+" = "+value)
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "")
 }
 
 func (c *Credential) add(e entry) {

@@ -19,20 +19,24 @@ const (
 	maxFormerValues, maxFormerTokens = 16, 8
 )
 
-// Secrets is one state of a credential. A request is sent, and its answer masked, by a single state.
+// Secrets is one state of a credential. A request is sent by a single state.
 type Secrets struct {
 	file file
 	// token is the OAuth access token, and rejected is set when an upstream answers it with 401.
 	token    string
 	rejected *atomic.Bool
-	// former has the secrets that these have replaced, which may still be valid.
+	// former has the secrets that these have replaced, which may still be valid, and other proxies' tokens.
 	former []entry
+	// next is the state that has replaced this one.
+	next atomic.Pointer[Secrets]
 }
 
 // Keeper follows a credential file, and keeps the OAuth token that the file asks for.
 // It works only when it is called, so it need not be closed.
 type Keeper struct {
 	log *slog.Logger
+	// peers may be nil.
+	peers Peers
 
 	mu      sync.Mutex
 	path    string
@@ -42,11 +46,14 @@ type Keeper struct {
 	complaint                  string
 	formerValues, formerTokens []entry
 	grant                      *grant
+	live                       liveTokens
+	// tellAt is set while some peer may not know this proxy's token.
+	tellAt time.Time
 }
 
 // NewKeeper returns a Keeper that has no file yet.
-func NewKeeper(log *slog.Logger) *Keeper {
-	return &Keeper{log: log, current: &Secrets{}, grant: &grant{}}
+func NewKeeper(log *slog.Logger, peers Peers) *Keeper {
+	return &Keeper{log: log, peers: peers, current: &Secrets{}, grant: &grant{}, live: liveTokens{}}
 }
 
 // Use follows the file at the path from now on, or none if that is empty. It connects to nothing.
@@ -76,6 +83,7 @@ func (k *Keeper) Current() *Secrets {
 		k.look()
 		k.looked = time.Now()
 	}
+	k.tellIfDue()
 	if fetched := k.renew(); fetched != nil {
 		k.mu.Unlock()
 		<-fetched
@@ -134,6 +142,12 @@ func (k *Keeper) publish(f file, token string) {
 		}
 	}
 	next.former = slices.Concat(k.formerValues, k.formerTokens)
+	for other := range k.live {
+		if e := bearer(other); other != token && !slices.Contains(next.former, e) {
+			next.former = append(next.former, e)
+		}
+	}
+	old.next.Store(next)
 	k.current = next
 }
 

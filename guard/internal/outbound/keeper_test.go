@@ -17,7 +17,7 @@ import (
 )
 
 func keeperOf(t *testing.T, text string) *Keeper {
-	k, path := NewKeeper(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "credential")
+	k, path := NewKeeper(slog.New(slog.DiscardHandler), nil), filepath.Join(t.TempDir(), "credential")
 	must.Do(t, os.WriteFile(path, []byte(text), 0o600))
 	must.Get(k.Use(path))
 	return k
@@ -130,6 +130,19 @@ func TestARemarkIsNoPartOfAValue(t *testing.T) {
 		if got != want || (problem == "") != (want != "") {
 			t.Errorf("%s is read as %q (%s), want %q", line, got, problem, want)
 		}
+	}
+}
+
+func TestASlowAnswerIsMaskedByNewerSecretsToo(t *testing.T) {
+	const later = "Zr9Lx4Vb8Nc3Jd7Q-and-much-longer-than-the-first"
+	k := keeperOf(t, "X-Key: 4eC39HqLyjWDarjt")
+	sentWith := must.Get(k.Current().credential(nil))
+	buffer := make([]byte, sentWith.LongestSecret()+1)
+	k.Hear(liveTokens{later: time.Now().Add(time.Hour)}.note())
+	var got strings.Builder
+	must.Do(t, sentWith.CopyMasked(&got, strings.NewReader("4eC39HqLyjWDarjt "+later), buffer))
+	if whole := sentWith.Mask([]byte(later)); strings.Trim(got.String()+string(whole), "* ") != "" {
+		t.Errorf("the agent read %q and %q", &got, whole)
 	}
 }
 

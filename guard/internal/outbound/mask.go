@@ -141,7 +141,7 @@ func (c *Credential) Mask(text []byte) []byte {
 // MaskSecrets is Mask for a caller that can refuse to pass the text on. An error says that the text
 // held a value that may be a secret or may be data, so that neither form of it is right to pass.
 func (c *Credential) MaskSecrets(text []byte) error {
-	spans, err := c.find(text)
+	spans, err := c.latest().find(text)
 	for _, span := range spans {
 		overwrite(text[span[0]:span[1]])
 	}
@@ -170,10 +170,11 @@ func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) err
 	for held, owed := 0, 0; ; {
 		n, readErr := src.Read(buffer[held:])
 		text, end := buffer[:held+n], held+n
+		latest := c.latest()
 		if readErr != io.EOF {
-			end = c.endOfSafe(text)
+			end = latest.endOfSafe(text)
 		}
-		spans, err := c.find(text)
+		spans, err := latest.find(text)
 		if err != nil {
 			return err
 		}
@@ -189,6 +190,9 @@ func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) err
 		}
 		if readErr != nil {
 			return readErr
+		}
+		if len(buffer) <= latest.longest {
+			buffer = make([]byte, 2*latest.longest)
 		}
 		held = copy(buffer, text[end:])
 	}

@@ -74,18 +74,21 @@ func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}) {
 	token, err := s.fetchToken()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	close(g.fetching)
-	g.fetching, g.tried = nil, time.Now()
-	if err != nil {
+	defer func() {
+		close(g.fetching)
+		g.fetching = nil
+	}()
+	if g.tried = time.Now(); err != nil {
 		k.log.Error("the OAuth token endpoint gave no token; check the credential file", "err", err)
 		return
-	}
-	if g != k.grant {
-		return // The file has changed meanwhile.
 	}
 	life := assumedLife
 	if !token.Expiry.IsZero() {
 		life = time.Until(token.Expiry)
+	}
+	k.live.add(token.AccessToken, life)
+	if k.tell(); g != k.grant {
+		return // The file has changed meanwhile.
 	}
 	// The pause begins with the try, so that it cannot outlast a token that lives for a second.
 	g.tried, g.renewAt, g.expiry = began, began.Add(life/2), began.Add(life)

@@ -91,7 +91,7 @@ func looksRandom(word string) bool {
 }
 
 // hideTokensLike hides the OAuth tokens that other nodes have, which an upstream may quote from earlier requests.
-// This node never learns them, so it goes by what they share with its own.
+// This node may not have been told of one, so it also goes by what they share with its own.
 func (c *Credential) hideTokensLike(token string) {
 	const (
 		// letter is a character of a token, which may be escaped.

@@ -64,6 +64,8 @@ type Config struct {
 	Problems func() []string
 	// CheckSettings returns why the node's proxy for a service could not use the settings. It may be nil.
 	CheckSettings func(service string, settings *apiv1.ProxySettings) error
+	// Hear gives a service's handler a note from TellPeers, and returns its answer. It may be nil.
+	Hear func(service string, note []byte) []byte
 	// Archives says that the node has an archive. DiskDaysLeft may be nil, and may return nil.
 	Archives     bool
 	DiskDaysLeft func() *float64

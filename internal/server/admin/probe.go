@@ -87,7 +87,9 @@ func (s *Server) answerQuestions(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case q := <-s.questions:
-			s.send(q.from, s.answer(q.probe))
+			answer := s.answer(q.probe)
+			answer.Note = s.hear(q.from, q.probe.Note)
+			s.send(q.from, answer)
 		}
 	}
 }
@@ -126,9 +128,13 @@ func (s *Server) survey(ctx context.Context, news *pb.ControlState) map[topology
 }
 
 func (s *Server) askAll(ctx context.Context, probe *pb.Probe) map[topology.NodeID]*pb.Probe {
+	return s.ask(ctx, s.others(), probe)
+}
+
+// ask is askAll for this node and some others.
+func (s *Server) ask(ctx context.Context, others []topology.NodeID, probe *pb.Probe) map[topology.NodeID]*pb.Probe {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	others := s.others()
 	probe.Nonce, probe.Version = rand.Uint64(), s.config.Cache.State().Version
 	arrivals := make(chan question, 2*len(others))
 	s.surveys.Store(probe.Nonce, arrivals)

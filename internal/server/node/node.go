@@ -48,6 +48,10 @@ type Services struct {
 	Resolvers map[string]guard.Resolver
 	// CheckSettings, if set, returns why a service's handler could not use the settings.
 	CheckSettings func(service string, settings *apiv1.ProxySettings) error
+	// Hear, if set, takes a note from a service's handler on another node, and returns the answer.
+	Hear func(service string, note []byte) []byte
+	// Connect, if set, is given the way to send such notes before any handler serves.
+	Connect func(*admin.Server)
 	// Watch, if set, is given the node's view of the control group before any of those is used.
 	Watch func(*control.Cache)
 }
@@ -216,10 +220,13 @@ func (n *node) startFront(services Services) error {
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
-		CheckSettings: services.CheckSettings,
-		Unfenced:      func() map[string]uint64 { return n.front.Unfenced() },
-		Archives:      c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
+		CheckSettings: services.CheckSettings, Hear: services.Hear,
+		Unfenced: func() map[string]uint64 { return n.front.Unfenced() },
+		Archives: c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
 	})
+	if services.Connect != nil {
+		services.Connect(n.admin)
+	}
 	signers, active := c.Keys.Signers(certificate.Authority)
 	n.lock = n.holderLock(services)
 	n.front = front.New(front.Config{

@@ -119,6 +119,9 @@ func Has(d *apiv1.Declarations, name string) bool {
 // Spell lists the declarations' names for people.
 func Spell(d *apiv1.Declarations) string { return cmp.Or(strings.Join(names(d), ", "), "nothing") }
 
+// Any reports whether anything is declared.
+func Any(d *apiv1.Declarations) bool { return len(names(d)) > 0 }
+
 func names(d *apiv1.Declarations) []string {
 	var names []string
 	for _, status := range d.GetFinalStatuses() {

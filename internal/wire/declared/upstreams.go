@@ -23,6 +23,9 @@ const (
 	// Moved comes before the place once the service has been given another upstream.
 	Moved = "~moved"
 
+	// Edited is the place of an upstream that has taken another's in a node's configuration. No declaration names it.
+	Edited = "@0000000000000000"
+
 	placeMark, placeDigits = "@", 16
 	// configured stands in Declarations for the place "".
 	configured = "configured"
@@ -82,7 +85,7 @@ func Move(d *apiv1.Declarations, from, to string) *apiv1.Declarations {
 	for _, one := range all {
 		if one.Upstream == moved.Upstream {
 			moved = one
-		} else if len(names(one)) > 0 && len(former) < MaxFormer {
+		} else if Any(one) && len(former) < MaxFormer {
 			former = append(former, one)
 		}
 	}

@@ -866,8 +866,10 @@ type Probe struct {
 	// Set in an answer.
 	Status *apiv1.NodeStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	// Asks whether the node could use these settings. The answer's refusal says why not.
-	Trial         *ServiceSettings `protobuf:"bytes,5,opt,name=trial,proto3" json:"trial,omitempty"`
-	Refusal       string           `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Trial   *ServiceSettings `protobuf:"bytes,5,opt,name=trial,proto3" json:"trial,omitempty"`
+	Refusal string           `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// From a service's handler to that on another node, and in the answer back.
+	Note          *ServiceNote `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +946,65 @@ func (x *Probe) GetRefusal() string {
 	return ""
 }
 
+func (x *Probe) GetNote() *ServiceNote {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+type ServiceNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Text          []byte                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceNote) Reset() {
+	*x = ServiceNote{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceNote) ProtoMessage() {}
+
+func (x *ServiceNote) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
+func (*ServiceNote) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ServiceNote) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceNote) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 // The content of a page token of the merged audit log.
 type AuditCursor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -957,7 +1018,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1030,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1043,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -1072,14 +1133,18 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\x05state\x18\x02 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x12.\n" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
-	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xfc\x01\n" +
+	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xb4\x02\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
 	"\x05state\x18\x03 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x120\n" +
 	"\x06status\x18\x04 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\x12<\n" +
 	"\x05trial\x18\x05 \x01(\v2&.rootfence.internal.v1.ServiceSettingsR\x05trial\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\"\xc2\x01\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\x126\n" +
+	"\x04note\x18\a \x01(\v2\".rootfence.internal.v1.ServiceNoteR\x04note\";\n" +
+	"\vServiceNote\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\"\xc2\x01\n" +
 	"\vAuditCursor\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12@\n" +
 	"\x04read\x18\x02 \x03(\v2,.rootfence.internal.v1.AuditCursor.ReadEntryR\x04read\x12 \n" +
@@ -1100,7 +1165,7 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
 	(*ServiceSettings)(nil),             // 1: rootfence.internal.v1.ServiceSettings
@@ -1112,71 +1177,73 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*RecordEvent)(nil),                 // 7: rootfence.internal.v1.RecordEvent
 	(*ControlEntry)(nil),                // 8: rootfence.internal.v1.ControlEntry
 	(*Probe)(nil),                       // 9: rootfence.internal.v1.Probe
-	(*AuditCursor)(nil),                 // 10: rootfence.internal.v1.AuditCursor
-	nil,                                 // 11: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 12: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),               // 13: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 14: rootfence.v1.Provider
-	(*Observation)(nil),                 // 15: rootfence.internal.v1.Observation
-	(*apiv1.ProxySettings)(nil),         // 16: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 17: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 18: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 19: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 20: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 21: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 22: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 23: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 24: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 25: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 26: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 27: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 28: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 29: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 30: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 31: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 32: rootfence.v1.ObserveRequest
-	(*apiv1.SetServiceRequest)(nil),     // 33: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 34: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 35: rootfence.v1.NodeStatus
+	(*ServiceNote)(nil),                 // 10: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 11: rootfence.internal.v1.AuditCursor
+	nil,                                 // 12: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 13: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),               // 14: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 15: rootfence.v1.Provider
+	(*Observation)(nil),                 // 16: rootfence.internal.v1.Observation
+	(*apiv1.ProxySettings)(nil),         // 17: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 18: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 19: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 20: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 21: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 22: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 23: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 24: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 25: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 26: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 27: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 28: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 29: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 30: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 31: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 32: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 33: rootfence.v1.ObserveRequest
+	(*apiv1.SetServiceRequest)(nil),     // 34: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 35: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 36: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	12, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	13, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	2,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	13, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	14, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	15, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	14, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	15, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	16, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
 	1,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
-	16, // 6: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	17, // 7: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	18, // 8: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	19, // 9: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	20, // 10: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	21, // 11: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	22, // 12: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	23, // 13: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	24, // 14: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	17, // 6: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	18, // 7: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	19, // 8: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	20, // 9: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	21, // 10: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	22, // 11: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	23, // 12: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	24, // 13: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	25, // 14: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
 	2,  // 15: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	25, // 16: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	26, // 17: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	27, // 18: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	28, // 19: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	29, // 20: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	30, // 21: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	31, // 22: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	32, // 23: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	33, // 24: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	34, // 25: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	26, // 16: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	27, // 17: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	28, // 18: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	29, // 19: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	30, // 20: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	31, // 21: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	32, // 22: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	33, // 23: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	34, // 24: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	35, // 25: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
 	0,  // 26: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	34, // 27: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	35, // 27: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
 	0,  // 28: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	35, // 29: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	36, // 29: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
 	1,  // 30: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	11, // 31: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	10, // 31: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	12, // 32: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1210,7 +1277,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

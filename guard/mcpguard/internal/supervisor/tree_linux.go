@@ -65,4 +65,6 @@ func statOf(id string, field int) string {
 
 func parentOf(id string) string { return statOf(id, parentField) }
 
-func isZombie(id string) bool { return statOf(id, stateField) == "Z" && statOf(id, threadsField) == "1" }
+func isZombie(id string) bool {
+	return statOf(id, stateField) == "Z" && statOf(id, threadsField) == "1"
+}
