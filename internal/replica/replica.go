@@ -196,7 +196,6 @@ func (r *replica) step() (wake Instant) {
 		return r.nextTick
 	}
 	wake = min(r.nextTick, r.stepElection(), r.stepLeadership())
-	r.updateReserve()
 	r.checkpointIfDue()
 	progressed := r.advance()
 	if progressed || r.raft.HasReady() {
@@ -224,6 +223,7 @@ func (r *replica) tick() {
 		r.sender.tick()
 		r.receiver.tick()
 	}
+	r.updateReserve()
 	r.tickCheckpoints()
 	r.publish()
 }

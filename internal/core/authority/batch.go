@@ -64,8 +64,7 @@ type batcher struct {
 
 func newBatcher(leader replica.Leader, begin func(ident.Root)) *batcher {
 	r := &batcher{proposer: leader, begin: begin, evidenceWindow: window{limit: maxEvidenceBytes}}
-	r.scheduler = schedule.New(r.proposeBatch, shedCommands)
-	r.scheduler.InRounds(leader.Round)
+	r.scheduler = schedule.New(r.proposeBatch, shedCommands, leader.Round)
 	return r
 }
 

@@ -32,8 +32,6 @@ const (
 	maxInFlight = 3
 	// maxDrafts lets a leader choose the work of one entry while the one before is put together.
 	maxDrafts = 2
-	// overlapAfter is how long an entry that is not full waits for those in flight, which on a slow link take long.
-	overlapAfter = 6 * time.Millisecond
 
 	never time.Duration = math.MaxInt64
 )
@@ -43,12 +41,12 @@ func Cost(operations, bytes int) int { return operations*operationCost + bytes }
 
 // Scheduler gathers one leader's work into entries. Its times are on any one clock that never goes back.
 //
-// An entry costs a sync and several wake-ups on each replica, whatever its size. So one that is
-// not full waits for the last to be applied: a lone caller is never delayed, and the busier the
-// group is, the larger its entries are.
+// An entry costs a sync and several wake-ups on each replica, whatever its size.
+// So one that is not full, and that no revoke waits for, waits for the node's next round.
 type Scheduler[T any] struct {
 	propose func(work []T, applied func())
 	shed    func(work []T)
+	round   func() bool
 
 	urgent fifo[T]
 	live   fairQueue[T]
@@ -57,8 +55,7 @@ type Scheduler[T any] struct {
 	patientCost  int
 	patientUntil time.Duration
 
-	// round is set by InRounds. hurried lets the next entry go without one.
-	round   func() bool
+	// hurried lets the next entry go without a round.
 	hurried bool
 
 	// spare has slices for take.
@@ -66,14 +63,19 @@ type Scheduler[T any] struct {
 
 	// inFlight counts the drafts too.
 	inFlight, drafts int
-	overlapAt        time.Duration
 }
 
-// New returns an empty scheduler. Both functions are called only by Step, and own the slice.
-// The first makes one entry of the work, and calls applied once that has been applied.
-func New[T any](propose func(work []T, applied func()), shed func(work []T)) *Scheduler[T] {
-	return &Scheduler[T]{propose: propose, shed: shed, live: fairQueue[T]{backlogs: map[ident.Root]*backlog[T]{}}}
+// New returns an empty scheduler. Its functions are called only by Step. Propose and shed own the slice.
+// Propose makes one entry of the work, and calls applied once that has been applied.
+// Round is replica.Leader's, or AtOnce.
+func New[T any](propose func(work []T, applied func()), shed func(work []T), round func() bool) *Scheduler[T] {
+	return &Scheduler[T]{
+		propose: propose, shed: shed, round: round, live: fairQueue[T]{backlogs: map[ident.Root]*backlog[T]{}},
+	}
 }
+
+// AtOnce stands for the rounds of work that makes no entry, and so gains nothing by waiting.
+func AtOnce() bool { return true }
 
 // Add queues a root's live work, whose deadline runs from when it arrived at the node.
 // It returns false if the root has no room, and the work must be refused.
@@ -106,12 +108,8 @@ func (s *Scheduler[T]) AddRequired(cost int, until time.Duration, work T) {
 	s.urgent.push(item[T]{cost: cost, work: work})
 }
 
-// InRounds has an entry that is not full wait until round reports true, and not for the entries in flight.
-// After a false report, Step must be called again once it would be true.
-func (s *Scheduler[T]) InRounds(round func() bool) { s.round = round }
-
 // Hurry lets the work that waits go at once. It is for when a revoke waits for it.
-func (s *Scheduler[T]) Hurry() { s.overlapAt, s.hurried = 0, true }
+func (s *Scheduler[T]) Hurry() { s.hurried = true }
 
 // Drafting says how many of the entries that Step has asked for are still being put together on other goroutines.
 func (s *Scheduler[T]) Drafting(entries int) { s.drafts = entries }
@@ -125,8 +123,7 @@ func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 		if due := s.due(now); now < due {
 			return min(due, s.live.nextSweep())
 		}
-		s.inFlight++
-		s.overlapAt, s.hurried = now+overlapAfter, false
+		s.inFlight, s.hurried = s.inFlight+1, false
 		s.propose(s.take(now), func() { s.inFlight-- })
 	}
 	s.hurried = false
@@ -138,15 +135,14 @@ func (s *Scheduler[T]) due(now time.Duration) time.Duration {
 	switch {
 	case s.drafts >= maxDrafts, s.inFlight-s.drafts >= maxInFlight:
 		return never
+	case s.urgent.cost+s.live.ready(now) == 0 && s.inFlight > 0:
+		return never // Each entry takes some of the backlogs, which would then pass their rate.
 	case s.urgent.cost+s.live.ready(now) >= entryCost:
 		return 0
 	case waiting == s.patientCost:
 		due = s.patientUntil
 	}
-	switch {
-	case s.round == nil && s.inFlight > 0:
-		return max(due, s.overlapAt)
-	case s.round != nil && due <= now && !s.hurried && !s.round():
+	if due <= now && !s.hurried && !s.round() {
 		return never
 	}
 	return due

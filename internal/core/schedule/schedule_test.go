@@ -18,14 +18,16 @@ type job struct {
 // group applies one entry after another, at a fixed cost per millisecond.
 type group struct {
 	*Scheduler[job]
-	now       time.Duration
-	entries   [][]job
-	applying  []func()
-	owed      []int
-	served    map[string]int
-	shed      map[string]int
-	refused   map[string]int
-	worstWait map[string]time.Duration
+	now time.Duration
+	// betweenRounds says that the node has no round.
+	betweenRounds bool
+	entries       [][]job
+	applying      []func()
+	owed          []int
+	served        map[string]int
+	shed          map[string]int
+	refused       map[string]int
+	worstWait     map[string]time.Duration
 }
 
 func newGroup() *group {
@@ -45,7 +47,7 @@ func newGroup() *group {
 		for _, j := range work {
 			g.shed[j.root] += j.cost
 		}
-	})
+	}, func() bool { return !g.betweenRounds })
 	return g
 }
 
@@ -61,6 +63,7 @@ func (g *group) offer(root string, count, bytes int) {
 const capacity = 300 << 10
 
 func (g *group) millisecond() {
+	g.betweenRounds = g.now%(2*time.Millisecond) != 0
 	g.Step(g.now)
 	g.now += time.Millisecond
 	for left := capacity; left > 0 && len(g.owed) > 0; {
@@ -73,12 +76,13 @@ func (g *group) millisecond() {
 	}
 }
 
-func TestALoneCallerGoesAtOnceAndLaterOnesShareAnEntry(t *testing.T) {
+func TestWorkWaitsForARoundUnlessItIsHurried(t *testing.T) {
 	g := newGroup()
 	g.offer("a", 1, 10)
 	g.Step(0)
+	g.betweenRounds = true
 	g.offer("b", 2, 10)
-	if wake := g.Step(0); len(g.entries) != 1 || wake > overlapAfter {
+	if wake := g.Step(0); len(g.entries) != 1 || wake > sweepInterval {
 		t.Fatalf("%d entries, and it wakes at %v", len(g.entries), wake)
 	}
 	g.offer("c", 1, 10)

@@ -59,8 +59,8 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		fencesUnderWay: map[ident.Root]int{}, leavesUnderWay: map[ident.Root]int{},
 		unconfirmed: map[ident.Root]replica.Instant{},
 	}
-	r.scheduler, r.searcher = schedule.New(r.takeTurn, r.shedOps), schedule.New(r.startSearches, r.shedOps)
-	r.scheduler.InRounds(leader.Round)
+	r.scheduler = schedule.New(r.takeTurn, r.shedOps, leader.Round)
+	r.searcher = schedule.New(r.startSearches, r.shedOps, schedule.AtOnce)
 	r.archivist = newArchivist(r)
 	return r
 }

@@ -31,6 +31,7 @@ var queueOf = [...]struct{ queue, limit int }{
 // timePerTurn is how long a turn goes on with each queue. It runs at least one event of each, which
 // is that class's floor, and all of the first, since nothing may keep a replica from its heartbeats.
 var timePerTurn = [queueCount]time.Duration{
+	ownQueue:    maxSleep,
 	urgentQueue: 2 * time.Millisecond, normalQueue: 2 * time.Millisecond, backgroundQueue: 500 * time.Microsecond,
 }
 
@@ -104,16 +105,18 @@ func (m *mailbox) begin() {
 }
 
 // turn runs some of the events of each queue, and then the step.
-func (m *mailbox) turn(now func() replica.Instant) (wake replica.Instant) {
+func (m *mailbox) turn(began replica.Instant, now func() replica.Instant) (wake, ended replica.Instant) {
+	at := began
 	for queue, events := range m.taken {
 		if len(events) == 0 {
 			continue
 		}
 		// Long steps would otherwise leave the queues a tiny share of the time.
-		ran, end := 0, now()+max(timePerTurn[queue], m.lastStep)
-		for ran == 0 || ran < len(events) && (queue == ownQueue || now() < end) {
-			events[ran]()
-			ran++
+		ran, end := 0, at+max(timePerTurn[queue], m.lastStep)
+		for ; ran < len(events) && at < end; ran++ {
+			if events[ran](); queue != ownQueue || ran == len(events)-1 {
+				at = now()
+			}
 		}
 		clear(events[:ran])
 		if ran == len(events) {
@@ -122,10 +125,9 @@ func (m *mailbox) turn(now func() replica.Instant) (wake replica.Instant) {
 			m.taken[queue] = events[ran:]
 		}
 	}
-	began := now()
-	wake = m.step()
-	m.lastStep = now() - began
-	return wake
+	wake, ended = m.step(), now()
+	m.lastStep = ended - at
+	return wake, ended
 }
 
 // end reports whether the actor needs another turn at once. It needs the runners' mutex.

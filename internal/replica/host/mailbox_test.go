@@ -16,7 +16,7 @@ func handDriven(t *testing.T, clock func() replica.Instant) (m *mailbox, drive f
 	return m, func(afterTurn func()) {
 		for more := true; more; afterTurn() {
 			m.begin()
-			m.turn(clock)
+			m.turn(clock(), clock)
 			more = m.end(0)
 		}
 	}
@@ -67,12 +67,12 @@ func TestAfterALongStepTheUrgentQueueGetsAsLong(t *testing.T) {
 		now += 50 * time.Millisecond
 		return replica.Never
 	}
-	m.turn(m.runners.now)
+	m.turn(now, m.runners.now)
 	for range 100 {
 		m.Post(replica.Urgent, func() { now += time.Millisecond })
 	}
 	m.begin()
-	if m.turn(m.runners.now); len(m.taken[urgentQueue]) != 50 {
+	if m.turn(now, m.runners.now); len(m.taken[urgentQueue]) != 50 {
 		t.Fatalf("%d of 100 events are left", len(m.taken[urgentQueue]))
 	}
 }

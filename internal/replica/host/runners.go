@@ -294,13 +294,12 @@ func (r *runners) take(t task, began replica.Instant) {
 		return
 	}
 	m.begin()
-	var wake replica.Instant
+	var wake, now replica.Instant
 	r.unlocked(func() {
 		pprof.SetGoroutineLabels(m.labels)
-		wake = m.turn(r.now)
+		wake, now = m.turn(began, r.now)
 		pprof.SetGoroutineLabels(r.life)
 	})
-	now := r.now()
 	if m.end(now-began) || wake <= now {
 		r.schedule(m)
 	} else {

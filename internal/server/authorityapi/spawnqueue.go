@@ -53,7 +53,8 @@ func newSpawnQueue(send func(spawns []*spawn, entered func())) *spawnQueue {
 	q := &spawnQueue{began: time.Now(), send: send}
 	q.timer = time.AfterFunc(time.Hour, func() { q.step(func() {}) })
 	q.timer.Stop()
-	q.scheduler = schedule.New(q.start, func(late []*spawn) { refuse(late, errTooManySpawns) })
+	// The shard gathers spawns into entries, so they need not wait for each other here too.
+	q.scheduler = schedule.New(q.start, func(late []*spawn) { refuse(late, errTooManySpawns) }, schedule.AtOnce)
 	return q
 }
 
@@ -125,7 +126,6 @@ func (q *spawnQueue) step(change func()) {
 	for now >= q.givenUpAt() {
 		q.endTurn(q.turns[0])
 	}
-	q.scheduler.Hurry() // The shard gathers spawns into entries, so they need not wait for each other here too.
 	wake := q.scheduler.Step(now)
 	if wait := min(wake, q.givenUpAt()) - now; wait < time.Hour {
 		q.timer.Reset(wait)
