@@ -66,7 +66,7 @@ func (r *replica) apply(entries []*raftpb.Entry) {
 			return
 		}
 		r.applied = positionOf(e)
-		r.unsavedBytes += weight(e)
+		r.addUnsaved(weight(e))
 		r.beatIfLate()
 	}
 }

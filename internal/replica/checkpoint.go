@@ -27,6 +27,10 @@ const (
 	// maxLogSegments of the shared log may follow a group's oldest unsaved entry before the group checkpoints.
 	// A start reads the whole log, so this bounds its time, whatever the other groups' rate was.
 	maxLogSegments = 24
+	// However many groups a node has, together they keep about unsavedShares times Tuning.CheckpointBytes unsaved,
+	// and tailShares times Tuning.TailBytes. So many thin groups take no more memory than a few thick ones.
+	unsavedShares = 3
+	tailShares    = 8
 )
 
 var checkpointKey = []byte{0, 'c'}
@@ -103,6 +107,20 @@ func (r *replica) checkpointsLag() bool {
 	return r.saving && r.unsavedBytes > r.node.withinShare(maxUnsavedBytes, 2)
 }
 
+func (r *replica) addUnsaved(bytes int) {
+	r.unsavedBytes += bytes
+	r.node.unsavedBytes.Add(int64(bytes))
+}
+
+// crowdsNode reports that the node has too much unsaved, and this replica at least its share of that.
+// The first to notice brings the sum down for all, so a node's checkpoints come one after another.
+func (r *replica) crowdsNode() bool {
+	all := int(r.node.unsavedBytes.Load())
+	return all >= unsavedShares*r.node.config.Tuning.CheckpointBytes && r.unsavedBytes*r.node.groupCount() >= all
+}
+
+func (n *Node) groupCount() int { return len(*n.replicas.Load()) }
+
 // askForCheckpoints tells the groups that keep too much of the log.
 func (w *writer) askForCheckpoints() {
 	for _, r := range w.node.sortedReplicas() {
@@ -115,12 +133,13 @@ func (w *writer) askForCheckpoints() {
 
 func (r *replica) checkpointIfDue() {
 	keepsLog := r.saved.index < r.dueIndex && r.dueIndex <= r.applied.index
-	due := keepsLog || r.membersChanged || r.unsavedBytes >= r.dueBytes || r.now >= r.dueAt
+	due := keepsLog || r.membersChanged || r.unsavedBytes >= r.dueBytes || r.crowdsNode() || r.now >= r.dueAt
 	if !due || r.saving || r.applied == r.saved.position {
 		return
 	}
 	next, changes, db := checkpoint{r.applied, r.members, r.version}, r.machine.Checkpoint(), r.stores.main
-	r.saving, r.membersChanged, r.unsavedBytes = true, false, 0
+	r.saving, r.membersChanged = true, false
+	r.addUnsaved(-r.unsavedBytes)
 	r.planCheckpoint()
 	write := func() error {
 		return db.Commit(func(w store.Writer) {
@@ -174,9 +193,10 @@ func (r *replica) compact() {
 		return total
 	}
 	keepAfter, held := r.saved.index, 0
+	tailBytes := tuning.TailBytes * tailShares / max(r.node.groupCount(), tailShares)
 	for i, tail := len(entries)-1, 0; i >= 0; i-- {
 		tail += weight(entries[i])
-		if tail > tuning.TailBytes {
+		if tail > tailBytes {
 			break
 		}
 		keepAfter--

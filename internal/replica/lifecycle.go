@@ -17,6 +17,7 @@ func (r *replica) replaceStores(change func() error, done func()) {
 	r.changeLeader(raft.StateFollower, 0)
 	r.raft, r.machine, r.offloads = nil, nil, offloads{}
 	r.holdBytes(0)
+	r.addUnsaved(-r.unsavedBytes)
 	r.setReserve(0)
 	r.reopening = func() {
 		unclosed := r.sender.closeViews()

@@ -41,6 +41,8 @@ type Node struct {
 	lastLate   atomic.Uint64
 	// heldBytes is how much of Tuning.CatchUpBytes is in use.
 	heldBytes atomic.Int64
+	// unsavedBytes is the sum of the replicas'.
+	unsavedBytes atomic.Int64
 	// reservedBytes is the sum of what the machines that are Reservers ask for.
 	reservedBytes atomic.Int64
 	memoryLimit   atomic.Int64

@@ -87,6 +87,7 @@ type Tuning struct {
 	// SegmentBytes is the size of a file of the log.
 	SegmentBytes int64
 	// A replica checkpoints after about CheckpointBytes of entries, or about CheckpointAge.
+	// It does so sooner, and keeps less than TailBytes, on a node with many busy groups.
 	CheckpointBytes int
 	CheckpointAge   time.Duration
 	// TailBytes of each group's checkpointed entries stay in memory, for members that lag a little.
