@@ -13,14 +13,16 @@ import (
 // Filters may take three quarters of the limit, so that one huge root cannot
 // push out all the others. A page with no filter is read at each lookup.
 type cache struct {
-	// byHash leads to the first of the roots that have that hash.
-	byHash   slots[*RootLedger]
+	// byHash has the roots' numbers.
+	byHash   slots
 	hashMask uint64
+	slabs    []*[rootsPerSlab]RootLedger
+	free     []*RootLedger
 	// current is the root last handed out.
 	current *RootLedger
-	ring    []*RootLedger
 	hand    int
 	retired []*RootLedger
+	running map[*RootLedger]*runningTallies
 	// unlisted has the roots that the next checkpoint removes from the directory.
 	unlisted []ident.Root
 	// shed moves the search for a filter to drop along the pages.
@@ -32,26 +34,22 @@ type cache struct {
 	owed int
 }
 
-// cacheEntry is the cache's part of a RootLedger.
-type cacheEntry struct {
-	slot int
-	// twin is the next root with the same hash.
-	twin *RootLedger
-	// These are bytes. The weight includes the runs, but not their filters.
-	weight, runsWeight, filtersWeight int64
-}
-
 const (
 	stepsPerCall = 32
+	rootsPerSlab = 64
+	numberBits   = 32
 	// The sizes include a share of the maps and slices that lead to each thing.
-	rootLedgerBytes = int64(unsafe.Sizeof(RootLedger{})) + 96
+	rootLedgerBytes = int64(unsafe.Sizeof(RootLedger{})) + 24
+	indexBytes      = int64(unsafe.Sizeof(rootIndex{}))
 	tallyBytes      = int64(unsafe.Sizeof(Chain{}))
 	runBytes        = int64(unsafe.Sizeof(run{}))
 	filterSlotBytes = int64(unsafe.Sizeof(filter{}))
 )
 
 func newCache(limit int64, hashMask uint64) cache {
-	return cache{byHash: newSlots[*RootLedger](0), hashMask: hashMask, limit: limit}
+	return cache{
+		byHash: newSlots(0, numberBits), hashMask: hashMask, limit: limit, running: map[*RootLedger]*runningTallies{},
+	}
 }
 
 // rootSeed decides only where in memory a root is kept.
@@ -61,50 +59,51 @@ func (c *cache) hash(root ident.Root) uint64 {
 	return maphash.String(rootSeed, string(root)) & c.hashMask
 }
 
+func (c *cache) numbered(number uint64) *RootLedger {
+	return &c.slabs[(number-1)/rootsPerSlab][(number-1)%rootsPerSlab]
+}
+
 func (c *cache) find(root ident.Root) *RootLedger {
-	rl := c.byHash.get(c.hash(root))
-	for rl != nil && rl.root != root {
-		rl = rl.twin
+	for number := range c.byHash.candidates(c.hash(root)) {
+		if rl := c.numbered(number); rl.name() == root {
+			return rl
+		}
 	}
+	return nil
+}
+
+// add takes a root that is not in memory.
+func (c *cache) add(l *Ledger, root ident.Root) *RootLedger {
+	if len(c.free) == 0 {
+		slab := new([rootsPerSlab]RootLedger)
+		for i := len(slab) - 1; i >= 0; i-- {
+			slab[i].number = uint32(len(c.slabs)*rootsPerSlab + i + 1)
+			c.free = append(c.free, &slab[i])
+		}
+		c.slabs = append(c.slabs, slab)
+	}
+	rl := c.free[len(c.free)-1]
+	c.free, rl.ledger = c.free[:len(c.free)-1], l
+	rl.setName(root)
+	c.byHash.add(c.hash(root), uint64(rl.number))
+	c.charge(rl.weight())
 	return rl
 }
 
-func (c *cache) unlink(rl *RootLedger) {
-	hash := c.hash(rl.root)
-	switch before := c.byHash.get(hash); {
-	case before != rl:
-		for before.twin != rl {
-			before = before.twin
-		}
-		before.twin = rl.twin
-	case rl.twin != nil:
-		c.byHash.swap(hash, rl.twin)
-	default:
-		c.byHash.remove(hash)
-	}
-}
-
-func (c *cache) add(rl *RootLedger) {
-	rl.slot = len(c.ring)
-	rl.twin = c.byHash.swap(c.hash(rl.root), rl)
-	c.ring = append(c.ring, rl)
-	c.reweigh(rl)
-}
-
 func (c *cache) evict(rl *RootLedger) {
-	last := len(c.ring) - 1
-	c.ring[rl.slot], c.ring[last].slot = c.ring[last], rl.slot
-	c.ring[last] = nil
-	c.ring = c.ring[:last]
-	c.unlink(rl)
+	c.byHash.remove(c.hash(rl.name()), uint64(rl.number))
 	if rl.listed {
-		c.unlisted = append(c.unlisted, rl.root)
+		c.unlisted = append(c.unlisted, cloneRoot(rl.name()))
 	}
-	c.used -= rl.weight + rl.filtersWeight
-	c.usedByFilters -= rl.filtersWeight
+	if rl.hot {
+		c.used -= c.running[rl].weight
+		delete(c.running, rl)
+	}
+	c.setStored(rl, head{}, nil)
+	c.used -= rl.weight()
 	// The list of the retired may still point here.
-	*rl = RootLedger{}
-	c.current = nil
+	*rl = RootLedger{number: rl.number}
+	c.current, c.free = nil, append(c.free, rl)
 }
 
 func (c *cache) crowded() bool { return c.used > c.limit-c.limit/16 }
@@ -117,32 +116,46 @@ func (c *cache) charge(bytes int64) {
 }
 
 func (c *cache) chargeFilters(rl *RootLedger, bytes int64) {
-	rl.filtersWeight += bytes
+	rl.index.filtersWeight += bytes
 	c.usedByFilters += bytes
 	c.charge(bytes)
 }
 
-func (c *cache) reweigh(rl *RootLedger) {
-	weight := rootLedgerBytes + int64(len(rl.root)+4*(len(rl.tail.slots)+len(rl.nextTail.slots))) + rl.runsWeight
-	if rl.running != nil {
-		weight += int64(rl.running.len())*tallyBytes + 4*int64(cap(rl.running.native))
+// weight leaves out the tail, the index and any running tallies.
+func (rl *RootLedger) weight() int64 {
+	if rl.longName != nil {
+		return rootLedgerBytes + int64(unsafe.Sizeof(*rl.longName)) + int64(len(*rl.longName))
 	}
-	c.charge(weight - rl.weight)
-	rl.weight = weight
+	return rootLedgerBytes
 }
 
-// reweighIndex is reweigh for a root whose runs have changed.
-func (c *cache) reweighIndex(rl *RootLedger) {
+func (c *cache) reweighRunning(r *runningTallies) {
+	weight := int64(r.len())*tallyBytes + 4*int64(cap(r.native))
+	c.charge(weight - r.weight)
+	r.weight = weight
+}
+
+// setStored gives a root a new head and tail. No checkpoint may be adding to the old tail.
+func (c *cache) setStored(rl *RootLedger, h head, tail tailSet) {
+	old := rl.indexed()
+	c.used -= old.runsWeight + old.filtersWeight + rl.tail.load().size()
+	c.usedByFilters -= old.filtersWeight
+	rl.index = nil
+	rl.tail.store(tail)
+	c.charge(tail.size())
+	if h.indexed.rows == 0 {
+		return
+	}
+	rl.index = &rootIndex{head: h, runsWeight: indexBytes + int64(cap(h.runs))*runBytes}
 	var filters int64
-	rl.runsWeight = int64(cap(rl.head.runs)) * runBytes
-	for _, r := range rl.head.runs {
-		rl.runsWeight += int64(len(r.filters)) * filterSlotBytes
+	for _, r := range h.runs {
+		rl.index.runsWeight += int64(len(r.filters)) * filterSlotBytes
 		for _, f := range r.filters {
 			filters += f.size()
 		}
 	}
-	c.chargeFilters(rl, filters-rl.filtersWeight)
-	c.reweigh(rl)
+	c.charge(rl.index.runsWeight)
+	c.chargeFilters(rl, filters)
 }
 
 // hasRoomForFilters reports that a few more will fit without dropping any.
@@ -164,16 +177,19 @@ func (c *cache) makeRoom(rl *RootLedger, older []run, bytes int64) bool {
 
 // trim takes some of the steps owed. It may evict any root that has no pending rows.
 func (c *cache) trim() {
-	for steps := 0; c.owed > 0 && steps < stepsPerCall && len(c.ring) > 0; steps++ {
+	for steps := 0; c.owed > 0 && steps < stepsPerCall && c.byHash.used > 0; steps++ {
+		c.hand = c.hand%(len(c.slabs)*rootsPerSlab) + 1
+		rl := c.numbered(uint64(c.hand))
+		if rl.ledger == nil {
+			continue
+		}
 		c.owed--
-		c.hand = (c.hand + 1) % len(c.ring)
-		rl := c.ring[c.hand]
-		if !rl.used && rl.pendingRows() == 0 && (c.crowded() || rl.filtersWeight > 0) {
+		if !rl.used && rl.pendingRows() == 0 && (c.crowded() || rl.indexed().filtersWeight > 0) {
 			c.evict(rl)
 		} else {
 			rl.used = false
 			for more := true; more && c.used > c.limit && c.usedByFilters > c.limit/2; {
-				more = c.shedFilter(rl, rl.head.runs)
+				more = c.shedFilter(rl, rl.indexed().runs)
 			}
 		}
 		if !c.crowded() {
@@ -220,6 +236,6 @@ func (c *cache) afterCheckpoint() {
 	}
 	c.retired = waiting
 	if c.crowded() {
-		c.owed = 2 * len(c.ring)
+		c.owed = 2 * int(c.byHash.used)
 	}
 }

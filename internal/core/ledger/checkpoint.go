@@ -21,12 +21,15 @@ type checkpoint struct {
 	// unlisted has the roots that left memory before their rows in this generation, if any, were appended.
 	unlisted []ident.Root
 	erased   map[ident.Root]bool
+	searched bool
 
 	// Write leaves these for Done.
 	after     meta
 	directory directorySizes
 	updates   []headUpdate
 	spare     *splitSlots
+	// tailGrowth is in bytes.
+	tailGrowth int64
 }
 
 // headUpdate is a root's new head, with the filters of the pages just written.
@@ -47,18 +50,23 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 	if l.frozen != nil {
 		panic("ledger: a checkpoint began before the last was done")
 	}
+	if !l.active.searched {
+		l.spare = nil
+	} else if l.spare == nil {
+		l.spare = newSplitSlots(0)
+	}
 	l.frozen, l.active, l.spare = l.active, newGeneration(l.active.number+1, l.spare), nil
 	const rowsPerCopy = 8
 	tallies := map[*RootLedger]*tallySet{}
 	for _, rl := range l.frozen.hot {
-		if rowsPerCopy*uint64(rl.running.len()) <= l.frozen.spanOf(rl).rows {
-			tallies[rl] = rl.running.snapshot()
+		if set := rl.currentTallies(); set != nil && rowsPerCopy*uint64(set.len()) <= l.frozen.spanOf(rl).rows {
+			tallies[rl] = set.snapshot()
 		}
 	}
 	unlisted, erased := l.cache.unlisted, l.erased
 	l.cache.unlisted, l.erased = nil, nil
 	return &checkpoint{
-		unlisted: unlisted, erased: erased, directory: l.directory,
+		unlisted: unlisted, erased: erased, directory: l.directory, searched: l.frozen.searched,
 		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows,
 		history: history{state: l.state, stored: l.stored, lastChained: l.lastChained, frozen: l.frozen},
 	}
@@ -84,23 +92,17 @@ func (c *checkpoint) Write(w store.Writer) {
 	for _, root := range c.unlisted {
 		writer.changes.remove(root)
 	}
-	writer.addTag = writer.appendTag
-	writer.places = c.history.frozen.byRoot()
-	for _, rl := range c.history.frozen.roots {
-		if c.erased[rl.root] {
-			writer.written += int(c.history.frozen.spanOf(rl).rows)
-		} else {
-			writer.write(rl)
-		}
-	}
+	writer.writeRoots()
 	for _, root := range slices.Sorted(maps.Keys(c.erased)) {
 		writer.erase(root)
 	}
 	c.directory = writer.changes.write(w, c.history.state, c.directory)
 	w.Set(metaKey, appendMeta(nil, &c.after))
-	c.spare = newSplitSlots(int(c.rows - c.before.rows))
-	for _, part := range c.spare {
-		clear(part.table) // New pages fault at their first write, which is better taken here.
+	if c.searched {
+		c.spare = newSplitSlots(int(c.rows - c.before.rows))
+		for _, part := range c.spare {
+			clear(part.table) // New pages fault at their first write, which is better taken here.
+		}
 	}
 }
 
@@ -112,6 +114,7 @@ func (c *checkpoint) Done() {
 	}
 	l.meta, l.stored, l.frozen, l.spare = c.after, c.rows, nil, c.spare
 	l.directory = c.directory
+	l.cache.charge(c.tailGrowth)
 	for i := range c.updates {
 		c.updates[i].install()
 	}
@@ -124,13 +127,12 @@ func (c *checkpoint) Done() {
 func (s *headUpdate) install() {
 	rl := s.owner
 	l := rl.ledger
-	rl.head, rl.tail, rl.nextTail = s.head, rl.nextTail, tailSet{}
-	rl.head.makeFilterSlots()
-	l.cache.reweighIndex(rl)
-	for i := range rl.head.runs {
-		r := &rl.head.runs[i]
+	s.head.makeFilterSlots()
+	l.cache.setStored(rl, s.head, nil)
+	for i := range s.head.runs {
+		r := &s.head.runs[i]
 		for _, f := range s.filters {
-			if f.run == r.id && l.cache.makeRoom(rl, rl.head.runs[:i], f.filter.size()) {
+			if f.run == r.id && l.cache.makeRoom(rl, s.head.runs[:i], f.filter.size()) {
 				rl.keepFilter(r, f.page, f.filter)
 			}
 		}
@@ -145,102 +147,128 @@ type rootWriter struct {
 	// places has the rows of all the roots in turn, and written counts those done.
 	places  []place
 	written int
-	noise   byte
+	noise   uint64
 	// The sorted new entries must outlive the sorts of the pages that they go to.
 	freshSorter, pageSorter sorter
 	fresh, page             []entry
 	key, value, tags        []byte
 	changes                 directoryChanges
-	// addTag is the method appendTag, which would be allocated at each use.
-	addTag func(*Row) bool
-	row    Row
+	row                     Row
 }
 
-func (w *rootWriter) write(rl *RootLedger) {
-	if rl.indexedBy(w.history.frozen, &w.tuning) {
-		w.updates = append(w.updates, w.indexTail(rl))
-		w.changes.replace(rl.root, w.writeHead(rl.root, &w.updates[len(w.updates)-1].head), nil)
+func (w *rootWriter) writeRoots() {
+	g := w.history.frozen
+	var sorted []sortedRoot
+	sorted, w.places = g.byRoot()
+	for some := range slices.Chunk(sorted, WarmBatch) {
+		for _, root := range some {
+			w.noise += uint64(g.roots[root.owner].nameLength)
+		}
+		for _, root := range some {
+			w.noise += uint64(len(g.roots[root.owner].tail.load()))
+		}
+		for _, root := range some {
+			if rl := g.roots[root.owner]; w.erased[rl.name()] {
+				w.written += int(root.rows)
+			} else {
+				w.write(rl, uint64(root.rows))
+			}
+		}
+	}
+}
+
+func (w *rootWriter) write(rl pendingRoot, rows uint64) {
+	root, h, tail := rl.name(), &rl.indexed().head, rl.tail.load()
+	inTail := rl.rowsBefore - h.indexed.rows
+	if inTail+rows >= w.tuning.indexRows {
+		w.updates = append(w.updates, w.indexTail(rl, rows))
+		w.changes.replace(root, w.writeHead(root, &w.updates[len(w.updates)-1].head), nil)
 		return
 	}
-	s := w.history.frozen.spanOf(rl)
-	stored := s.end - s.rows
 	w.tags = w.tags[:0]
-	if !s.listed {
-		w.tags = append(w.tags, w.history.frozen.storedTags[rl]...)
+	if !rl.wasListed {
+		w.tags = tail.appendTags(w.tags, inTail)
 	}
-	w.writeChunks(rl, w.addTag)
+	known := len(w.tags)
+	w.writeChunks(root, rows, func(r record, _ uint64) { w.tags = appendTag(w.tags, r.fingerprint()) })
+	if longer := tail.with(inTail, w.tags[known:]); len(longer) > len(tail) {
+		rl.tail.store(longer)
+		w.tailGrowth += longer.size() - tail.size()
+	}
 	switch {
-	case s.listed:
-		w.changes.extend(rl.root, stored-rl.head.indexed.rows, w.tags)
-	case stored == 0: // Even a root with no runs gets a head, so that one filtered read shows a root to be new.
-		w.changes.replace(rl.root, w.writeHead(rl.root, &rl.head), w.tags)
+	case rl.wasListed:
+		w.changes.extend(root, inTail, w.tags)
+	case rl.rowsBefore == 0: // Even a root with no runs gets a head, so that one filtered read shows a root to be new.
+		w.changes.replace(root, w.writeHead(root, h), w.tags)
 	default:
-		w.changes.replace(rl.root, appendHead(w.value[:0], &rl.head), w.tags)
+		w.changes.replace(root, appendHead(w.value[:0], h), w.tags)
 	}
 }
 
 // writeHead returns the head's bytes, which are valid until the next write.
 func (w *rootWriter) writeHead(root ident.Root, h *head) []byte {
-	w.key, w.value = append(append(w.key[:0], headPrefix), root...), appendHead(w.value[:0], h)
+	w.key, w.value = appendRootKey(w.key[:0], headPrefix, root), appendHead(w.value[:0], h)
 	w.out.Set(w.key, w.value)
 	return w.value
 }
 
-func (w *rootWriter) appendTag(row *Row) bool {
-	w.tags = appendTag(w.tags, w.hasher.sum(row.Carrier, row.Key))
-	return true
-}
-
-// writeChunks shows each row to visit, and returns the last sequence.
-func (w *rootWriter) writeChunks(rl *RootLedger, visit func(*Row) bool) uint64 {
+// writeChunks writes the next rows, which are the root's. It shows each to visit, and returns the last sequence.
+func (w *rootWriter) writeChunks(root ident.Root, rows uint64, visit func(r record, sequence uint64)) (last uint64) {
 	const prefetchRows = 32
-	g, row := w.history.frozen, &w.row
+	g := w.history.frozen
 	var previous origin
 	w.value = w.value[:0]
-	for left := g.spanOf(rl).rows; left > 0; left-- {
+	for ; rows > 0; rows-- {
 		if w.written%prefetchRows == 0 {
-			w.noise += g.prefetch(w.places[w.written:min(w.written+prefetchRows, len(w.places))])
+			w.noise += uint64(g.prefetch(w.places[w.written:min(w.written+prefetchRows, len(w.places))]))
 		}
-		g.read(w.places[w.written], rl.root, row)
+		r := g.record(w.places[w.written])
 		w.written++
-		visit(row)
-		w.value, previous = appendRow(w.value, rl.root, row, previous), originOf(row)
-		if left == 1 || len(w.value) >= w.tuning.chunkBytes {
-			w.key = appendChunkKey(w.key[:0], rl.root, row.Sequence)
+		in := r.row()
+		flags, at := readRowStart(&in, origin{})
+		visit(r, at.sequence)
+		w.value, previous, last = append(appendRowStart(w.value, flags, at, previous), in.Rest...), at, at.sequence
+		if rows == 1 || len(w.value) >= w.tuning.chunkBytes {
+			w.key = appendChunkKey(w.key[:0], root, last)
 			w.out.Set(w.key, w.value)
 			w.value, previous = w.value[:0], origin{}
 		}
 	}
-	return row.Sequence
+	return last
 }
 
 // indexTail writes the chunks and indexes the tail. It folds the tallies too, unless
 // rewriting them would cost more than the rows that it would spare a reader.
-func (w *rootWriter) indexTail(rl *RootLedger) headUpdate {
-	s, end := headUpdate{owner: rl, head: rl.head}, point{rows: w.history.frozen.spanOf(rl).end}
-	after := s.head.indexed.sequence
-	tallies, running := w.tallies[rl]
-	if !running && end.rows-s.head.folded.rows >= s.head.tallies {
-		tallies, after = w.history.storedTallies(rl.root)
+func (w *rootWriter) indexTail(rl pendingRoot, rows uint64) headUpdate {
+	s, end := headUpdate{owner: rl.RootLedger, head: rl.indexed().head}, point{rows: rl.rowsBefore + rows}
+	root, after := rl.name(), s.head.indexed.sequence
+	tallies, running := w.tallies[rl.RootLedger]
+	folds := !running && end.rows-s.head.folded.rows >= s.head.tallies
+	if folds {
+		tallies, after = w.history.storedTallies(root)
 		mustHold(after == s.head.folded.sequence, "a root's tallies and its head disagree")
 	}
 	w.fresh = w.fresh[:0]
-	visit := func(row *Row) bool {
-		if row.Sequence > s.head.indexed.sequence {
-			w.fresh = append(w.fresh, entry{w.hasher.sum(row.Carrier, row.Key), row.Sequence})
-		}
-		return tallies == nil || running || tallies.add(row)
-	}
 	// A busy root was indexed by the last checkpoint too, and has no stored row to read back.
-	stored := end.rows - w.history.frozen.spanOf(rl).rows
-	if stored > s.head.indexed.rows || after < s.head.indexed.sequence {
-		w.history.scanStored(rl.root, after, visit)
+	if rl.rowsBefore > s.head.indexed.rows || after < s.head.indexed.sequence {
+		w.history.scanStored(root, after, func(row *Row) bool {
+			if row.Sequence > s.head.indexed.sequence {
+				w.fresh = append(w.fresh, entry{w.hasher.sum(row.Carrier, row.Key), row.Sequence})
+			}
+			return !folds || tallies.add(row)
+		})
 	}
-	end.sequence = w.writeChunks(rl, visit)
+	end.sequence = w.writeChunks(root, rows, func(r record, sequence uint64) {
+		w.fresh = append(w.fresh, entry{r.fingerprint(), sequence})
+		if folds {
+			r.read(root, &w.row)
+			tallies.add(&w.row)
+		}
+	})
 	mustHold(uint64(len(w.fresh)) == end.rows-s.head.indexed.rows, "rows are missing from a root's tail")
 	if tallies != nil {
 		w.value = appendTallies(w.value[:0], tallies, end.sequence)
-		w.out.Set(rootKey(talliesPrefix, rl.root), w.value)
+		w.out.Set(rootKey(talliesPrefix, root), w.value)
 		s.head.folded, s.head.tallies = end, uint64(tallies.len())
 	}
 	w.addToRuns(&s, w.freshSorter.sort(w.fresh, 0, 1<<fingerprintBits))

@@ -189,10 +189,7 @@ func (l *Ledger) loadDirectory() {
 }
 
 func (entry *listing) rootState() rootState {
-	o := rootState{head: decodeHead(entry.head), tail: newTailSet(len(entry.tags) / tagBytes)}
+	o := rootState{head: decodeHead(entry.head), tags: entry.tags}
 	o.head.makeFilterSlots()
-	for tag := range slices.Chunk(entry.tags, tagBytes) {
-		o.tail.add(fingerprint(binary.LittleEndian.Uint32(tag)))
-	}
 	return o
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"testing"
@@ -13,8 +14,12 @@ import (
 // checkDirectory holds each listing against the root's own records, and returns how many there are.
 func checkDirectory(t *testing.T, l *Ledger) (roots int) {
 	t.Helper()
-	tags := func(s tailSet) []uint32 {
-		return slices.DeleteFunc(slices.Sorted(slices.Values(s.slots)), func(tag uint32) bool { return tag == 0 })
+	tags := func(all []byte) map[string]bool {
+		set := map[string]bool{}
+		for tag := range slices.Chunk(all, tagBytes) {
+			set[string(tag)] = true
+		}
+		return set
 	}
 	for bucket := range directoryBuckets {
 		listed, _ := readBucket(l.state, bucket)
@@ -24,8 +29,8 @@ func checkDirectory(t *testing.T, l *Ledger) (roots int) {
 			}
 			roots++
 			got, want := entry.rootState(), l.readRoot(entry.root)
-			if !reflect.DeepEqual(got.head, want.head) || got.tail.rows != want.tail.rows ||
-				!slices.Equal(tags(got.tail), tags(want.tail)) {
+			if !reflect.DeepEqual(got.head, want.head) || len(got.tags) != len(want.tags) ||
+				!maps.Equal(tags(got.tags), tags(want.tags)) {
 				t.Fatalf("%s is listed as %v, and has %v", entry.root, got, want)
 			}
 		}
@@ -82,8 +87,8 @@ func TestTheDirectoryFollowsWhatIsInMemory(t *testing.T) {
 	}
 	l = Open(db, 32<<10, secret)
 	save(t, db, l)
-	if listed := checkDirectory(t, l); listed != len(l.cache.ring) || listed > roots/8 {
-		t.Errorf("%d roots are listed, and a smaller memory holds %d", listed, len(l.cache.ring))
+	if listed := checkDirectory(t, l); listed != int(l.cache.byHash.used) || listed > roots/4 {
+		t.Errorf("%d roots are listed, and a smaller memory holds %d", listed, l.cache.byHash.used)
 	}
 }
 

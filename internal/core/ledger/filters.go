@@ -57,10 +57,10 @@ func (r *run) readFilters(state store.Reader, page uint64) filterRange {
 
 // keepFilters keeps those of a run that are new and fit, if need be at the cost of older runs.
 func (rl *RootLedger) keepFilters(at int, read filterRange) {
-	r := &rl.head.runs[at]
+	r := &rl.index.runs[at]
 	for i, f := range read.filters {
 		page := read.first + uint64(i)
-		if r.filters[page] == nil && rl.ledger.cache.makeRoom(rl, rl.head.runs[:at], f.size()) {
+		if r.filters[page] == nil && rl.ledger.cache.makeRoom(rl, rl.index.runs[:at], f.size()) {
 			rl.keepFilter(r, page, f)
 		}
 	}

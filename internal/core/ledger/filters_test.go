@@ -32,7 +32,7 @@ func TestAMergeResumesWithinAGroupOfFilters(t *testing.T) {
 		appendRows(l, bigRoot, rows, rows+interval)
 		save(t, db, l)
 		rows, paused = rows+interval, nil
-		runs := l.Root(bigRoot).head.runs
+		runs := l.Root(bigRoot).indexed().head.runs
 		for i := range runs {
 			if !runs[i].finished() {
 				paused = &runs[i]
@@ -44,7 +44,7 @@ func TestAMergeResumesWithinAGroupOfFilters(t *testing.T) {
 	}
 	paused.writtenPages -= 3
 	must.Do(t, db.Commit(func(w store.Writer) {
-		w.Set(rootKey(headPrefix, bigRoot), appendHead(nil, &l.Root(bigRoot).head))
+		w.Set(rootKey(headPrefix, bigRoot), appendHead(nil, &l.Root(bigRoot).indexed().head))
 		db.Scan([]byte{directoryPrefix}, []byte{filtersPrefix + 1}, func(key, _ []byte) bool {
 			w.Delete(key)
 			return true

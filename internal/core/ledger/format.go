@@ -36,7 +36,11 @@ const (
 var metaKey = []byte{'L'}
 
 func rootKey(prefix byte, root ident.Root) []byte {
-	return append(append(make([]byte, 0, 1+len(root)), prefix), root...)
+	return appendRootKey(make([]byte, 0, 1+len(root)), prefix, root)
+}
+
+func appendRootKey(b []byte, prefix byte, root ident.Root) []byte {
+	return append(append(b, prefix), root...)
 }
 
 func appendChunkKey(b []byte, root ident.Root, lastSequence uint64) []byte {
@@ -197,6 +201,19 @@ func maxEncodedSize(row *Row) int {
 		len(row.Declaration) + len(row.SettledBy) + len(row.Note)
 }
 
+// A row's start is all of it that depends on the row before.
+func appendRowStart(b []byte, flags uint64, at, from origin) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, flags), at.sequence-from.sequence)
+	return binary.AppendVarint(b, at.timeMs-from.timeMs)
+}
+
+func readRowStart(r *codec.Reader, from origin) (flags uint64, at origin) {
+	flags, at.sequence = r.Uvarint(), from.sequence+r.Uvarint()
+	zigzag := r.Uvarint()
+	at.timeMs = from.timeMs + (int64(zigzag>>1) ^ -int64(zigzag&1))
+	return flags, at
+}
+
 func appendRow(b []byte, root ident.Root, row *Row, from origin) []byte {
 	flags := uint64(row.Outcome) << flagBits
 	if len(row.Result) > 0 {
@@ -208,7 +225,7 @@ func appendRow(b []byte, root ident.Root, row *Row, from origin) []byte {
 	if len(row.Declaration)+len(row.SettledBy)+len(row.Note) > 0 || row.Amends != 0 {
 		flags |= hasBasis
 	}
-	b = binary.AppendVarint(codec.AppendNumbers(b, flags, row.Sequence-from.sequence), row.TimeMs-from.timeMs)
+	b = appendRowStart(b, flags, originOf(row), from)
 	b = append(codec.AppendBytes(appendCarrier(b, root, row.Carrier), row.Key), row.PayloadDigest[:]...)
 	if flags&hasResult != 0 {
 		b = codec.AppendBytes(b, row.Result)
@@ -226,11 +243,8 @@ func appendRow(b []byte, root ident.Root, row *Row, from origin) []byte {
 
 // readRow sets every field. The row's slices point into the reader's buffer.
 func readRow(r *codec.Reader, root ident.Root, row *Row, from origin) {
-	flags := r.Uvarint()
-	row.Outcome = ident.Outcome(flags >> flagBits)
-	row.Sequence = from.sequence + r.Uvarint()
-	zigzag := r.Uvarint()
-	row.TimeMs = from.timeMs + (int64(zigzag>>1) ^ -int64(zigzag&1))
+	flags, at := readRowStart(r, from)
+	row.Outcome, row.Sequence, row.TimeMs = ident.Outcome(flags>>flagBits), at.sequence, at.timeMs
 	readCarrier(r, root, &row.Carrier)
 	row.Key = r.Bytes()
 	copy(row.PayloadDigest[:], r.Fixed(uint64(len(row.PayloadDigest))))

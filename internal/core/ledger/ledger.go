@@ -48,7 +48,8 @@ type Ledger struct {
 	// FirstVersion is set by package sink, while it appends the rows of version 1's entries.
 	// They come before all others.
 	FirstVersion bool
-	// Appended, if set, hears of each new row. It must not call the ledger. Any first row of a root is maybeFirst.
+	// Appended, if set, hears of each new row. It must neither call the ledger nor keep its arguments.
+	// Any first row of a root is maybeFirst.
 	Appended func(root ident.Root, row *Row, maybeFirst bool)
 	// erased has the roots that the next checkpoint deletes.
 	erased map[ident.Root]bool
@@ -61,9 +62,10 @@ type Ledger struct {
 	meta      meta
 	directory directorySizes
 	cache     cache
-	// spare is an empty table for the next generation, made off this goroutine.
+	// spare is an empty table for the next generation, made off this goroutine, or nil.
 	spare  *splitSlots
 	warmed warmed
+	key    []byte
 	// These are set during WithoutReads.
 	withoutReads     bool
 	finished, needed []*Search
@@ -94,7 +96,7 @@ func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledge
 	l.rows = l.meta.rows
 	l.hasher = newHasher(l.meta.hashKey, t.hashMask)
 	l.history = history{
-		state: state, stored: l.rows, lastChained: l.meta.lastChained, active: newGeneration(1, l.spare),
+		state: state, stored: l.rows, lastChained: l.meta.lastChained, active: newGeneration(1, nil),
 	}
 	l.loadDirectory()
 	return l
@@ -107,14 +109,13 @@ func (l *Ledger) Rows() uint64 { return l.rows }
 // result is valid until the next call of Root, Checkpoint or a checkpoint's Done.
 func (l *Ledger) Root(root ident.Root) *RootLedger {
 	c := &l.cache
-	if c.current != nil && c.current.root == root {
+	if c.current != nil && c.current.name() == root {
 		return c.current
 	}
 	c.trim()
 	rl := c.find(root)
 	if rl == nil {
-		rl = &RootLedger{ledger: l, root: cloneRoot(root)}
-		c.add(rl)
+		rl = c.add(l, root)
 	}
 	rl.used = true
 	c.current = rl

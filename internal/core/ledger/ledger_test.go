@@ -93,7 +93,7 @@ func TestCostsDoNotFollowHistory(t *testing.T) {
 		if written := costOf(&db.written, func() { save(t, db, l) }); written > 400*interval {
 			t.Fatalf("the checkpoint at row %d wrote %d bytes", n, written)
 		}
-		if runs := len(l.Root(bigRoot).head.runs); runs > 16 {
+		if runs := len(l.Root(bigRoot).indexed().head.runs); runs > 16 {
 			t.Fatalf("there are %d runs at row %d", runs, n)
 		}
 	}
@@ -161,7 +161,7 @@ func TestOneHugeRootStaysWithinTheLimit(t *testing.T) {
 
 	// Roots that have pending rows cannot go, so filters must.
 	before := l.cache.usedByFilters
-	for n := range 80 {
+	for n := range 180 {
 		lookUpNew(t, l, rows, 1)
 		appendRows(l, bigRoot, rows+1+n, rows+2+n)
 		appendRows(l, ident.NewRoot(fmt.Sprint(n), 1), 0, 1)

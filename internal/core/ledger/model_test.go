@@ -150,8 +150,9 @@ func TestLedgerAgreesWithModel(t *testing.T) {
 	for seed := range uint64(50) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: memoryDB(t), saved: model{}}
+			names := [...]string{"root-", "a-name-too-long-to-lie-in-its-record-"}
 			for i := range 1 + x.random.IntN(12) {
-				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint("root-", i/2), uint32(1+i%2)))
+				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint(names[i/2%2], i/2), uint32(1+i%2)))
 			}
 			x.mask = pick(x, defaultTuning.hashMask, defaultTuning.hashMask, 0xf0_0000_0003, 0xff)
 			x.busy = seed >= 40
@@ -222,7 +223,9 @@ func (x *trial) step() {
 	if x.random.IntN(20) == 0 {
 		x.runJobs()
 	}
-	checkAccounts(x.t, x.ledger)
+	if x.committed == nil {
+		checkAccounts(x.t, x.ledger, x.checkpoint)
+	}
 }
 
 // reopen is a crash. The tuning, the limit and the secret all change.
@@ -375,23 +378,41 @@ func (x *trial) checkTallies(root ident.Root) {
 }
 
 // checkAccounts holds the cache's running totals against its roots.
-func checkAccounts(t *testing.T, l *Ledger) {
+// A checkpoint that is written and not done has yet to charge for the tails that it grew.
+func checkAccounts(t *testing.T, l *Ledger, inFlight ...store.Checkpoint) {
 	t.Helper()
 	var used, filters int64
-	for slot, rl := range l.cache.ring {
-		if rl.slot != slot || l.cache.find(rl.root) != rl {
-			t.Fatalf("the root of %s is misplaced", rl.root)
+	for _, c := range inFlight {
+		if c != nil {
+			used -= c.(*checkpoint).tailGrowth
 		}
-		used += rl.weight
-		for _, r := range rl.head.runs {
+	}
+	c, roots, hot := &l.cache, 0, 0
+	for number := range uint64(len(c.slabs) * rootsPerSlab) {
+		rl := c.numbered(number + 1)
+		if rl.ledger == nil {
+			continue
+		}
+		if roots++; uint64(rl.number) != number+1 || c.find(rl.name()) != rl {
+			t.Fatalf("the root of %s is misplaced", rl.name())
+		}
+		used += rl.weight() + rl.tail.load().size() + rl.indexed().runsWeight
+		if rl.hot {
+			hot++
+			used += c.running[rl].weight
+		}
+		for _, r := range rl.indexed().runs {
 			for _, f := range r.filters {
 				filters += f.size()
 			}
 		}
 	}
-	if c := &l.cache; c.used != used+filters || c.usedByFilters != filters || linkedRoots(c) != len(c.ring) {
+	if c.used != used+filters || c.usedByFilters != filters {
 		t.Fatalf("the cache counts %d bytes, %d in filters, but has %d and %d", c.used, c.usedByFilters, used+filters,
 			filters)
+	}
+	if int(c.byHash.used) != roots || len(c.free) != len(c.slabs)*rootsPerSlab-roots || len(c.running) != hot {
+		t.Fatalf("of %d roots, %d hot, the cache links %d, %d hot", roots, hot, c.byHash.used, len(c.running))
 	}
 }
 
@@ -422,13 +443,4 @@ func checkPages(t *testing.T, db store.Reader) {
 	if !maps.Equal(got, want) {
 		t.Fatalf("the store has %d pages, and names %d", len(got), len(want))
 	}
-}
-
-func linkedRoots(c *cache) (n int) {
-	for _, at := range c.byHash.table {
-		for rl := at.value; rl != nil; rl = rl.twin {
-			n++
-		}
-	}
-	return n
 }

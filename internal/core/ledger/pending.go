@@ -1,31 +1,42 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
 // generation is the rows appended between two checkpoints. They lie in large
-// blocks that the garbage collector need not scan, and are linked in two ways.
+// blocks that the garbage collector need not scan, and each is linked to its root's last.
 // A nil generation is empty.
 type generation struct {
-	number uint64
+	number uint32
 	blocks
 	// ends has how much of each block is in use.
 	ends []int
-	// newest leads to the last row with each fingerprint, under any root.
+	rows int
+	// newest leads to the rows by their fingerprints. It is nil until a Find needs it, as a follower's seldom does.
 	newest *splitSlots
+	// searched says that a Find came while the generation was active.
+	searched bool
 	// roots are those with a row here.
-	roots []*RootLedger
+	roots []pendingRoot
 	// hot are those of them with at least tuning.hotRows.
 	hot []*RootLedger
-	// storedTags has the tail, before these rows, of each root that the directory lacks.
-	storedTags map[*RootLedger][]byte
 	// skips has every rowsPerSkip-th row of each root, so that a scan need not follow all the links.
 	skips map[*RootLedger][]skip
+}
+
+// pendingRoot is a root as it stood before its first row in a generation.
+type pendingRoot struct {
+	*RootLedger
+	rowsBefore uint64
+	wasListed  bool
 }
 
 // blocks only grows, and a record in it never changes. So a copy of the slice can be read on another goroutine.
@@ -41,43 +52,55 @@ type skip struct {
 // place is a block's number, from 1, and an offset in it. Zero is nowhere.
 type place uint64
 
-func placeOf(block, offset int) place { return place(block+1)<<32 | place(offset) }
+const offsetBits, placeBits = 16, 40
 
-// A record is a header, with numbers at these offsets, and then the row. A twin
-// has the same fingerprint. The root is a position in the generation's list.
+func placeOf(block, offset int) place { return place(block+1)<<offsetBits | place(offset) }
+
+// A record is a header, with numbers at these offsets, and then the row. The root is a position in the generation's list.
 const (
 	previousOfRootAt = 0
-	previousTwinAt   = 8
-	rootAt           = 16
-	lengthAt         = 20
-	recordHeader     = 24
+	fingerprintAt    = 5
+	rootAt           = 10
+	lengthAt         = 14
+	recordHeader     = 18
 )
+
+// record begins with one, and may go on past it.
+type record []byte
+
+func (r record) fortyBits(at int) uint64 { return binary.LittleEndian.Uint64(r[at:]) & (1<<40 - 1) }
+
+func (r record) previousOfRoot() place { return place(r.fortyBits(previousOfRootAt)) }
+
+func (r record) fingerprint() fingerprint { return fingerprint(r.fortyBits(fingerprintAt)) }
+
+func (r record) owner() uint32 { return binary.LittleEndian.Uint32(r[rootAt:]) }
+
+func (r record) length() int { return int(binary.LittleEndian.Uint32(r[lengthAt:])) }
+
+func (r record) row() codec.Reader { return codec.Reader{Rest: r[recordHeader:r.length()]} }
+
+func (r record) read(root ident.Root, row *Row) {
+	in := r.row()
+	readRow(&in, root, row, origin{})
+}
 
 const (
 	cacheLine       = 64
 	firstBlockBytes = 1 << 10
-	maxBlockBytes   = 256 << 10
+	// A larger block has only one row, so every offset fits in a place.
+	maxBlockBytes = 32 << 10
 )
 
 // span is one root's rows in one generation.
 type span struct {
-	generation uint64
-	last       place
-	rows       uint64
-	owner      uint32
-	// listed says that the directory has the rows before these.
-	listed bool
-	// end is the number of rows that the root had after the last of these.
-	end uint64
+	generation, owner uint32
+	last              place
+	rows              uint64
 }
 
-func newGeneration(number uint64, table *splitSlots) *generation {
-	if table == nil {
-		table = newSplitSlots(0)
-	}
-	return &generation{
-		number: number, newest: table, storedTags: map[*RootLedger][]byte{}, skips: map[*RootLedger][]skip{},
-	}
+func newGeneration(number uint32, table *splitSlots) *generation {
+	return &generation{number: number, newest: table, skips: map[*RootLedger][]skip{}}
 }
 
 var emptySpan span
@@ -97,33 +120,31 @@ func (g *generation) add(rl *RootLedger, f fingerprint, row *Row) uint64 {
 	at := placeOf(block, start)
 	s := &rl.spans[g.number%2]
 	if s.generation != g.number {
-		*s = span{generation: g.number, owner: uint32(len(g.roots)), listed: rl.listed}
-		if !rl.listed && rl.tail.rows > 0 {
-			g.storedTags[rl] = rl.tail.tags()
-		}
-		rl.listed = true
-		g.roots = append(g.roots, rl)
+		*s = span{generation: g.number, owner: uint32(len(g.roots))}
+		g.roots, rl.listed = append(g.roots, pendingRoot{rl, rl.rows, rl.listed}), true
 	}
-	previous := s.last
-	s.last, s.end = at, rl.rows
-	s.rows++
-	if s.rows%rowsPerSkip == 0 {
+	r := appendRow(g.blocks[block][start:start+recordHeader], rl.name(), row, origin{})
+	// Each of the first two numbers overruns its field, which the next one mends.
+	binary.LittleEndian.PutUint64(r[previousOfRootAt:], uint64(s.last))
+	binary.LittleEndian.PutUint64(r[fingerprintAt:], uint64(f))
+	binary.LittleEndian.PutUint32(r[rootAt:], s.owner)
+	binary.LittleEndian.PutUint32(r[lengthAt:], uint32(len(r)))
+	g.ends[block] += len(r)
+	g.rows++
+	if g.newest != nil {
+		g.newest.of(f).add(uint64(f), uint64(at))
+	}
+	s.last = at
+	if s.rows++; s.rows%rowsPerSkip == 0 {
 		g.skips[rl] = append(g.skips[rl], skip{at, row.Sequence})
 	}
-
-	record := appendRow(g.blocks[block][start:start+recordHeader], rl.root, row, origin{})
-	g.ends[block] += len(record)
-	binary.LittleEndian.PutUint64(record[previousOfRootAt:], uint64(previous))
-	binary.LittleEndian.PutUint64(record[previousTwinAt:], uint64(g.newest.of(f).swap(uint64(f), at)))
-	binary.LittleEndian.PutUint32(record[rootAt:], s.owner)
-	binary.LittleEndian.PutUint32(record[lengthAt:], uint32(len(record)))
 	return s.rows
 }
 
 func (g *generation) blockWithRoom(n int) (number int) {
 	size := firstBlockBytes
 	if last := len(g.blocks) - 1; last >= 0 {
-		if len(g.blocks[last])-g.ends[last] >= n {
+		if min(len(g.blocks[last]), maxBlockBytes)-g.ends[last] >= n {
 			return last
 		}
 		size = min(2*len(g.blocks[last]), maxBlockBytes)
@@ -132,14 +153,25 @@ func (g *generation) blockWithRoom(n int) (number int) {
 	return len(g.blocks) - 1
 }
 
-func (b blocks) record(at place) []byte { return b[at>>32-1][uint32(at):] }
+func (b blocks) record(at place) record { return b[at>>offsetBits-1][at&(1<<offsetBits-1):] }
 
-func (b blocks) link(at place, offset int) place {
-	return place(binary.LittleEndian.Uint64(b.record(at)[offset:]))
+// records yields all of them in order.
+func (g *generation) records(yield func(place, record) bool) {
+	for number, block := range g.blocks {
+		for offset := 0; offset < g.ends[number]; offset += record(block[offset:]).length() {
+			if !yield(placeOf(number, offset), block[offset:]) {
+				return
+			}
+		}
+	}
 }
 
-func (b blocks) read(at place, root ident.Root, row *Row) {
-	readRow(&codec.Reader{Rest: b.record(at)[recordHeader:]}, root, row, origin{})
+// makeFindable fills newest, which Append then keeps up.
+func (g *generation) makeFindable() {
+	g.newest = newSplitSlots(g.rows)
+	for at, r := range g.records {
+		g.newest.of(r.fingerprint()).add(uint64(r.fingerprint()), uint64(at))
+	}
 }
 
 // find returns whether to go on.
@@ -148,16 +180,27 @@ func (g *generation) find(rl *RootLedger, q *query, visit func(*Row) bool) bool 
 	if s.rows == 0 {
 		return true
 	}
-	for at := g.newest.of(q.fingerprint).get(uint64(q.fingerprint)); at != 0; at = g.link(at, previousTwinAt) {
-		if binary.LittleEndian.Uint32(g.record(at)[rootAt:]) == s.owner {
+	if g.newest == nil {
+		g.makeFindable()
+	}
+	for at := range g.newest.of(q.fingerprint).candidates(uint64(q.fingerprint)) {
+		if r := g.record(place(at)); r.owner() == s.owner {
 			row := new(Row)
-			g.read(at, rl.root, row)
+			r.read(cloneRoot(rl.name()), row)
 			if q.matches(row) && !visit(row) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// warm reads where a Find or an Append of the fingerprint will.
+func (g *generation) warm(f fingerprint) (noise uint64) {
+	if g == nil || g.newest == nil {
+		return 0
+	}
+	return g.newest.of(f).home(uint64(f))
 }
 
 // pendingRows is one root's rows in one generation, as they stood.
@@ -186,10 +229,10 @@ func (p *pendingRows) scan(root ident.Root, after uint64, visit func(*Row) bool)
 		}
 		var places [rowsPerSkip]place
 		for n := rows; n > 0; n-- {
-			places[n-1], at = at, p.link(at, previousOfRootAt)
+			places[n-1], at = at, p.record(at).previousOfRoot()
 		}
 		for _, at := range places[:rows] {
-			p.read(at, root, row)
+			p.record(at).read(root, row)
 			if row.Sequence > after && !visit(row) {
 				return false
 			}
@@ -198,33 +241,43 @@ func (p *pendingRows) scan(root ident.Root, after uint64, visit func(*Row) bool)
 	return true
 }
 
-// byRoot lists the rows of each root in turn. It reads the blocks in order,
-// because following the links would wait for memory at every row.
-func (g *generation) byRoot() []place {
-	next := make([]uint64, len(g.roots))
-	var rows uint64
-	for i, rl := range g.roots {
-		next[i] = rows
-		rows += g.spanOf(rl).rows
+// byRoot returns the roots in order, which spares the store most of its sorting, and the rows of each in turn.
+// It reads the blocks in order, because following the links would wait for memory at every row.
+func (g *generation) byRoot() (roots []sortedRoot, places []place) {
+	roots = make([]sortedRoot, len(g.roots))
+	for owner, rl := range g.roots {
+		roots[owner] = sortedRoot{store.KeyStart(string(rl.name())), uint32(owner), uint32(g.spanOf(rl.RootLedger).rows)}
 	}
-	places := make([]place, rows)
-	for number, block := range g.blocks {
-		block = block[:g.ends[number]]
-		for offset := 0; offset < len(block); offset += int(binary.LittleEndian.Uint32(block[offset+lengthAt:])) {
-			owner := binary.LittleEndian.Uint32(block[offset+rootAt:])
-			places[next[owner]] = placeOf(number, offset)
-			next[owner]++
+	slices.SortFunc(roots, func(a, b sortedRoot) int {
+		if a.start != b.start {
+			return cmp.Compare(a.start, b.start)
 		}
+		return cmp.Compare(g.roots[a.owner].name(), g.roots[b.owner].name())
+	})
+	next, rows := make([]uint32, len(roots)), uint32(0)
+	for _, root := range roots {
+		next[root.owner] = rows
+		rows += root.rows
 	}
-	return places
+	places = make([]place, g.rows)
+	for at, r := range g.records {
+		places[next[r.owner()]] = at
+		next[r.owner()]++
+	}
+	return roots, places
+}
+
+type sortedRoot struct {
+	start       uint64
+	owner, rows uint32
 }
 
 // prefetch reads from some records, so that the processor fetches them all at
 // once. The caller must keep the result, or the reads are compiled away.
 func (g *generation) prefetch(places []place) (noise byte) {
 	for _, at := range places {
-		record := g.record(at)
-		noise += record[0] + record[min(cacheLine, len(record)-1)] + record[min(2*cacheLine, len(record)-1)]
+		r := g.record(at)
+		noise += r[0] + r[min(cacheLine, len(r)-1)] + r[min(2*cacheLine, len(r)-1)]
 	}
 	return noise
 }

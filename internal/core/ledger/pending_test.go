@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/rootfence/rootfence/ident"
 )
@@ -40,7 +41,7 @@ func TestAScanOfPendingRowsResumesAfterAnySequence(t *testing.T) {
 	}
 }
 
-func TestAppendChargesTheCacheForWhatARootGrowsBy(t *testing.T) {
+func TestTheCacheIsChargedForWhatARootGrowsBy(t *testing.T) {
 	for name, grows := range map[string]struct {
 		indexRows, hotRows uint64
 		least              int64
@@ -49,22 +50,59 @@ func TestAppendChargesTheCacheForWhatARootGrowsBy(t *testing.T) {
 		"its tallies": {indexRows: 1, hotRows: 1, least: tallyBytes * carriersPerRoot / 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tuned := defaultTuning
+			tuned, db := defaultTuning, memoryDB(t)
 			tuned.indexRows, tuned.hotRows = grows.indexRows, grows.hotRows
-			l := open(memoryDB(t), 1<<30, secret, tuned)
+			l := open(db, 1<<30, secret, tuned)
 			appendRows(l, bigRoot, 0, 1)
 			before := l.cache.used
 			for n := 1; n < carriersPerRoot; n++ {
+				lookUpNew(t, l, n, 1)
 				appendRows(l, bigRoot, n, n+1)
-				charged := l.cache.used
-				l.cache.reweigh(l.Root(bigRoot))
-				if l.cache.used != charged {
-					t.Fatalf("at row %d the cache counts %d bytes, and has %d", n, charged, l.cache.used)
+				if n%50 == 49 {
+					save(t, db, l)
 				}
+				checkAccounts(t, l)
 			}
 			if growth := l.cache.used - before; growth < grows.least {
 				t.Fatalf("the root grew by %d bytes, want at least %d", growth, grows.least)
 			}
 		})
+	}
+}
+
+func TestAFollowerKeepsNoIndexOrTalliesUntilItLeads(t *testing.T) {
+	const rows = 3 * 4096
+	db := memoryDB(t)
+	l := Open(db, 1<<30, secret)
+	appendRows(l, bigRoot, 0, rows)
+	if l.active.newest != nil || l.Root(bigRoot).hot {
+		t.Fatal("a ledger that nobody searches has indexed or summed its pending rows")
+	}
+	if matches(l, bigRoot, nthRow(bigRoot, 7)) != 1 {
+		t.Fatal("a row from before the first lookup was not found once")
+	}
+	n := rows
+	for ; l.Root(bigRoot).currentTallies() == nil; n++ {
+		appendRows(l, bigRoot, n, n+1)
+	}
+	if steps := n - rows; steps < rows/rowsPerSkip || steps > 2*rows/rowsPerSkip {
+		t.Errorf("the tallies caught up with %d rows in %d steps", rows, steps)
+	}
+	var sum uint64
+	for _, tally := range l.Root(bigRoot).Rows().Summary().Tallies {
+		sum += tally.Committed
+	}
+	if sum != uint64(n) {
+		t.Errorf("the tallies add up to %d of %d", sum, n)
+	}
+	save(t, db, l)
+	if save(t, db, l); l.active.newest != nil {
+		t.Error("a ledger that is no longer searched still indexes its pending rows")
+	}
+}
+
+func TestARootFillsTwoCacheLines(t *testing.T) {
+	if size := unsafe.Sizeof(RootLedger{}); size > 2*cacheLine {
+		t.Errorf("a root takes %d bytes", size)
 	}
 }

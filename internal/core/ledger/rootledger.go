@@ -2,16 +2,26 @@ package ledger
 
 import (
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
-// RootLedger is the rows filed under one root.
+// RootLedger is the rows filed under one root. A node has hundreds of thousands, most with a handful of rows,
+// so it fills just two cache lines, and lies in a slab that the cache uses again.
 //
-// A checkpoint's Write reads root, head and the frozen generation's span. None of
-// them changes before Done, and a root with pending rows is never evicted.
+// A checkpoint's Write reads the name, the head and the frozen generation's span, and adds to the tail. Nothing
+// else changes those before Done, and a root with pending rows is never evicted.
 type RootLedger struct {
+	// ledger is nil in a free part of a slab.
 	ledger *Ledger
-	root   ident.Root
-	// loaded says that head, rows and tail are set. Only Find and Append need them.
+	// index is nil until the root has runs.
+	index *rootIndex
+	// tail has the stored rows after those indexed.
+	tail tail
+	// longName has a name that does not fit in shortName.
+	longName   *ident.Root
+	shortName  [20]byte
+	nameLength uint8
+	// loaded says that index, rows and tail are set. Only Find and Append need them.
 	loaded        bool
 	used, retired bool
 	// listed says that the directory has the root, or will once its pending rows are stored.
@@ -21,18 +31,49 @@ type RootLedger struct {
 	NoRecord bool
 	// reported says that Ledger.Appended has heard of a row.
 	reported bool
+	// hot says that the cache has running tallies for the root.
+	hot bool
+	// number is its place in the slabs, from 1.
+	number uint32
+
 	// rows counts the root's rows, pending ones too.
 	rows uint64
-	// tail has the rows after those indexed. It stops growing at the length that makes a checkpoint index it.
-	tail tailSet
-	// nextTail takes the place of tail once the checkpoint in flight has indexed that.
-	nextTail tailSet
-	head     head
 	// spans has the pending rows of the two generations, by the parity of their numbers.
 	spans [2]span
-	// running is the tallies of all the rows, for a root too busy to add them up on demand.
-	running *tallySet
-	cacheEntry
+	_     [8]byte
+}
+
+// rootIndex is a root's head, with the bytes that its runs and their filters take.
+type rootIndex struct {
+	head
+	runsWeight, filtersWeight int64
+}
+
+// noIndex is never changed.
+var noIndex rootIndex
+
+// indexed returns what the caller may change only through one of its runs.
+func (rl *RootLedger) indexed() *rootIndex {
+	if rl.index == nil {
+		return &noIndex
+	}
+	return rl.index
+}
+
+func (rl *RootLedger) setName(root ident.Root) {
+	if len(root) > len(rl.shortName) {
+		rl.longName = new(cloneRoot(root))
+	} else {
+		rl.nameLength = uint8(copy(rl.shortName[:], root))
+	}
+}
+
+// name is valid only while the root stays in memory. Whoever keeps it must clone it.
+func (rl *RootLedger) name() ident.Root {
+	if rl.longName != nil {
+		return *rl.longName
+	}
+	return ident.Root(codec.View(rl.shortName[:rl.nameLength]))
 }
 
 // Append files a copy of the row, and sets its Sequence.
@@ -40,33 +81,22 @@ func (rl *RootLedger) Append(row *Row) {
 	rl.load()
 	l := rl.ledger
 	l.rows++
-	rl.rows++
 	row.Sequence = l.rows
 	if l.Appended != nil {
-		l.Appended(rl.root, row, !rl.reported)
+		l.Appended(rl.name(), row, !rl.reported)
 		rl.reported = true
 	}
 	if l.FirstVersion {
 		l.lastChained = l.rows
 	}
-	f := l.fingerprint(row.Carrier, row.Key)
-	pending := l.active.add(rl, f, row)
-	tail := &rl.tail
-	if rl.indexedBy(l.frozen, &l.tuning) {
-		tail = &rl.nextTail
-	}
-	grown := uint64(tail.rows) < l.tuning.indexRows && tail.add(f)
+	pending := l.active.add(rl, l.fingerprint(row.Carrier, row.Key), row)
+	rl.rows++
 	if pending == l.tuning.hotRows {
 		l.active.hot = append(l.active.hot, rl)
 	}
-	if rl.running != nil {
-		rl.running.add(row)
-	} else if pending >= l.tuning.hotRows {
-		rl.running = rl.Rows().tally()
-		rl.running.lastChained = &l.lastChained
-	}
-	if grown || rl.running != nil {
-		l.cache.reweigh(rl)
+	// A follower makes no leaves, and a checkpoint sums rows for less.
+	if rl.hot || pending >= l.tuning.hotRows && l.active.newest != nil {
+		rl.keepTallying(row)
 	}
 }
 
@@ -86,7 +116,8 @@ func (rl *RootLedger) pendingRows() uint64 {
 // rootState is what a root needs from the store before Find and Append: a bounded amount.
 type rootState struct {
 	head head
-	tail tailSet
+	// tags has one for each row of the tail.
+	tags []byte
 }
 
 // readRootState shows the tail's rows to visit. The root must have no pending rows, so
@@ -96,7 +127,7 @@ func (h *history) readRootState(root ident.Root, hasher *hasher, visit func(*Row
 		o.head = decodeHead(value)
 		o.head.makeFilterSlots()
 		h.scanStored(root, o.head.indexed.sequence, func(row *Row) bool {
-			o.tail.add(hasher.sum(row.Carrier, row.Key))
+			o.tags = appendTag(o.tags, hasher.sum(row.Carrier, row.Key))
 			return visit(row)
 		})
 	}
@@ -110,25 +141,21 @@ func (l *Ledger) readRoot(root ident.Root) rootState {
 
 func (rl *RootLedger) load() {
 	if rl.loadIfNew(); !rl.loaded {
-		rl.open(rl.ledger.readRoot(rl.root))
+		rl.open(rl.ledger.readRoot(rl.name()))
 	}
 }
 
 // loadIfNew loads a root that takes no read, because the store is known not to have it.
 func (rl *RootLedger) loadIfNew() {
-	if !rl.loaded && !rl.ledger.state.MayHave(rootKey(headPrefix, rl.root)) {
-		rl.open(rootState{})
+	if l := rl.ledger; !rl.loaded {
+		l.key = appendRootKey(l.key[:0], headPrefix, rl.name())
+		rl.loaded = !l.state.MayHave(l.key)
 	}
 }
 
 func (rl *RootLedger) open(o rootState) {
-	rl.head, rl.tail, rl.rows, rl.loaded = o.head, o.tail, o.head.indexed.rows+uint64(o.tail.rows), true
-	rl.ledger.cache.reweighIndex(rl)
-}
-
-// indexedBy reports whether the checkpoint of a generation indexes the tail.
-func (rl *RootLedger) indexedBy(g *generation, t *tuning) bool {
-	return g.spanOf(rl).end >= rl.head.indexed.rows+t.indexRows
+	rl.rows, rl.loaded = o.head.indexed.rows+uint64(len(o.tags)/tagBytes), true
+	rl.ledger.cache.setStored(rl, o.head, tailSet(nil).with(0, o.tags))
 }
 
 func (rl *RootLedger) keepFilter(r *run, page uint64, f filter) {

@@ -20,12 +20,14 @@ type storedPlan struct{ tallies, rows bool }
 func (rl *RootLedger) Rows() *Rows {
 	l := rl.ledger
 	rl.loadIfNew()
+	folded := rl.indexed().folded
 	rows := &Rows{
-		root: rl.root, stored: l.storedHistory(), pending: [2]pendingRows{l.frozen.rowsOf(rl), l.active.rowsOf(rl)},
-		plan: storedPlan{tallies: !rl.loaded || rl.head.folded.rows > 0, rows: rl.storedAfter(rl.head.folded)},
+		root: cloneRoot(rl.name()), stored: l.storedHistory(),
+		pending: [2]pendingRows{l.frozen.rowsOf(rl), l.active.rowsOf(rl)},
+		plan:    storedPlan{tallies: !rl.loaded || folded.rows > 0, rows: rl.storedAfter(folded)},
 	}
-	if rl.running != nil {
-		rows.running = rl.running.snapshot()
+	if set := rl.currentTallies(); set != nil {
+		rows.running = set.snapshot()
 	}
 	return rows
 }
@@ -45,11 +47,7 @@ func (r *Rows) Summary() Summary {
 	if r.running != nil {
 		return r.running.summary()
 	}
-	return r.tally().summary()
-}
-
-func (r *Rows) tally() *tallySet {
 	set, through := r.stored.tallyStored(r.root, r.plan)
 	r.scanPending(through, set.add)
-	return set
+	return set.summary()
 }

@@ -13,11 +13,12 @@ import (
 func (rl *RootLedger) Find(carrier ident.Carrier, key []byte, visit func(*Row) bool) {
 	l := rl.ledger
 	q := query{carrier: carrier, key: key, fingerprint: l.fingerprint(carrier, key)}
+	l.active.searched = true
 	if !l.active.find(rl, &q, visit) || !l.frozen.find(rl, &q, visit) {
 		return
 	}
 	for _, s := range slices.Backward(l.finished) {
-		if s.root == rl.root && s.carrier == carrier && bytes.Equal(s.key, key) {
+		if s.root == rl.name() && s.carrier == carrier && bytes.Equal(s.key, key) {
 			// Rows that were stored after the search may have the key too.
 			if !s.visitFound(visit) || s.stored.stored == l.stored {
 				return
@@ -88,15 +89,16 @@ type searchedPage struct {
 func (rl *RootLedger) planSearch(q *query) *Search {
 	l := rl.ledger
 	rl.loadIfNew()
-	inTail := rl.tail.mayHave(q.fingerprint) && rl.storedAfter(rl.head.indexed)
-	pages := candidatePages(rl.head.runs, q.fingerprint, l.cache.hasRoomForFilters())
+	h := rl.indexed()
+	inTail := rl.tail.load().mayHave(q.fingerprint) && rl.storedAfter(h.indexed)
+	pages := candidatePages(h.runs, q.fingerprint, l.cache.hasRoomForFilters())
 	if rl.loaded && !inTail && pages == nil {
 		return nil
 	}
 	s := &Search{
 		query: query{ident.Carrier{Birth: cloneRoot(q.carrier.Birth), Ordinal: q.carrier.Ordinal},
 			bytes.Clone(q.key), q.fingerprint},
-		root: rl.root, stored: l.storedHistory(), inTail: inTail, indexed: rl.head.indexed.sequence, pages: pages,
+		root: cloneRoot(rl.name()), stored: l.storedHistory(), inTail: inTail, indexed: h.indexed.sequence, pages: pages,
 	}
 	if !rl.loaded {
 		s.fresh = new(newHasher(l.meta.hashKey, l.tuning.hashMask))
@@ -174,7 +176,7 @@ func (l *Ledger) Learn(s *Search) {
 		rl.open(s.loaded)
 	}
 	for _, p := range s.pages {
-		if at := slices.IndexFunc(rl.head.runs, func(r run) bool { return r.id == p.run.id }); at >= 0 {
+		if at := slices.IndexFunc(rl.indexed().runs, func(r run) bool { return r.id == p.run.id }); at >= 0 {
 			rl.keepFilters(at, p.filters)
 		}
 	}

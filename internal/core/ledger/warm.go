@@ -50,7 +50,7 @@ func (l *Ledger) WarmRoots(lookups []Lookup) {
 	var noise uint64
 	for _, rl := range roots[:len(lookups)] {
 		if rl != nil {
-			noise += uint64(rl.root[0])
+			noise += uint64(rl.nameLength)
 		}
 	}
 	l.noise += noise
@@ -64,10 +64,13 @@ func (l *Ledger) locate(lookups []Lookup, roots *[WarmBatch]*RootLedger) {
 	}
 	var noise uint64
 	for i := range lookups {
-		noise += l.cache.byHash.home(hashes[i]).key
+		noise += l.cache.byHash.home(hashes[i])
 	}
 	for i := range lookups {
-		roots[i] = l.cache.byHash.get(hashes[i])
+		for number := range l.cache.byHash.candidates(hashes[i]) {
+			roots[i] = l.cache.numbered(number)
+			break
+		}
 	}
 	l.noise += noise
 }
@@ -88,35 +91,35 @@ func (l *Ledger) WarmAppends(lookups []Lookup, fenced func(ident.Root) bool) {
 
 func (l *Ledger) warm(lookups []Lookup, finds bool) (allLoaded bool) {
 	w := &l.warmed
-	w.inputs, w.at, w.count = w.inputs[:0], 0, len(lookups)
-	for i := range lookups {
-		w.inputs = appendInput(w.inputs, lookups[i].Carrier, lookups[i].Key)
-		w.ends[i+1], w.prints[i] = len(w.inputs), l.hasher.hash(w.inputs[w.ends[i]:])
+	w.inputs, w.at, w.count = w.inputs[:0], 0, 0
+	var noise uint64
+	if finds || l.active.newest != nil {
+		w.count = len(lookups)
+		for i := range lookups {
+			w.inputs = appendInput(w.inputs, lookups[i].Carrier, lookups[i].Key)
+			w.ends[i+1], w.prints[i] = len(w.inputs), l.hasher.hash(w.inputs[w.ends[i]:])
+		}
+		for _, f := range w.prints[:w.count] {
+			if noise += l.active.warm(f); finds {
+				noise += l.frozen.warm(f)
+			}
+		}
 	}
 	var roots [WarmBatch]*RootLedger
 	l.locate(lookups, &roots)
-	var noise uint64
 	var prints [WarmBatch]fingerprint
 	n := 0
 	for i := range lookups {
-		noise += l.active.newest.of(w.prints[i]).home(uint64(w.prints[i])).key
-		if finds && l.frozen != nil {
-			noise += l.frozen.newest.of(w.prints[i]).home(uint64(w.prints[i])).key
-		}
-		roots[n], prints[n] = roots[i], w.prints[i]
-		if roots[n] != nil {
+		if roots[n], prints[n] = roots[i], w.prints[i]; roots[n] != nil {
 			n++
 		}
 	}
 	for _, rl := range roots[:n] {
-		noise += uint64(len(rl.root)) + rl.rows + rl.head.tallies + rl.spans[0].end + rl.spans[1].rows
-	}
-	for i, rl := range roots[:n] {
-		noise += rl.warmOwn(prints[i])
+		noise += uint64(rl.nameLength) + rl.rows
 	}
 	l.noise += noise
 	if finds {
-		l.warmFilters(roots[:n], prints[:n])
+		l.warmStored(roots[:n], prints[:n])
 	}
 	return n == len(lookups) && !slices.ContainsFunc(roots[:n], func(rl *RootLedger) bool { return !rl.loaded })
 }
@@ -126,28 +129,20 @@ func (l *Ledger) warm(lookups []Lookup, finds bool) (allLoaded bool) {
 func (l *Ledger) loadAll(lookups []Lookup, fenced func(ident.Root) bool) {
 	var missing []ident.Root
 	for _, lookup := range lookups {
-		rl := l.Root(lookup.Carrier.Birth)
-		if rl.loadIfNew(); !rl.loaded && !slices.Contains(missing, rl.root) && !fenced(rl.root) {
-			missing = append(missing, rl.root)
+		root := lookup.Carrier.Birth
+		rl := l.Root(root)
+		if rl.loadIfNew(); !rl.loaded && !slices.Contains(missing, root) && !fenced(root) {
+			missing = append(missing, root)
 		}
+	}
+	if len(missing) == 0 {
+		return
 	}
 	states := make([]rootState, len(missing))
 	l.state.Overlap(len(missing), func(i int) { states[i] = l.readRoot(missing[i]) })
 	for i, root := range missing {
 		l.Root(root).open(states[i])
 	}
-}
-
-// warmOwn reads the root's name, its tail and its runs.
-func (rl *RootLedger) warmOwn(f fingerprint) (noise uint64) {
-	noise = uint64(rl.root[0])
-	if slots := rl.tail.slots; len(slots) > 0 {
-		noise += uint64(slots[f.tag()&uint32(len(slots)-1)])
-	}
-	for i := range rl.head.runs {
-		noise += rl.head.runs[i].entries + uint64(len(rl.head.runs[i].filters))
-	}
-	return noise
 }
 
 // probe is one lookup's page of one run.
@@ -157,15 +152,28 @@ type probe struct {
 	value fingerprint
 }
 
-func (l *Ledger) warmFilters(roots []*RootLedger, prints []fingerprint) {
-	probes := make([]probe, 0, 4*WarmBatch)
+// warmStored reads what the roots keep of their stored rows.
+func (l *Ledger) warmStored(roots []*RootLedger, prints []fingerprint) {
+	var noise uint64
+	for _, rl := range roots {
+		noise += uint64(len(rl.tail.load()) + len(rl.indexed().runs))
+	}
 	for i, rl := range roots {
-		for j := range min(len(rl.head.runs), cap(probes)-len(probes)) {
-			r := &rl.head.runs[j]
-			probes = append(probes, probe{r, r.pageOf(prints[i]), prints[i]})
+		if tail := rl.tail.load(); tail != nil {
+			noise += uint64(tail[tail.home(prints[i].tag())].Load())
+		}
+		runs := rl.indexed().runs
+		for j := range runs {
+			noise += runs[j].entries + uint64(len(runs[j].filters))
 		}
 	}
-	var noise uint64
+	probes := make([]probe, 0, 4*WarmBatch)
+	for i, rl := range roots {
+		runs := rl.indexed().runs
+		for j := range min(len(runs), cap(probes)-len(probes)) {
+			probes = append(probes, probe{&runs[j], runs[j].pageOf(prints[i]), prints[i]})
+		}
+	}
 	for _, p := range probes {
 		noise += uint64(len(p.run.filters[p.page]))
 	}

@@ -9,6 +9,8 @@
 // upper-case letters to package ledger, and lower-case letters to state machines.
 package store
 
+import "encoding/binary"
+
 // Permanent is the first byte of the keys that are never overwritten, and are deleted only by the range,
 // whose large values can therefore be written to disk just once.
 const Permanent = 'R'
@@ -103,4 +105,11 @@ type Volume interface {
 	Rename(from, to string) error
 	// List returns the names of the stores, sorted.
 	List() ([]string, error)
+}
+
+// KeyStart returns a key's first bytes as a number. Where those differ, the numbers order the keys.
+func KeyStart(key string) uint64 {
+	var start [8]byte
+	copy(start[:], key)
+	return binary.BigEndian.Uint64(start[:])
 }
