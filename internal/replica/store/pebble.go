@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"runtime"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -22,9 +20,7 @@ import (
 // Pebble installs atomically, so each byte reaches the disk once.
 type pebbleDB struct {
 	pebbleReader
-	db *pebble.DB
-	// lastBatch is a size in bytes, from which the next starts.
-	lastBatch    int
+	db           *pebble.DB
 	stopPrefetch func()
 	filters      *keyFilters
 	pace         *pace
@@ -54,7 +50,7 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		return nil, fmt.Errorf("store: %w", err)
 	}
 	return &pebbleDB{
-		pebbleReader: pebbleReader{db, h},
+		pebbleReader: pebbleReader{db, h, &openIterators{buffers: v.buffers}},
 		db:           db,
 		stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes),
 		filters:      newKeyFilters(db),
@@ -101,12 +97,14 @@ func isDamage(err error) bool {
 		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")
 }
 
+// A checkpoint larger than half of memTableBytes is sorted in place instead of being inserted.
+const memTableBytes = 256 << 10
+
 func tunedOptions() *pebble.Options {
 	options := &pebble.Options{
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true,
-		// A checkpoint larger than half of this is sorted in place instead of being inserted.
-		MemTableSize:          256 << 10,
+		FormatMajorVersion:    pebble.FormatValueSeparation,
+		DisableWAL:            true,
+		MemTableSize:          memTableBytes,
 		L0CompactionThreshold: 16,
 		// Stalling a checkpoint would only make the next one larger.
 		L0StopWritesThreshold: 1000,
@@ -149,17 +147,17 @@ func spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) 
 func (p *pebbleDB) Commit(fill func(Writer)) error {
 	p.filters.commits.Lock()
 	defer p.filters.commits.Unlock()
-	batch := p.db.NewBatchWithSize(p.lastBatch + p.lastBatch/2)
-	defer batch.Close()
-	w := batchWriter{batch: batch, filters: p.filters}
+	w := batchWriter{filters: p.filters}
 	fill(&w)
-	p.lastBatch = batch.Len()
+	batch, err := w.batch(p.db, p.open.buffers)
+	defer batch.Close()
 	metrics := p.db.Metrics()
 	p.pace.noteCommit(time.Now(), batch.Len(), int(metrics.Levels[0].Sublevels))
 	p.reclaimer.consider(metrics, batch.Len())
-	if err := errors.Join(w.err, p.health.writeError()); err != nil || batch.Empty() {
+	if err := errors.Join(err, p.health.writeError()); err != nil || batch.Empty() {
 		return err
 	}
+	buffer := batch.Repr()
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return fmt.Errorf("store: commit: %w", err)
 	}
@@ -170,63 +168,18 @@ func (p *pebbleDB) Commit(fill func(Writer)) error {
 	// Pebble retries a failed flush for ever, and a sync that has failed once proves nothing later.
 	select {
 	case <-flushed:
+		p.open.noteFlushed(buffer)
 	case <-p.health.stopped.Done():
 	}
 	return p.health.writeError()
 }
 
-func (p *pebbleDB) Snapshot() Snapshot { return pebbleReader{p.db.NewSnapshot(), p.health} }
-
-type batchWriter struct {
-	batch   *pebble.Batch
-	filters *keyFilters
-	err     error
-}
-
-func (w *batchWriter) Set(key, value []byte) {
-	w.filters.add(key)
-	w.reserve(len(key) + len(value))
-	w.note(w.batch.Set(key, value, nil))
-}
-
-func (w *batchWriter) Delete(key []byte) {
-	w.reserve(len(key))
-	w.note(w.batch.Delete(key, nil))
-}
-
-func (w *batchWriter) DeleteRange(from, to []byte) {
-	w.reserve(len(from) + len(to))
-	w.note(w.batch.DeleteRange(from, to, nil))
-}
-
-// reserve grows a large batch piece by piece. Pebble would copy it in one call
-// that cannot be preempted, and a garbage collection would keep other goroutines
-// waiting for that, for tens of milliseconds.
-func (w *batchWriter) reserve(n int) {
-	const piece, recordOverhead = 256 << 10, 16
-	if w.batch.Len() < piece {
-		return
-	}
-	old := w.batch.Repr()
-	if needed := len(old) + n + recordOverhead; needed > cap(old) {
-		grown := make([]byte, 0, 2*needed)
-		for part := range slices.Chunk(old, piece) {
-			grown = append(grown, part...)
-			runtime.Gosched()
-		}
-		w.note(w.batch.SetRepr(grown))
-	}
-}
-
-func (w *batchWriter) note(err error) {
-	if w.err == nil {
-		w.err = err
-	}
-}
+func (p *pebbleDB) Snapshot() Snapshot { return pebbleReader{p.db.NewSnapshot(), p.health, p.open} }
 
 type pebbleReader struct {
 	source pebble.Reader
 	health *health
+	open   *openIterators
 }
 
 // Get uses an iterator because Pebble's own Get skips the filters of the last level.
@@ -255,6 +208,7 @@ func (r pebbleReader) Scan(from, to []byte, visit func(key, value []byte) bool) 
 func (r pebbleReader) Close() error { return r.source.Close() }
 
 func (r pebbleReader) iterate(options *pebble.IterOptions) *pebble.Iterator {
+	r.open.add(1)
 	it, err := r.source.NewIter(options)
 	r.health.checkRead(err)
 	return it
@@ -267,7 +221,11 @@ func (r pebbleReader) value(it *pebble.Iterator) []byte {
 }
 
 // finish is what tells an iterator that has ended from one that has failed.
-func (r pebbleReader) finish(it *pebble.Iterator) { r.health.checkRead(it.Close()) }
+func (r pebbleReader) finish(it *pebble.Iterator) {
+	err := it.Close()
+	r.open.add(-1)
+	r.health.checkRead(err)
+}
 
 // health keeps the first failure that Pebble reports from its own goroutines,
 // where by default it would exit the process or retry in silence.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -139,4 +140,29 @@ func TestStoreInUseIsNotCalledCorrupt(t *testing.T) {
 		t.Errorf("a second Open gave %v, want an error that is no ReadError", err)
 	}
 	must.Do(t, db.Close())
+}
+
+func TestChangesToOneKeyKeepTheirOrderAmongOtherPrefixes(t *testing.T) {
+	db := must.Get(must.Get(store.OpenVolume(t.TempDir(), store.Options{})).Open("s"))
+	defer db.Close()
+	large := make([]byte, 100<<10)
+	must.Do(t, db.Commit(func(w store.Writer) {
+		for _, key := range []string{"z1", "b1", "b2", "a1", "c1", ""} {
+			w.Set([]byte(key), large)
+		}
+		w.DeleteRange([]byte("a2"), []byte("c"))
+		w.Set([]byte("b2"), nil)
+		w.Set([]byte("a3"), nil)
+		w.DeleteRange([]byte("z"), []byte("z2"))
+		w.Set([]byte("z0"), nil)
+		w.Delete([]byte("c1"))
+	}))
+	var keys []string
+	db.Scan(nil, nil, func(key, _ []byte) bool {
+		keys = append(keys, string(key))
+		return true
+	})
+	if want := []string{"", "a1", "a3", "b2", "z0"}; !slices.Equal(keys, want) {
+		t.Errorf("the store has %q, want %q", keys, want)
+	}
 }

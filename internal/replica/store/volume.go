@@ -38,11 +38,12 @@ const (
 
 // diskVolume keeps one Pebble database in a directory for each name.
 type diskVolume struct {
-	dir   string
-	fs    vfs.FS
-	cache *pebble.Cache
-	files *pebble.FileCache
-	log   *slog.Logger
+	dir     string
+	fs      vfs.FS
+	cache   *pebble.Cache
+	files   *pebble.FileCache
+	log     *slog.Logger
+	buffers batchBuffers
 }
 
 // OpenVolume opens the stores under dir, and creates dir if it is missing. The
@@ -52,6 +53,7 @@ func OpenVolume(dir string, options Options) (Volume, error) {
 	if err := v.prepare(); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, err)
 	}
+	v.buffers = make(batchBuffers, keptBuffers)
 	v.cache = pebble.NewCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	runtime.AddCleanup(v, (*pebble.Cache).Unref, v.cache)
 	v.files = pebble.NewFileCache(fileCacheShards, cmp.Or(options.OpenTables, defaultOpenTables))
