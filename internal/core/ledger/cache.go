@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
 // cache holds roots within the memory limit, and evicts by the clock algorithm,
@@ -136,13 +137,13 @@ func (c *cache) reweighRunning(r *runningTallies) {
 }
 
 // setStored gives a root a new head and tail. No checkpoint may be adding to the old tail.
-func (c *cache) setStored(rl *RootLedger, h head, tail tailSet) {
+func (c *cache) setStored(rl *RootLedger, h head, tail store.TagSet) {
 	old := rl.indexed()
-	c.used -= old.runsWeight + old.filtersWeight + rl.tail.load().size()
+	c.used -= old.runsWeight + old.filtersWeight + rl.tail.Load().Bytes()
 	c.usedByFilters -= old.filtersWeight
 	rl.index = nil
-	rl.tail.store(tail)
-	c.charge(tail.size())
+	rl.tail.Store(tail)
+	c.charge(tail.Bytes())
 	if h.indexed.rows == 0 {
 		return
 	}

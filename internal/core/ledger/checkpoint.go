@@ -56,6 +56,7 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 		l.spare = newSplitSlots(0)
 	}
 	l.frozen, l.active, l.spare = l.active, newGeneration(l.active.number+1, l.spare), nil
+	l.active.roots = make([]pendingRoot, 0, len(l.frozen.roots)+len(l.frozen.roots)/8)
 	const rowsPerCopy = 8
 	tallies := map[*RootLedger]*tallySet{}
 	for _, rl := range l.frozen.hot {
@@ -165,7 +166,7 @@ func (w *rootWriter) writeRoots() {
 			w.noise += uint64(g.roots[root.owner].nameLength)
 		}
 		for _, root := range some {
-			w.noise += uint64(len(g.roots[root.owner].tail.load()))
+			w.noise += uint64(len(g.roots[root.owner].tail.Load()))
 		}
 		for _, root := range some {
 			if rl := g.roots[root.owner]; w.erased[rl.name()] {
@@ -178,7 +179,7 @@ func (w *rootWriter) writeRoots() {
 }
 
 func (w *rootWriter) write(rl pendingRoot, rows uint64) {
-	root, h, tail := rl.name(), &rl.indexed().head, rl.tail.load()
+	root, h, tail := rl.name(), &rl.indexed().head, rl.tail.Load()
 	inTail := rl.rowsBefore - h.indexed.rows
 	if inTail+rows >= w.tuning.indexRows {
 		w.updates = append(w.updates, w.indexTail(rl, rows))
@@ -187,13 +188,13 @@ func (w *rootWriter) write(rl pendingRoot, rows uint64) {
 	}
 	w.tags = w.tags[:0]
 	if !rl.wasListed {
-		w.tags = tail.appendTags(w.tags, inTail)
+		w.tags = tail.AppendList(w.tags, inTail)
 	}
 	known := len(w.tags)
 	w.writeChunks(root, rows, func(r record, _ uint64) { w.tags = appendTag(w.tags, r.fingerprint()) })
-	if longer := tail.with(inTail, w.tags[known:]); len(longer) > len(tail) {
-		rl.tail.store(longer)
-		w.tailGrowth += longer.size() - tail.size()
+	if longer := tail.With(inTail, w.tags[known:]); len(longer) > len(tail) {
+		rl.tail.Store(longer)
+		w.tailGrowth += longer.Bytes() - tail.Bytes()
 	}
 	switch {
 	case rl.wasListed:

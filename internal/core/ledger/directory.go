@@ -19,7 +19,7 @@ const (
 	directoryBuckets = 64
 	maxBucketRecords = 64
 	minMergeBytes    = 4 << 10
-	tagBytes         = 4
+	tagBytes         = store.TagBytes
 )
 
 // A change is its kind, a root, and what the kind says.

@@ -14,6 +14,9 @@ type fingerprint uint64
 // fingerprintBits keeps false matches to one lookup in a thousand at a billion rows under one root.
 const fingerprintBits = 40
 
+// tag is the low bits, but never 0.
+func (f fingerprint) tag() uint32 { return max(uint32(f), 1) }
+
 // hasher is not safe for concurrent use. Each goroutine makes its own.
 type hasher struct {
 	k0, k1, mask uint64

@@ -396,7 +396,7 @@ func checkAccounts(t *testing.T, l *Ledger, inFlight ...store.Checkpoint) {
 		if roots++; uint64(rl.number) != number+1 || c.find(rl.name()) != rl {
 			t.Fatalf("the root of %s is misplaced", rl.name())
 		}
-		used += rl.weight() + rl.tail.load().size() + rl.indexed().runsWeight
+		used += rl.weight() + rl.tail.Load().Bytes() + rl.indexed().runsWeight
 		if rl.hot {
 			hot++
 			used += c.running[rl].weight

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
@@ -15,8 +16,8 @@ type RootLedger struct {
 	ledger *Ledger
 	// index is nil until the root has runs.
 	index *rootIndex
-	// tail has the stored rows after those indexed.
-	tail tail
+	// tail has the tags of the stored rows after those indexed.
+	tail store.TagHolder
 	// longName has a name that does not fit in shortName.
 	longName   *ident.Root
 	shortName  [20]byte
@@ -155,7 +156,7 @@ func (rl *RootLedger) loadIfNew() {
 
 func (rl *RootLedger) open(o rootState) {
 	rl.rows, rl.loaded = o.head.indexed.rows+uint64(len(o.tags)/tagBytes), true
-	rl.ledger.cache.setStored(rl, o.head, tailSet(nil).with(0, o.tags))
+	rl.ledger.cache.setStored(rl, o.head, store.TagSet(nil).With(0, o.tags))
 }
 
 func (rl *RootLedger) keepFilter(r *run, page uint64, f filter) {

@@ -90,7 +90,7 @@ func (rl *RootLedger) planSearch(q *query) *Search {
 	l := rl.ledger
 	rl.loadIfNew()
 	h := rl.indexed()
-	inTail := rl.tail.load().mayHave(q.fingerprint) && rl.storedAfter(h.indexed)
+	inTail := rl.tail.Load().Has(q.fingerprint.tag()) && rl.storedAfter(h.indexed)
 	pages := candidatePages(h.runs, q.fingerprint, l.cache.hasRoomForFilters())
 	if rl.loaded && !inTail && pages == nil {
 		return nil

@@ -156,12 +156,10 @@ type probe struct {
 func (l *Ledger) warmStored(roots []*RootLedger, prints []fingerprint) {
 	var noise uint64
 	for _, rl := range roots {
-		noise += uint64(len(rl.tail.load()) + len(rl.indexed().runs))
+		noise += uint64(len(rl.tail.Load()) + len(rl.indexed().runs))
 	}
 	for i, rl := range roots {
-		if tail := rl.tail.load(); tail != nil {
-			noise += uint64(tail[tail.home(prints[i].tag())].Load())
-		}
+		noise += uint64(rl.tail.Load().Warm(prints[i].tag()))
 		runs := rl.indexed().runs
 		for j := range runs {
 			noise += runs[j].entries + uint64(len(runs[j].filters))

@@ -23,7 +23,7 @@ func (t *Table[V]) Repeat(key string) {
 // Prefix returns the first byte of the values' keys in the store.
 func (v *Values) Prefix() byte { return v.prefix }
 
-// Observe has the observer hear of each later write. It must not call the Values.
+// Observe has the observer hear of each later write. It must neither call the Values nor keep its arguments.
 func (v *Values) Observe(observer func(key string, value []byte, present bool)) {
 	v.observer = observer
 }

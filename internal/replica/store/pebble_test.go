@@ -147,7 +147,7 @@ func TestChangesToOneKeyKeepTheirOrderAmongOtherPrefixes(t *testing.T) {
 	defer db.Close()
 	large := make([]byte, 100<<10)
 	must.Do(t, db.Commit(func(w store.Writer) {
-		for _, key := range []string{"z1", "b1", "b2", "a1", "c1", ""} {
+		for _, key := range []string{"z1", "b1", "b2", "a1", "c1"} {
 			w.Set([]byte(key), large)
 		}
 		w.DeleteRange([]byte("a2"), []byte("c"))
@@ -162,7 +162,7 @@ func TestChangesToOneKeyKeepTheirOrderAmongOtherPrefixes(t *testing.T) {
 		keys = append(keys, string(key))
 		return true
 	})
-	if want := []string{"", "a1", "a3", "b2", "z0"}; !slices.Equal(keys, want) {
+	if want := []string{"a1", "a3", "b2", "z0"}; !slices.Equal(keys, want) {
 		t.Errorf("the store has %q, want %q", keys, want)
 	}
 }

@@ -16,7 +16,10 @@ type recordPart struct {
 }
 
 type recordSlot struct {
-	hash uint64
+	// hash has the low bits.
+	hash uint32
+	// shared says that the record may be read elsewhere too, so that it must not change.
+	shared bool
 	// record is empty in a free slot.
 	record record
 	// written numbers the record among all that Values has had to save, from 1.
@@ -36,7 +39,7 @@ func (p *recordPart) find(hash uint64, key string) *recordSlot {
 		return &noRecord
 	}
 	for mask, i := uint64(len(p.slots)-1), hash; ; i++ {
-		if slot := &p.slots[i&mask]; slot.record == "" || slot.hash == hash && slot.record.key() == key {
+		if slot := &p.slots[i&mask]; slot.record == "" || slot.hash == uint32(hash) && slot.record.key() == key {
 			return slot
 		}
 	}
@@ -57,14 +60,14 @@ func (x *recordIndex) claim(hash uint64, key string) *recordSlot {
 	}
 	slot := p.find(hash, key)
 	if slot.record == "" {
-		slot.hash = hash
+		slot.hash = uint32(hash)
 		p.used++
 	}
 	return slot
 }
 
 func (p *recordPart) reinsert(slot recordSlot) {
-	mask, i := uint64(len(p.slots)-1), slot.hash
+	mask, i := uint32(len(p.slots)-1), slot.hash
 	for p.slots[i&mask].record != "" {
 		i++
 	}
@@ -85,11 +88,11 @@ func (x *recordIndex) prefetch(hashes []uint64) (noise uint64) {
 		return &noRecord
 	}
 	for _, hash := range hashes {
-		noise += home(hash).hash
+		noise += uint64(home(hash).hash)
 	}
 	for _, hash := range hashes {
 		if r := home(hash).record; r != "" {
-			noise += uint64(r[0])
+			noise += uint64(r[0] + r[len(r)-1])
 		}
 	}
 	return noise

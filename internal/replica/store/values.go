@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
@@ -90,11 +91,12 @@ func storedRecord(key string, value []byte) record {
 func (v *Values) Get(key string) []byte {
 	hash := hashString(key)
 	v.mu.Lock()
-	r := v.recent.find(hash, key).record
-	if r == "" {
-		if r = v.older.find(hash, key).record; r != "" {
-			v.remember(r)
-		}
+	slot := v.recent.find(hash, key)
+	r := slot.record
+	if r != "" {
+		slot.shared = true
+	} else if r = v.older.find(hash, key).record; r != "" {
+		v.remember(r)
 	}
 	v.mu.Unlock()
 	if r != "" {
@@ -132,14 +134,14 @@ func (v *Values) Apply(writes []byte) (ok bool) {
 		for ; n < batch && len(in.Rest) > 0; n++ {
 			from := in.Rest
 			key, _ := readWrite(&in)
-			records[n], hashes[n] = record(from[:len(from)-len(in.Rest)]), hashString(key)
+			records[n], hashes[n] = record(codec.View(from[:len(from)-len(in.Rest)])), hashString(key)
 		}
 		if in.Failed {
 			return false
 		}
 		v.noise += v.recent.prefetch(hashes[:n])
 		for i, r := range records[:n] {
-			v.put(hashes[i], r)
+			v.write(hashes[i], r)
 			if v.observer != nil {
 				v.observer(r.key(), r.value(), r.value() != nil)
 			}
@@ -148,8 +150,18 @@ func (v *Values) Apply(writes []byte) (ok bool) {
 	return true
 }
 
-func (v *Values) put(hash uint64, r record) {
+// write copies the record. A follower never reads, so it mostly overwrites the key's last one and allocates nothing.
+func (v *Values) write(hash uint64, r record) {
 	slot := v.recent.claim(hash, r.key())
+	if slot.written > v.saved && !slot.shared && len(slot.record) == len(r) {
+		copy(codec.BytesOf(string(slot.record)), r)
+		return
+	}
+	slot.shared = false
+	v.put(slot, record(strings.Clone(string(r))))
+}
+
+func (v *Values) put(slot *recordSlot, r record) {
 	v.recent.fill(slot, r)
 	if slot.written <= v.saved {
 		v.dirty = append(v.dirty, "")
@@ -171,9 +183,9 @@ type valuesCheckpoint struct {
 }
 
 func (c *valuesCheckpoint) Write(w Writer) {
-	slices.SortFunc(c.frozen, func(a, b record) int { return strings.Compare(a.key(), b.key()) })
 	key := []byte{c.values.prefix}
-	for _, r := range c.frozen {
+	for _, sorted := range sortedByKey(c.frozen) {
+		r := c.frozen[sorted.at]
 		key = append(key[:1], r.key()...)
 		if value := r.value(); value != nil {
 			w.Set(key, value)
@@ -181,6 +193,35 @@ func (c *valuesCheckpoint) Write(w Writer) {
 			w.Delete(key)
 		}
 	}
+}
+
+type sortedRecord struct {
+	start uint64
+	at    int
+}
+
+// sortedByKey compares the first bytes that not all keys share, since reading a record waits for memory.
+func sortedByKey(records []record) []sortedRecord {
+	if len(records) == 0 {
+		return nil
+	}
+	shared := records[0].key()
+	for _, r := range records {
+		for key := r.key(); !strings.HasPrefix(key, shared); {
+			shared = shared[:len(shared)-1]
+		}
+	}
+	sorted := make([]sortedRecord, len(records))
+	for i, r := range records {
+		sorted[i] = sortedRecord{KeyStart(r.key()[len(shared):]), i}
+	}
+	slices.SortFunc(sorted, func(a, b sortedRecord) int {
+		if a.start != b.start {
+			return cmp.Compare(a.start, b.start)
+		}
+		return strings.Compare(records[a.at].key(), records[b.at].key())
+	})
+	return sorted
 }
 
 // Done is when the store has every record but the dirty ones, so that the others may be forgotten.
@@ -192,7 +233,9 @@ func (c *valuesCheckpoint) Done() {
 		dirty := v.dirty
 		v.older, v.recent, v.dirty = v.recent, &recordIndex{}, nil
 		for _, r := range dirty {
-			v.put(hashString(r.key()), r)
+			slot := v.recent.claim(hashString(r.key()), r.key())
+			slot.shared = true
+			v.put(slot, r)
 		}
 	}
 }

@@ -49,3 +49,26 @@ func TestValuesAgreeWithAMap(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatWasReadOrFrozenNeverChanges(t *testing.T) {
+	db := must.Get(NewMemory().Open("s"))
+	v := OpenValues(db, 's', 0)
+	set := func(value string) { v.Apply(AppendWrite(nil, "k", []byte(value))) }
+	set("1")
+	read := v.Get("k")
+	set("2")
+	c := v.Checkpoint()
+	set("3")
+	readDuring := v.Get("k")
+	must.Do(t, db.Commit(c.Write))
+	c.Done()
+	set("4")
+	write := AppendWrite(nil, "k", []byte("5"))
+	if allocations := testing.AllocsPerRun(10, func() { v.Apply(write) }); allocations != 0 {
+		t.Errorf("overwriting a value that nobody has read took %v allocations", allocations)
+	}
+	stored, _ := db.Get([]byte("sk"))
+	if got := fmt.Sprintf("%s%s%s%s", read, stored, readDuring, v.Get("k")); got != "1235" {
+		t.Errorf("the values are %s, want 1235", got)
+	}
+}
