@@ -38,6 +38,7 @@ func BenchmarkStorm(b *testing.B) {
 	}
 	var rows [WarmBatch]Row
 	var lookups [WarmBatch]Lookup
+	var replays []replay
 	file := func(l *Ledger, n int, leads bool) {
 		for i := range n {
 			row, root := &rows[i], roots[int(math.Pow(float64(len(roots)), random.Float64()))]
@@ -58,6 +59,9 @@ func BenchmarkStorm(b *testing.B) {
 		l.WarmAppends(lookups[:n], func(ident.Root) bool { return false })
 		for i := range n {
 			l.Root(rows[i].Carrier.Birth).Append(&rows[i])
+			if leads && rows[i].Sequence%100 == 0 {
+				replays = append(replays, replay{l, rows[i].Clone()})
+			}
 		}
 	}
 	b.ReportAllocs()
@@ -89,9 +93,26 @@ func BenchmarkStorm(b *testing.B) {
 	b.ReportMetric(float64(cpuTime()-began)/float64(b.N), "cpu-ns/row")
 	b.ReportMetric(float64(saving)/float64(b.N), "saving-ns/row")
 	b.ReportMetric(float64(pause.Microseconds()), "pause-µs")
+	b.StopTimer()
+	b.ReportMetric(float64(timeReplays(b, replays)), "ns/replay")
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
 	runtime.KeepAlive(all)
+}
+
+type replay struct {
+	ledger *Ledger
+	row    Row
+}
+
+func timeReplays(b *testing.B, replays []replay) (each time.Duration) {
+	began := cpuTime()
+	for _, r := range replays {
+		if matches(r.ledger, r.row.Carrier.Birth, &r.row) != 1 {
+			b.Fatal("a row was not found once")
+		}
+	}
+	return (cpuTime() - began) / time.Duration(max(len(replays), 1))
 }
