@@ -90,6 +90,7 @@ func (c *checkpoint) Write(w store.Writer) {
 	c.after.rows, c.after.lastChained, c.after.replaced = c.rows, c.history.lastChained, nil
 	writer := rootWriter{checkpoint: c, out: w, hasher: newHasher(c.before.hashKey, c.tuning.hashMask)}
 	writer.changes.hasher = newHasher(c.before.hashKey, c.tuning.hashMask)
+	writer.changes.expect(len(c.history.frozen.roots))
 	for _, root := range c.unlisted {
 		writer.changes.remove(root)
 	}

@@ -68,6 +68,14 @@ type directoryChanges struct {
 	records [directoryBuckets][]byte
 }
 
+// expect makes room for the changes of that many small roots.
+func (d *directoryChanges) expect(roots int) {
+	const commonChangeBytes = 48
+	for i := range d.records {
+		d.records[i] = make([]byte, 0, roots/directoryBuckets*commonChangeBytes)
+	}
+}
+
 func (d *directoryChanges) recordOf(root ident.Root) *[]byte {
 	return &d.records[d.hasher.sum(ident.Carrier{Birth: root}, nil)%directoryBuckets]
 }
@@ -90,6 +98,8 @@ func (d *directoryChanges) remove(root ident.Root) {
 
 // write stores the changes, and returns the new sizes.
 func (d *directoryChanges) write(w store.Writer, state store.Reader, sizes directorySizes) directorySizes {
+	var merged listings
+	var buffer []byte
 	for bucket, record := range d.records {
 		if len(record) == 0 {
 			continue
@@ -98,9 +108,10 @@ func (d *directoryChanges) write(w store.Writer, state store.Reader, sizes direc
 		stored := size.records
 		size.add(record)
 		if size.needsMerge(bucket) {
-			merged, _ := readBucket(state, bucket)
+			merged.read(state, bucket)
 			merged.apply(record)
-			record = merged.encode()
+			buffer = merged.append(buffer[:0])
+			record = buffer
 			for number := 1; number < stored; number++ {
 				w.Delete(directoryKey(bucket, number))
 			}
@@ -123,15 +134,20 @@ type listings struct {
 	position map[ident.Root]int
 }
 
-func readBucket(state store.Reader, bucket int) (l listings, size bucketSize) {
-	l.position = map[ident.Root]int{}
+// read replaces the listings with a bucket's, in the same memory.
+func (l *listings) read(state store.Reader, bucket int) (size bucketSize) {
+	if l.position == nil {
+		l.position = map[ident.Root]int{}
+	}
+	clear(l.position)
+	l.all = l.all[:0]
 	state.Scan(directoryKey(bucket, 0), directoryKey(bucket+1, 0), func(key, record []byte) bool {
 		mustHold(int(key[len(key)-1]) == size.records, "a record of the directory is missing")
 		size.add(record)
 		l.apply(slices.Clone(record))
 		return true
 	})
-	return l, size
+	return size
 }
 
 // apply keeps parts of the record.
@@ -160,7 +176,7 @@ func (l *listings) apply(record []byte) {
 	}
 }
 
-func (l *listings) encode() (record []byte) {
+func (l *listings) append(record []byte) []byte {
 	for _, entry := range l.all {
 		if len(entry.head) > 0 {
 			record = appendReplace(record, entry.root, entry.head, entry.tags)
@@ -171,9 +187,9 @@ func (l *listings) encode() (record []byte) {
 
 // loadDirectory brings the listed roots into memory, as far as they fit.
 func (l *Ledger) loadDirectory() {
+	var listed listings
 	for bucket := range directoryBuckets {
-		var listed listings
-		listed, l.directory[bucket] = readBucket(l.state, bucket)
+		l.directory[bucket] = listed.read(l.state, bucket)
 		for _, entry := range listed.all {
 			switch {
 			case len(entry.head) == 0:

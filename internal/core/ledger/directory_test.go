@@ -22,7 +22,8 @@ func checkDirectory(t *testing.T, l *Ledger) (roots int) {
 		return set
 	}
 	for bucket := range directoryBuckets {
-		listed, _ := readBucket(l.state, bucket)
+		var listed listings
+		listed.read(l.state, bucket)
 		for _, entry := range listed.all {
 			if len(entry.head) == 0 {
 				continue

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
@@ -149,13 +150,24 @@ func appendPage(b []byte, page []entry, after uint64) []byte {
 func decodePage(page []entry, value []byte, after uint64) []entry {
 	const commonEntryBytes = 6
 	page = slices.Grow(page, len(value)/commonEntryBytes)
-	r := codec.Reader{Rest: value}
-	for f := fingerprint(0); len(r.Rest) > 0; {
-		f += fingerprint(r.Uvarint())
-		page = append(page, entry{fingerprint: f, sequence: after + r.Uvarint()})
+	for e := range pageEntries(value, after) {
+		page = append(page, e)
 	}
-	mustHold(!r.Failed, "a page of the index is malformed")
 	return page
+}
+
+// pageEntries yields them in the order of their fingerprints.
+func pageEntries(value []byte, after uint64) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		r := codec.Reader{Rest: value}
+		for f := fingerprint(0); len(r.Rest) > 0; {
+			f += fingerprint(r.Uvarint())
+			e := entry{fingerprint: f, sequence: after + r.Uvarint()}
+			if mustHold(!r.Failed, "a page of the index is malformed"); !yield(e) {
+				return
+			}
+		}
+	}
 }
 
 // appendCarrier leaves out the birth root when the row is filed under it, as it nearly always is.

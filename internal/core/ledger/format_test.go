@@ -174,7 +174,7 @@ func FuzzDecoders(f *testing.F) {
 		roundTrip(t, value, func(b []byte) []byte {
 			l := listings{position: map[ident.Root]int{}}
 			l.apply(b)
-			return l.encode()
+			return l.append(nil)
 		}, func(b []byte) []byte { return b })
 		var first tallies
 		if !panicsWithReadError(func() { first = decode(value) }) {

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
-
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
@@ -36,15 +34,16 @@ func (h *history) scanStored(root ident.Root, after uint64, visit func(*Row) boo
 	return more
 }
 
-// scanChunkOf visits a stored row and the rest of its chunk, and returns the chunk's last sequence.
-func (h *history) scanChunkOf(root ident.Root, sequence uint64, visit func(*Row) bool) (last uint64) {
-	h.state.Scan(chunkKey(root, sequence), chunkKey(root, h.stored+1), func(key, chunk []byte) bool {
-		last = binary.BigEndian.Uint64(key[len(key)-8:])
-		scanChunk(chunk, root, sequence-1, new(Row), visit)
+// visitStored visits the stored row with that sequence.
+func (h *history) visitStored(root ident.Root, sequence uint64, visit func(*Row) bool) {
+	found := false
+	h.scanStored(root, sequence-1, func(row *Row) bool {
+		if found = row.Sequence == sequence; found {
+			visit(row)
+		}
 		return false
 	})
-	mustHold(last != 0, "a row that the index names is missing")
-	return last
+	mustHold(found, "a row that the index names is missing")
 }
 
 // tallyStored completes the stored tallies with the stored rows that are not folded into them, and returns the

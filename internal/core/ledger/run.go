@@ -66,11 +66,15 @@ func (r *run) pageStart(page uint64) fingerprint {
 	return fingerprint(start + min(remainder, 1))
 }
 
-// readPage appends a page's entries to a buffer.
-func (r *run) readPage(state store.Reader, page uint64, buffer []entry) []entry {
+func (r *run) storedPage(state store.Reader, page uint64) []byte {
 	value, found := state.Get(pageKey(r.id, page))
 	mustHold(found, "a page of the index is missing")
-	return decodePage(buffer, value, r.after)
+	return value
+}
+
+// readPage appends a page's entries to a buffer.
+func (r *run) readPage(state store.Reader, page uint64, buffer []entry) []entry {
+	return decodePage(buffer, r.storedPage(state, page), r.after)
 }
 
 // cursor hands out entries in order, from a run or, if that is nil, from memory.

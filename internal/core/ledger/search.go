@@ -140,15 +140,15 @@ func (s *Search) searchPage(p *searchedPage) {
 			return
 		}
 	}
-	page := p.run.readPage(s.stored.state, p.number, nil)
+	page := p.run.storedPage(s.stored.state, p.number)
 	if !p.filtered && !p.readGroup {
-		p.filters = filterRange{p.number, []filter{newFilter(page)}}
+		p.filters = filterRange{p.number, []filter{newFilter(decodePage(nil, page, p.run.after))}}
 	}
-	var searched uint64
-	for _, e := range page {
-		if e.fingerprint == s.fingerprint && e.sequence > searched {
-			// A chunk lies within one run, so searching all of it repeats no visit.
-			searched = s.stored.scanChunkOf(s.root, e.sequence, s.consider)
+	for e := range pageEntries(page, p.run.after) {
+		if e.fingerprint > s.fingerprint {
+			break
+		} else if e.fingerprint == s.fingerprint {
+			s.stored.visitStored(s.root, e.sequence, s.consider)
 		}
 	}
 }
