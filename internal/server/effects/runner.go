@@ -90,7 +90,9 @@ type Batch struct {
 var effectLists = sync.Pool{New: func() any { return new([]guard.Effect) }}
 
 // NewBatch returns an empty batch.
-func (r *Runner) NewBatch() *Batch { return &Batch{runner: r, effects: effectLists.Get().(*[]guard.Effect)} }
+func (r *Runner) NewBatch() *Batch {
+	return &Batch{runner: r, effects: effectLists.Get().(*[]guard.Effect)}
+}
 
 // Add refuses the effect if the service, or its root, has too many under way.
 func (b *Batch) Add(carrier ident.Carrier, request *apiv1.CommitRequest) error {
