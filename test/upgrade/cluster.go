@@ -145,7 +145,7 @@ func (c *Cluster) Ask(call Call) (answer Answer, err error) {
 	return answer, err
 }
 
-// AskOnce returns an error for a refusal that is temporary.
+// AskOnce returns an error for a refusal that is temporary, or an outcome that is unknown.
 func (c *Cluster) AskOnce(call Call) (Answer, error) {
 	at := slices.IndexFunc(c.File.Nodes, func(n client.ClusterNode) bool {
 		return n.Role == call.To || n.Service == call.To
@@ -173,7 +173,8 @@ func (c *Cluster) AskOnce(call Call) (Answer, error) {
 		return Answer{Reply: content}, err
 	}
 	refusal := reason.Reason(Text(content, "details", 0, "debug", "reason"))
-	if refusal == "" || refusal == reason.Invalid || refusal.Temporary() && refusal != reason.Pending {
+	passing := refusal == reason.OutcomeUnknown || refusal.Temporary() && refusal != reason.Pending
+	if refusal == "" || refusal == reason.Invalid || passing {
 		return Answer{}, fmt.Errorf("%s %s: %v", call.Method, body, content)
 	}
 	return Answer{Reason: string(refusal)}, nil

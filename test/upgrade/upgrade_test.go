@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -143,8 +144,17 @@ func (s *site) repeatExchanges() {
 		s.t.Fatal("the record is empty")
 	}
 	for _, exchange := range s.record.Exchanges {
-		got := s.expect(exchange.Call, exchange.Answer.Reason)
-		if difference := missing(exchange.Call.Method, exchange.Answer.Reply, got); difference != "" {
+		var difference string
+		// A new leader tells no holder to proceed until it has its view.
+		_ = upgrade.Eventually(func() error {
+			got := s.expect(exchange.Call, exchange.Answer.Reason)
+			difference = missing(exchange.Call.Method, exchange.Answer.Reply, got)
+			if difference == "proceed.was true, and is false" {
+				return errors.New(difference)
+			}
+			return nil
+		})
+		if difference != "" {
 			s.t.Errorf("%s %v: %s", exchange.Call.Method, exchange.Call.Request, difference)
 		}
 	}
