@@ -161,7 +161,9 @@ func (n *node) startHost(services Services) (err error) {
 	n.host, err = host.Start(host.Config{
 		Self: c.ID, DataDir: c.DataDir, Map: n.cache.Map(), Network: n.peers, Log: n.log,
 		Peers: n.peerRules(), HighestVersion: c.HighestVersion,
-		Store: store.Options{OpenTables: n.files.tables, CacheBytes: n.memory.within(store.DefaultCacheBytes, blocksPart)},
+		Store: store.Options{
+			OpenTables: n.files.tables, CacheBytes: n.memory.within(store.DefaultCacheBytes, blocksPart),
+		},
 		Open: map[string]replica.Open{
 			topology.KindControl: archive.WithPoints(control.Open(c.State), n.keeper.Groups()),
 			topology.KindAuthority: authority.Open(authority.Config{
