@@ -8,16 +8,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 // model streams until its caller has gone if the query has "flow", and is otherwise echo.
 type model struct {
 	flowing, calls atomic.Int32
+	// finish ends one stream.
+	finish chan struct{}
 }
 
 func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -31,7 +35,11 @@ func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.(http.Flusher).Flush()
 	m.flowing.Add(1)
 	defer m.flowing.Add(-1)
-	<-r.Context().Done()
+	select {
+	case <-r.Context().Done():
+	case <-m.finish:
+		fmt.Fprint(w, "data: the end\n\n")
+	}
 }
 
 func (m *model) await(t *testing.T, streams int32) {
@@ -46,7 +54,7 @@ func (m *model) await(t *testing.T, streams int32) {
 
 func TestCallsWithNoEffects(t *testing.T) {
 	t.Parallel()
-	api := new(model)
+	api := &model{finish: make(chan struct{}, 1)}
 	r := newRig(t, api, false)
 	chat := func(root *guardtest.Root, query string) request {
 		return request{line: "POST /chat/a?" + query, token: root.Token, key: "k"}
@@ -84,6 +92,19 @@ func TestCallsWithNoEffects(t *testing.T) {
 			}
 		}
 		root.CheckCertified(0)
+	})
+	t.Run("a suspension waits for none, and lets them finish", func(t *testing.T) {
+		root, answered := r.root(t), make(chan reply)
+		request{line: "POST /chat/a", token: root.Token}.send(t, r.proxies[0], "")
+		go func() { answered <- chat(root, "flow").sendOnce(t.Context(), r.proxies[0]) }()
+		api.await(t, 1)
+		must.Do(t, root.Suspend(time.Minute))
+		chat(root, "flow").send(t, r.proxies[0], reason.Suspended)
+		api.finish <- struct{}{}
+		if a := <-answered; !strings.Contains(a.body, "the end") {
+			t.Errorf("the agent got %v", a)
+		}
+		r.checkLedger(t, root, "read", "read")
 	})
 	t.Run("a hang-up or an error frees the key, and an answer is replayed", func(t *testing.T) {
 		root := r.root(t)

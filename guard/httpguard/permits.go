@@ -33,8 +33,8 @@ const (
 var (
 	errUpstreamForgotten = errors.New("the request went to an upstream that the service no longer remembers, " +
 		"and no other can tell what became of it; set that upstream again, or settle the permit")
-	errEditedSince = errors.New("the upstream in node.json, or a line of the credential file that may choose a tenant, " +
-		"has changed since the request; put that back, or settle the permit")
+	errEditedSince = errors.New("the upstream in node.json, or a line of the credential file that may choose " +
+		"a tenant, has changed since the request; put that back, or settle the permit")
 )
 
 // bind says in the call's effect how its permit may be decided, whatever is set later.

@@ -50,15 +50,17 @@ type Credential struct {
 	// inSecrets has the bytes of those spellings.
 	inSecrets [256]bool
 
-	user *url.Userinfo
+	// user and inURL are from the upstream's URL.
+	user  *url.Userinfo
+	inURL []entry
 	// newest is what latest has last made.
 	mu     sync.Mutex
 	newest *Credential
 }
 
 // credential returns what an upstream gets, and what is masked in its answers. user is from its URL, or nil.
-func (s *Secrets) credential(user *url.Userinfo) (*Credential, error) {
-	c := &Credential{header: http.Header{}, public: map[string]bool{}, secrets: s, user: user}
+func (s *Secrets) credential(user *url.Userinfo, inURL ...entry) (*Credential, error) {
+	c := &Credential{header: http.Header{}, public: map[string]bool{}, secrets: s, user: user, inURL: inURL}
 	if user != nil {
 		if s.file.authorizes() {
 			return nil, errTwoAuthorizations
@@ -72,7 +74,7 @@ func (s *Secrets) credential(user *url.Userinfo) (*Credential, error) {
 		c.hideTokensLike(s.token)
 		c.add(bearer(s.token))
 	}
-	for _, e := range s.file.secretSettings() {
+	for _, e := range slices.Concat(s.file.secretSettings(), inURL) {
 		c.conceal(e, 0)
 	}
 	for _, e := range s.former {
@@ -97,11 +99,34 @@ func (c *Credential) latest() *Credential {
 	defer c.mu.Unlock()
 	if c.newest == nil || c.newest.secrets != s {
 		// A file that this upstream cannot use is not in force.
-		if made, err := s.credential(c.user); err == nil {
+		if made, err := s.credential(c.user, c.inURL...); err == nil {
 			c.newest = made
 		}
 	}
 	return cmp.Or(c.newest, c)
+}
+
+// keysInQuery returns the values that are keys, by their names or their looks.
+func keysInQuery(u *url.URL) (keys []entry) {
+	for name, values := range u.Query() {
+		for _, value := range values {
+			kind := secrecyOf(name)
+			if len(value) >= minSecret && (kind == secret || kind == unmarked && looksRandom(value)) {
+				keys = append(keys, entry{name, value, secret})
+			}
+		}
+	}
+	return keys
+}
+
+// keysInPath returns the segments that look like keys.
+func keysInPath(u *url.URL) (keys []entry) {
+	for segment := range strings.SplitSeq(u.Path, "/") {
+		if len(segment) >= minRandomRun && looksRandom(segment) && strings.ContainsAny(segment, "0123456789") {
+			keys = append(keys, entry{"the URL", segment, secret})
+		}
+	}
+	return keys
 }
 
 func basic(user *url.Userinfo) string {

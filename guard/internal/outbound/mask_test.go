@@ -177,6 +177,20 @@ func TestOtherNodesTokensAreMasked(t *testing.T) {
 	}
 }
 
+func TestAKeyInAnEndpointsURLIsMasked(t *testing.T) {
+	for quoted, want := range map[string]string{
+		"/mcp?api_key=only-the-gateway":             "/mcp?api_key=****************",
+		"/mcp?v=2&c=4eC39HqLyjWDarjt":               "/mcp?v=2&c=****************",
+		"/s/4eC39HqLyjWDarjt/mcp":                   "/s/****************/mcp",
+		"/streamable-http/mcp?project=4eC39HqLyjWD": "/streamable-http/mcp?project=4eC39HqLyjWD",
+		"/servers/sequentialthinking/mcp":           "/servers/sequentialthinking/mcp",
+	} {
+		if got := newUpstream(t, "http://127.0.0.1"+quoted).Mask([]byte(quoted)); string(got) != want {
+			t.Errorf("%s came as %s, want %s", quoted, got, want)
+		}
+	}
+}
+
 func BenchmarkMask(b *testing.B) {
 	text := bytes.Repeat([]byte(`{"id": "cus_9s6XKzkNRiz8i3", "note": "only the owner knows"}, `), 512)
 	for name, line := range map[string]string{

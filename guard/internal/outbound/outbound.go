@@ -70,7 +70,7 @@ func ParseURL(rawURL string) (*url.URL, error) {
 	return u, nil
 }
 
-// New reads a credential file of headers once, and calls NewWith.
+// New is for a single endpoint, which may have its key in its path. It reads a credential file of headers once.
 func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 	file, err := readFile(credentialFile)
 	if err != nil {
@@ -80,7 +80,7 @@ func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
 		return nil, fmt.Errorf("%s has AWS or OAuth settings, which only the HTTP proxy takes; write headers in it",
 			credentialFile)
 	}
-	return NewWith(rawURL, &Secrets{file: file}, log)
+	return upstreamAt(rawURL, &Secrets{file: file}, true, log)
 }
 
 // Check returns what is wrong with a credential file, as it is now, for the upstream at the URL.
@@ -97,12 +97,21 @@ func Check(rawURL, credentialFile string) error {
 }
 
 // NewWith checks the URL. A user and password in it become Basic authentication.
+// Its path is not masked: an API's base often has an account's id, which its answers and links need.
 func NewWith(rawURL string, secrets *Secrets, log *slog.Logger) (*Upstream, error) {
+	return upstreamAt(rawURL, secrets, false, log)
+}
+
+func upstreamAt(rawURL string, secrets *Secrets, masksPath bool, log *slog.Logger) (*Upstream, error) {
 	target, err := ParseURL(rawURL)
 	if err != nil {
 		return nil, err
 	}
-	credential, err := secrets.credential(target.User)
+	keys := keysInQuery(target)
+	if masksPath {
+		keys = append(keys, keysInPath(target)...)
+	}
+	credential, err := secrets.credential(target.User, keys...)
 	if err != nil {
 		return nil, err
 	}

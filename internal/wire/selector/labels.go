@@ -120,19 +120,29 @@ func Matches(labels, wanted map[string]string) bool {
 }
 
 // Resembles reports whether a person who typed the wanted labels may have meant these: they differ in case, or
-// one value stands among several, or what was read as several labels is one.
+// one value stands among several, or what was read as several labels is one, or they took "*" for a wildcard.
 func Resembles(labels, wanted map[string]string) bool {
 	var pairs []string
 	for name, value := range labels {
 		pairs = append(pairs, words(name+"="+value))
 	}
 	for name, want := range wanted {
+		pieces := strings.Split(words(name+"="+want), "*")
 		meant := func(pair string) bool {
 			value, sameName := strings.CutPrefix(pair, strings.TrimSuffix(words(name), " "))
 			return sameName && value != " " && strings.Contains(words(want), value) ||
-				strings.Contains(pair, words(name+"="+want))
+				containsInOrder(pair, pieces)
 		}
 		if !slices.ContainsFunc(pairs, meant) {
+			return false
+		}
+	}
+	return true
+}
+
+func containsInOrder(text string, pieces []string) (found bool) {
+	for _, piece := range pieces {
+		if _, text, found = strings.Cut(text, piece); !found {
 			return false
 		}
 	}
@@ -142,7 +152,7 @@ func Resembles(labels, wanted map[string]string) bool {
 // words returns the parts of a text in small letters, with a space before and after each.
 func words(text string) string {
 	parts := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool {
-		return unicode.IsSpace(r) || strings.ContainsRune(quoteMarks+",;|&=<>[]{}()", r)
+		return unicode.IsSpace(r) || strings.ContainsRune(quoteMarks+",:;|&=<>[]{}()", r)
 	})
 	return " " + strings.Join(append(parts, ""), " ")
 }

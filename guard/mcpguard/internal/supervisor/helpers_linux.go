@@ -20,7 +20,8 @@ func (p *Process) NoteReady() {
 			p.supervisor = child
 		}
 	}
-	p.own = slices.DeleteFunc(descendantsOf(p.supervisor), func(id string) bool { return !isOpenAs(id, 0, p.inputInfo) })
+	isHelper := func(id string) bool { return !isOpenAs(id, 0, p.inputInfo) }
+	p.own = slices.DeleteFunc(descendantsOf(p.supervisor), isHelper)
 }
 
 // HasHelpers reports whether a helper runs. It does so too if /proc cannot tell.
