@@ -45,7 +45,8 @@ func newGroup() *group {
 		}}))
 		node, err := raft.NewRawNode(&raft.Config{
 			ID: uint64(i + 1), ElectionTick: 8, HeartbeatTick: 1, Storage: g.logs[i], AsyncStorageWrites: true,
-			MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 1024, Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+			MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 1024,
+			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 		})
 		must(err)
 		g.nodes[i] = node

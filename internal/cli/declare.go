@@ -76,7 +76,8 @@ func (f *devDeclarationFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.finalStatuses, "final-status", nil, "`NAME=500,202` declares that "+finalStatusUsage)
 	flags.Var(namesOf(&f.reads), "reads-have-no-effects", "`NAME` declares that "+readsUsage)
-	flags.StringArrayVar(&f.notProcessed, "not-processed-status", nil, "`NAME=503,529` declares that "+notProcessedUsage)
+	flags.StringArrayVar(&f.notProcessed, "not-processed-status", nil,
+		"`NAME=503,529` declares that "+notProcessedUsage)
 	flags.StringArrayVar(&f.noEffects, "no-effects", nil, "`NAME=PATTERN` declares that "+noEffectsUsage)
 	flags.StringArrayVar(&f.times, "finished-within", nil, "`NAME=30s` declares that "+finishedWithinUsage)
 }

@@ -76,7 +76,8 @@ It exits 3 if a restore has lost rows from before the cluster's last seconds, or
 		defer runtime.KeepAlive(heapFloor())
 		var lacks []incident.Lack
 		if path == "" {
-			if lacks, err = incident.ExportLedger(command.Context(), c, set, format, command.OutOrStdout()); err != nil {
+			lacks, err = incident.ExportLedger(command.Context(), c, set, format, command.OutOrStdout())
+			if err != nil {
 				return fmt.Errorf("the export is incomplete: %w", err)
 			}
 		} else if err = checkOutFile(path); err == nil {

@@ -12,7 +12,8 @@ import (
 
 func TestEveryFieldThatARestorePrintsHasItsFlag(t *testing.T) {
 	for path, message := range map[string]proto.Message{
-		"service set": &apiv1.ProxySettings{}, "service declare": &apiv1.Declarations{}, "provider set": &apiv1.Provider{},
+		"service set": &apiv1.ProxySettings{}, "service declare": &apiv1.Declarations{},
+		"provider set": &apiv1.Provider{},
 	} {
 		command, _, err := newRootCommand().Find(strings.Fields(path))
 		if err != nil {

@@ -160,7 +160,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 	}
 }
 
-// servedWhileSuspect has what it takes to find roots and cut them, and renewals, without which healthy roots would expire.
+// servedWhileSuspect has what it takes to find roots and cut them, and renewals,
+// without which healthy roots would expire.
 func servedWhileSuspect(request proto.Message) bool {
 	switch request.(type) {
 	case *pb.Cut, *pb.Finish, *pb.CheckRoots, *pb.Pin, *pb.SelectRoots, *pb.SelectSubject, *pb.FindSignal,

@@ -74,10 +74,10 @@ func decode(text string) (p ID) {
 }
 
 // CheckService refuses the permit of another service.
-func (id ID) CheckService(service string) error {
-	if id.Service != service {
+func (p ID) CheckService(service string) error {
+	if p.Service != service {
 		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %q; "+
-			"send it to its own service", id.Service, service)
+			"send it to its own service", p.Service, service)
 	}
 	return nil
 }

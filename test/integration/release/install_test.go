@@ -67,7 +67,8 @@ func TestEachClientInstallsOutsideTheCheckout(t *testing.T) {
 			t.Parallel()
 			clone := t.TempDir()
 			sdksuite.Shell(t, clone, `git clone --quiet --no-tags "$1" .`, checkout)
-			sdksuite.Shell(t, t.TempDir(), `export ROOT=$4 URL=$5 KEY=$6`+script, clone, must.Get(filepath.Abs("testdata")),
+			sdksuite.Shell(t, t.TempDir(), `export ROOT=$4 URL=$5 KEY=$6`+script, clone,
+				must.Get(filepath.Abs("testdata")),
 				filepath.Join(checkout, "sdk/python/.venv/bin/python3"), name, f.Cluster.File.Nodes[0].URL,
 				f.Cluster.File.OperatorKey)
 			if state := must.Get(f.Client.GetRevocation(t.Context(), fleet.First(name))); !state.Acknowledged {

@@ -30,7 +30,9 @@ var archiveMutants = []mutant{
 	{"ANSWERS_ARE_ARCHIVED", []edit{
 		{"internal/core/ledger/archived.go", "public.Result = row.ExportedResult()", ""},
 	}},
-	{"NO_START_CHECK", []edit{{archive + "rollback.go", "err = cmp.Or(err, w.compare(found))", "err, _ = cmp.Or(err), found"}}},
+	{"NO_START_CHECK", []edit{
+		{archive + "rollback.go", "err = cmp.Or(err, w.compare(found))", "err, _ = cmp.Or(err), found"},
+	}},
 	{"SILENCE_CLEARS", []edit{
 		{archive + "rollback.go", "err = cmp.Or(err, w.compare(found))", "err = cmp.Or(w.compare(found))"},
 	}},
