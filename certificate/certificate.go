@@ -10,7 +10,7 @@
 //   - The same input always gives the same bytes.
 //
 // To audit the verifier, read verify.go, evidence.go, leaf.go, amendment.go and bucket.go.
-// docs/certificate-format.md specifies the format.
+// docs/development/certificate-format.md specifies the format.
 package certificate
 
 import "github.com/rootfence/rootfence/api/leafv1"

@@ -14,7 +14,7 @@ func packedHistory() *history {
 	return h
 }
 
-// The bytes are spelled out from docs/certificate-format.md.
+// The bytes are spelled out from docs/development/certificate-format.md.
 func TestAPackedManifestHasTheDocumentedDigest(t *testing.T) {
 	root := ident.NewRoot("r", 1)
 	h := newHistory(root)

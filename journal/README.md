@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their figures, and what went wrong.
-[docs/](../docs/architecture.md) describes the product as it is now.
+[docs/](../docs/development/architecture.md) describes the product as it is now.
 
 ## The protocol
 

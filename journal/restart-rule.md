@@ -15,7 +15,7 @@ refused appends, a vote that overwrites a committed entry, and an acknowledgemen
 | Only withhold votes until caught up | the first draft. In the spikes' model it failed all six scripted cases, and panicked in 68% of random runs |
 | **Poll every member at every start** | chosen. The price is that a second restart waits for a dead member |
 
-The rule is in [replication](../docs/replication.md#a-replica-that-starts). I removed each part in turn and ran the scripts of `internal/replica`:
+The rule is in [replication](../docs/development/replication.md#a-replica-that-starts). I removed each part in turn and ran the scripts of `internal/replica`:
 
 | without | what failed |
 |---|---|

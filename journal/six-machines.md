@@ -3,7 +3,7 @@
 ## The problem
 
 Six machines as `rootfence init` lays them out used to collapse under a fleet of one-shot carriers: a fifth of the effects failed, and certificates took 38 s.
-The storm that the product was tuned to had shown none of that. So we made the drill [draw its workloads](../docs/drill.md#drawn-workloads), gave it
+The storm that the product was tuned to had shown none of that. So we made the drill [draw its workloads](../docs/development/drill.md#drawn-workloads), gave it
 floods and overloads, and ran them all on such a cluster.
 
 ## How we measured

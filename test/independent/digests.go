@@ -14,7 +14,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 )
 
-// This file follows "Digests" in docs/certificate-format.md, and RFC 6962.
+// This file follows "Digests" in docs/development/certificate-format.md, and RFC 6962.
 
 type counts struct{ Accepted, Refused, Read, NotProcessed, Unknown, Abandoned uint64 }
 

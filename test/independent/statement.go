@@ -17,7 +17,7 @@ import (
 	"github.com/rootfence/rootfence/api/leafv1"
 )
 
-// This file reads certificates from docs/certificate-format.md alone, without the product's verifier.
+// This file reads certificates from docs/development/certificate-format.md alone, without the product's verifier.
 
 type trustedKey struct {
 	ID, Signer string

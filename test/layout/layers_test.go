@@ -20,7 +20,7 @@ var code = regexp.MustCompile("`([^`]+)`")
 type layers map[string]int
 
 func readLayers(t *testing.T) layers {
-	page := string(must.Get(os.ReadFile(filepath.Join(top, "docs/architecture.md"))))
+	page := string(must.Get(os.ReadFile(filepath.Join(top, "docs/development/architecture.md"))))
 	_, table, _ := strings.Cut(page, "| folder | job |\n|---|---|\n")
 	table, _, _ = strings.Cut(table, "\n\n")
 	found, layer := layers{}, 0
@@ -51,7 +51,7 @@ func TestImportsFollowTheArchitecturesTable(t *testing.T) {
 		fields := strings.Fields(line)
 		pkg := strings.TrimPrefix(fields[0], module)
 		if table.of(pkg) == 0 {
-			t.Errorf("%s is not in the table of docs/architecture.md", pkg)
+			t.Errorf("%s is not in the table of docs/development/architecture.md", pkg)
 		}
 		for _, imported := range fields[1:] {
 			if imported, ours := strings.CutPrefix(imported, module); ours && table.of(imported) < table.of(pkg) {

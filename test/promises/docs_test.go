@@ -15,7 +15,7 @@ var (
 
 // A row of a table may name its tests' directory. Those of any other row are in test/field.
 func TestTheDocsNameTestsThatExist(t *testing.T) {
-	const page = "testing.md"
+	const page = "development/testing.md"
 	text := readAll(t, filepath.Join("docs", page))
 	if !testName.MatchString(text) {
 		t.Errorf("%s names no test", page)

@@ -19,7 +19,7 @@ const (
 	maxReportBytes = 256 << 20
 )
 
-// Report is the result of a drill. docs/drill.md describes it.
+// Report is the result of a drill. docs/development/drill.md describes it.
 type Report struct {
 	Version  int    `json:"version"`
 	Workload string `json:"workload"`

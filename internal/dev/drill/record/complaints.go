@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// The promises, by their numbers in docs/drill.md.
+// The promises, by their numbers in docs/development/drill.md.
 const (
 	// Progress is not a promise: a run with too little success proves none of them.
 	Progress = iota

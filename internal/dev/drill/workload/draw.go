@@ -36,7 +36,7 @@ func (d dice) number(low, high float64) float64 {
 
 func (d dice) oneIn(n int) bool { return d.IntN(n) == 0 }
 
-// Draw returns the workload that a seed stands for. docs/drill.md lists the ranges.
+// Draw returns the workload that a seed stands for. docs/development/drill.md lists the ranges.
 //
 // Figures are published by their seeds, so a change to the order of the draws changes what those mean.
 func Draw(seed int64) *Workload { return draw(seed, drawnServices, func(*Workload) {}) }

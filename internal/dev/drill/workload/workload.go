@@ -25,7 +25,7 @@ func (m Millis) Duration() time.Duration {
 	return time.Duration(float64(m) * float64(time.Millisecond))
 }
 
-// Workload is one file. docs/drill.md describes every key.
+// Workload is one file. docs/development/drill.md describes every key.
 type Workload struct {
 	Name            string    `json:"name"`
 	Seed            int64     `json:"seed"`
