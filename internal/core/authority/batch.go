@@ -35,9 +35,9 @@ const (
 	cutDebt, maxCutDebt = 2 * time.Millisecond, time.Second
 	// maxEvidenceBytes bounds the evidence that a cut can find ahead of it, but for the last command's.
 	maxEvidenceBytes = 512 << 10
-	// Each step of a revoke waits for the births that are being applied. So an entry takes few, and they leave
-	// one of the scheduler's places in flight free.
-	birthsPerEntry, maxBirthEntries = 256 << 10, 2
+	// Births leave one of the scheduler's places in flight to a revoke's steps. With smaller
+	// entries those would be a little sooner, and a busy shard would refuse spawns that fit.
+	birthsPerEntry, maxBirthEntries = 1 << 20, 2
 	// The API's nodes bound what they have under way, so maxWaitingBirths is reached only while the shard is silent.
 	maxWaitingBirths = 16 << 20
 )
