@@ -53,6 +53,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Two commits for nearly every revoke](two-commits-for-all.md)
 - [A mass revoke, and a steady sweep](mass-revoke.md)
 - [Spawns in an overload](spawns.md)
+- [The authority under load](authority-under-load.md)
 - [Stalls and wake-ups](stalls-and-wake-ups.md)
 - [What a log entry costs, and what could be taken off it](cost-of-an-entry.md)
 - [External effects in batches, and the client's linger](external-effects-in-batches.md)

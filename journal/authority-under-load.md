@@ -12,7 +12,16 @@ So the workloads were cut to a quarter, and the cores were still full in all but
 | the overload | `overload-spawns`: 250,000 spawns a second, or 1.7 times what the machine carries |
 | the fleet | `whole-fleet`: 9,000 roots at once, with 54,000 rebinds and as many racing effects |
 
-OLDNEW
+These ran in turn on one machine, each release in its default layout. So the second column also has the sinks' changes.
+
+| | 6d30ab2 | after |
+|---|--:|--:|
+| the fleet: the last acknowledgement; the last certificate | 14.1 s; 15.4 s | 4.0 s; 7.1 s |
+| the fleet: failed effects; changes of leader | 3.2%; 9 | none; 4 |
+| the draw: failed effects; certificate p99 | 0.27%; 1,520 ms | none; 372 ms |
+| the overload: confirmed a second; acknowledgement p99; refusal p99 | 56,000; 1,130 ms; 3,410 ms | 114,000; 318 ms; 410 ms |
+
+That was the slowest of four machines. On the others the fleet took 1.8 to 2.8 s, and 3.9 to 5.9 s.
 
 ## Small changes
 
@@ -34,27 +43,31 @@ The price is that a single step, or a wait for a core, of over 450 ms still star
 
 A disk causes a handover when half of the last second found a slow write waiting. **Our first version remembered that for 3 s, and the fleet still had 24 and 51 changes of leader.**
 The three nodes shared a disk and its stall, and forgot it at different moments. All the leaders then moved to whoever forgot first, and back.
-A leader now forgets a stall sooner than a follower does. LEADERS
+A leader now forgets a stall sooner than a follower does. Of seventeen later runs, eleven had no change, and the others had 1 to 18. Those whose logs we read were handovers by one node.
 
 ## Spawns
 
 | change | workload | before | after |
 |---|---|--:|--:|
 | One queue. Minting leaves the window and gets workers of its own, and nodes that share a machine share its cores | the overload: confirmed a second | 71,000 | 136,000 |
-| Entries of 512 spawns, and two in flight, so that a cut finds a place | the overload: acknowledgement p99, two runs | 912, 970 ms | 274, 243 ms |
+| Two entries of spawns in flight, not three, so that a cut finds a place | the overload: acknowledgement p99, two runs | 912, 970 ms | 478, 270 ms |
 | A request's spawns share their memory at the shard | `BenchmarkSpawn` | 2.9 µs, 15 allocations | 2.2 µs, 5 |
 | A batch is decoded into shared memory | `BenchmarkDecodeASpawn` | 0.78 µs, 9 allocations | 0.45 µs, 1 |
 | The spawns of rebound parents go in a request of their own | the draw | | within the noise |
-| Spawns and rebinds wait for [the node's round](one-round-for-each-node.md) | `one-shot` and the overload, both orders | | no change |
+| Spawns and rebinds wait for the node's round | `one-shot` and the overload, both orders | | no change |
 
 We chose the front's queue over the shard's, since it refuses before twelve of the thirteen MACs are checked. The shard bounds only its memory.
 
-The draw stopped failing in the build that first passed over rebound parents, and we took that for the cause. Switched off later, it failed nothing either.
-The same build had [cheaper effects](roofline.md), which is the likelier cause. It stays, because a holder's shard that is down would otherwise hold up every spawn of a request.
+**Small entries lost.** With 512 spawns to an entry in place of 2,048, the overload's acknowledgements took 243 to 274 ms, and that was kept at first.
+But a quarter of the load on four shards hid a shard's limit. With the draw on one shard, all four runs with 512 failed effects, 0.6 to 5.4%.
+With 2,048, three of five failed none, and the others 0.2 and 0.3%. That shard was awake 80% of the time, and got half a core.
 
-**The floor of 6.3 µs is missed.** Scaled by the HMAC, a spawn costs about 13. A third is the 26 HMACs, of which two thirds is the library's padding and copying,
+The draw stopped failing in the build that first passed over rebound parents, and we took that for the cause. Switched off later, it failed nothing either.
+It stays, because a holder's shard that is down would otherwise hold up every spawn of a request.
+
+**The floor of 6.3 µs is missed.** Scaled by the HMAC, a spawn costs roughly 14. Over a quarter is the 26 HMACs, of which two thirds is the library's padding and copying,
 and [that is still not taken](spawns.md). The rest is flat: cache misses in three replicas, the tokens' text, TLS and gRPC.
-In the overload, refusals still took 320 to 380 ms at p99, and 10 to 20% of the best rate was lost. A commit took 19 ms there, for lack of cores.
+In the overload, refusals still took 320 to 590 ms at p99, and 2 to 17% of the best rate was lost. A commit took 19 ms there, for lack of cores.
 On a simulated clock, three times a shard's capacity is refused within 100 ms after the onset, and 95% of the capacity is confirmed.
 
 ## The storm
@@ -100,9 +113,9 @@ The signature is two fifths of what is left. Its floor of 290 µs, on the faster
 
 A count of each shard's revokes by state, ten times a second, showed three things.
 
-- **Rebinds that the cuts had overtaken each took one of 64 places in 50 ms,** only to be refused. The queue outlived its callers' timeouts, and their retries kept it at 65,000 for 7 s.
-  Refusals are now not counted, and it is empty in about 2 s. Rebinds also left the class of cuts and renewals.
-- Evidence then ran at the pace of commits on a full machine. Three nodes each rendered on three quarters of *all* its cores.
+- **Rebinds that the cuts had overtaken each took one of 64 places in 50 ms,** only to be refused. In a full-sized run on four machines, the queue outlived its callers' timeouts, and their retries kept it full for 7 s.
+  Refusals are now not counted, and rebinds have left the class of cuts and renewals. The fleet's queue was empty after 1.6 s, where it took 3.0.
+- Evidence then ran at the pace of commits on a full machine. Each of three nodes rendered on three quarters of *all* its cores. They now share them, which by itself changed nothing that we could see.
 - The rest is flat. A fence costs 3 µs in each of 36 replicas. Not making a ledger only to retire it, and not encoding a record between the commands that change it, was about a tenth of the first seconds' profile.
   Three runs of each could not show it: the last acknowledgement took 2.3 to 2.8 s, against 2.3 to 3.4 in four without.
 
