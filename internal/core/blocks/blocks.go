@@ -129,8 +129,8 @@ func (b *Blocks) Check(root string, labels map[string]string, version topology.V
 	for _, l := range sortedLabels(labels) {
 		for _, block := range b.standing[l.canonical()] {
 			spelledOtherwise := func(l label) bool { return labels[l.name] != l.value }
-			if selector.Matches(labels, block.Labels) &&
-				(version >= topology.FourthVersion || !slices.ContainsFunc(sortedLabels(block.Labels), spelledOtherwise)) {
+			if selector.Matches(labels, block.Labels) && (version >= topology.FourthVersion ||
+				!slices.ContainsFunc(sortedLabels(block.Labels), spelledOtherwise)) {
 				return reason.Forbidden.Errorf(
 					"root %q has the labels %s, which are blocked since %s; an operator can lift that with Unblock",
 					root, selector.Spell(block.Labels), revocation.Time(block.TimeMs))

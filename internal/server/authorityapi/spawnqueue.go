@@ -10,9 +10,9 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// This is a spawn's one queue, with its one deadline: the shard takes all that it is sent. Spawns wait here, by the rule
-// of a group's own queue, before most of their tokens' MACs are checked. So an excess costs little, and the shard only
-// ever has a few short requests, which a revoke's steps do not wait long behind.
+// This is a spawn's one queue, with its one deadline: the shard takes all that it is sent. Spawns wait here, by the
+// rule of a group's own queue, before most of their tokens' MACs are checked. So an excess costs little, and the shard
+// only ever has a few short requests, which a revoke's steps do not wait long behind.
 
 const (
 	// What the scheduler gives out at once is checked, sent and minted in requests of about this weight.
