@@ -5,6 +5,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ func TestRollbackScripts(t *testing.T) {
 		{"a shard is rolled back while the store is down", three, shardIsRolledBack},
 		{"all restart while the store is down, and an operator vouches", three, allRestartWithoutTheStore},
 		{"members restart in turn while the store is down", three, membersRestartInTurn},
+		{"an idle group is cleared", three, idleGroupIsCleared},
 	})
 }
 
@@ -170,6 +172,22 @@ func shardIsRolledBack(w *world) {
 			}
 		}
 	})
+}
+
+// For all that it knows, it is on old disks, whose nodes the check of another group is about to stop.
+func idleGroupIsCleared(w *world) {
+	w.sleep(3 * time.Second)
+	w.storeIsDown(true)
+	w.restartAll(everyNode, nil)
+	w.sleep(10 * time.Second)
+	before := len(w.objects.changes)
+	w.storeIsDown(false)
+	w.sleep(3 * time.Second)
+	for _, c := range w.objects.changes[before:] {
+		if strings.Contains(c.name, "/stream/") {
+			history.Violate(history.Progress, "the newest disks would lack the empty batch %s", c.name)
+		}
+	}
 }
 
 func allRestartWithoutTheStore(w *world) {

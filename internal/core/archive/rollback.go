@@ -67,6 +67,8 @@ func (w *Worker) ruleOutRollback() {
 				w.config.Stop(err)
 			} else if err == nil {
 				w.host.Leader.ClearSuspicion()
+				// Another group may be about to stop these nodes. An empty batch would then make the newest disks old.
+				w.sealedAt = w.host.Leader.Now()
 			}
 			w.end(&w.check, 0, err)
 			w.check.dueAt = w.host.Leader.Now() + recheckAfter

@@ -40,6 +40,7 @@ var archiveMutants = []mutant{
 		{archive + "worker.go", "wake = min(wake, w.run(&w.check,",
 			"wake = min(wake, w.runTasks(now), w.run(&w.check,"},
 	}},
+	{"CLEARED_SEALS_AT_ONCE", []edit{{archive + "rollback.go", "w.sealedAt = w.host.Leader.Now()", ""}}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
 	{"SUSPECT_RENEWS", []edit{
 		{shard + "leader.go", "err != nil && !servedWhileSuspect(request)", "false"},
