@@ -7,9 +7,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
-// cachedStateBytes is between a half and all of the memory that a service's cached state may take.
-const cachedStateBytes = 96 << 20
-
 // writes has the last value of each key that an entry writes. Nil deletes the key.
 type writes map[string][]byte
 

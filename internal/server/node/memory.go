@@ -20,11 +20,14 @@ import (
 // Each cache and buffer gets at most a part of the memory, as the divisors below say.
 const (
 	ledgersPart   = 8
+	statesPart    = 16
 	shardsPart    = 8
 	entriesPart   = 4
 	clientsPart   = 16
 	operatorsPart = 16
 	blocksPart    = 32
+	// A node with more groups of a kind than fullShares spreads the caches of that many over them all.
+	fullShares = 16
 
 	// collectorPercent of a container's limit is the collector's. The rest is for the program's code and the kernel.
 	collectorPercent = 85

@@ -173,6 +173,7 @@ func (n *node) startHost(services Services) (err error) {
 			topology.KindSink: sink.Open(sink.Config{
 				Cluster: c.Map.Proto.ClusterId, Signers: leafSigners, Atomic: services.Atomic,
 				LedgerMemory: n.shareOf(topology.KindSink, int64(c.LedgerMemoryMiB)<<20, ledgersPart),
+				CacheBytes:   n.shareOf(topology.KindSink, sink.DefaultCacheBytes, statesPart),
 				Archive:      n.keeper.Groups(),
 			}),
 		},
@@ -186,7 +187,7 @@ func (n *node) startHost(services Services) (err error) {
 // shareOf returns what each group of that kind may cache. One that is added later gets as much.
 func (n *node) shareOf(kind string, size int64, part int) int64 {
 	groups := slices.DeleteFunc(n.config.Groups(n.cache.Map()), func(g *topology.Group) bool { return g.Kind != kind })
-	return n.memory.within(size, part*max(len(groups), 1))
+	return n.memory.within(size*fullShares/int64(max(len(groups), fullShares)), part*max(len(groups), 1))
 }
 
 func (s Services) partitionable() []string {
