@@ -7,26 +7,24 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 const rowsPerCheckpoint = 200_000
 
-func diskDB(b *testing.B) store.DB {
-	volume, err := store.OpenVolume(b.TempDir(), store.Options{})
-	if err != nil {
-		b.Fatal(err)
+func diskDBs(b *testing.B, n int) (dbs []store.DB) {
+	volume := must.Get(store.OpenVolume(b.TempDir(), store.Options{}))
+	for i := range n {
+		db := must.Get(volume.Open(fmt.Sprint("ledger-", i)))
+		b.Cleanup(func() { _ = db.Close() })
+		dbs = append(dbs, db)
 	}
-	db, err := volume.Open("ledger")
-	if err != nil {
-		b.Fatal(err)
-	}
-	b.Cleanup(func() { _ = db.Close() })
-	return db
+	return dbs
 }
 
 // BenchmarkEffect includes checkpoints, but not compactions. experiments/duplicateindex measures the whole cost.
 func BenchmarkEffect(b *testing.B) {
-	db, roots := diskDB(b), make([]ident.Root, 40_000)
+	db, roots := diskDBs(b, 1)[0], make([]ident.Root, 40_000)
 	for i := range roots {
 		roots[i] = ident.NewRoot(fmt.Sprint("run-", i), 1)
 	}
@@ -44,7 +42,7 @@ func BenchmarkEffect(b *testing.B) {
 
 func BenchmarkRootWithAMillionRows(b *testing.B) {
 	const rows = 1_000_000
-	db := diskDB(b)
+	db := diskDBs(b, 1)[0]
 	l := Open(db, 256<<20, secret)
 	for n := 0; n < rows; n += rowsPerCheckpoint {
 		appendRows(l, bigRoot, n, n+rowsPerCheckpoint)

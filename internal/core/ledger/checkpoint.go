@@ -27,7 +27,7 @@ type checkpoint struct {
 	after     meta
 	directory directorySizes
 	updates   []headUpdate
-	spare     *splitSlots
+	spare     spareMemory
 	// tailGrowth is in bytes.
 	tailGrowth int64
 }
@@ -50,13 +50,7 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 	if l.frozen != nil {
 		panic("ledger: a checkpoint began before the last was done")
 	}
-	if !l.active.searched {
-		l.spare = nil
-	} else if l.spare == nil {
-		l.spare = newSplitSlots(0)
-	}
-	l.frozen, l.active, l.spare = l.active, newGeneration(l.active.number+1, l.spare), nil
-	l.active.roots = make([]pendingRoot, 0, len(l.frozen.roots)+len(l.frozen.roots)/8)
+	l.frozen, l.active, l.spare = l.active, l.active.next(l.spare), spareMemory{}
 	const rowsPerCopy = 8
 	tallies := map[*RootLedger]*tallySet{}
 	for _, rl := range l.frozen.hot {
@@ -100,12 +94,7 @@ func (c *checkpoint) Write(w store.Writer) {
 	}
 	c.directory = writer.changes.write(w, c.history.state, c.directory)
 	w.Set(metaKey, appendMeta(nil, &c.after))
-	if c.searched {
-		c.spare = newSplitSlots(int(c.rows - c.before.rows))
-		for _, part := range c.spare {
-			clear(part.table) // New pages fault at their first write, which is better taken here.
-		}
-	}
+	c.spare = newSpareMemory(c.history.frozen, c.searched)
 }
 
 // Done implements store.Checkpoint.

@@ -62,10 +62,9 @@ type Ledger struct {
 	meta      meta
 	directory directorySizes
 	cache     cache
-	// spare is an empty table for the next generation, made off this goroutine, or nil.
-	spare  *splitSlots
-	warmed warmed
-	key    []byte
+	spare     spareMemory
+	warmed    warmed
+	key       []byte
 	// These are set during WithoutReads.
 	withoutReads     bool
 	finished, needed []*Search
@@ -96,7 +95,7 @@ func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledge
 	l.rows = l.meta.rows
 	l.hasher = newHasher(l.meta.hashKey, t.hashMask)
 	l.history = history{
-		state: state, stored: l.rows, lastChained: l.meta.lastChained, active: newGeneration(1, nil),
+		state: state, stored: l.rows, lastChained: l.meta.lastChained, active: newGeneration(1),
 	}
 	l.loadDirectory()
 	return l

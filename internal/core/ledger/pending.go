@@ -99,8 +99,37 @@ type span struct {
 	rows              uint64
 }
 
-func newGeneration(number uint32, table *splitSlots) *generation {
-	return &generation{number: number, newest: table, skips: map[*RootLedger][]skip{}}
+func newGeneration(number uint32) *generation {
+	return &generation{number: number, skips: map[*RootLedger][]skip{}}
+}
+
+// spareMemory is for a later generation. A checkpoint makes it, off the ledger's goroutine.
+type spareMemory struct {
+	newest *splitSlots
+	roots  []pendingRoot
+}
+
+func newSpareMemory(like *generation, searched bool) spareMemory {
+	spare := spareMemory{roots: make([]pendingRoot, 0, len(like.roots)+len(like.roots)/8)}
+	if searched {
+		spare.newest = newSplitSlots(like.rows)
+		for _, part := range spare.newest {
+			clear(part.table) // New pages fault at their first write, which is better taken here.
+		}
+	}
+	return spare
+}
+
+// next returns the generation that follows, which is findable from its start if this one was searched.
+func (g *generation) next(spare spareMemory) *generation {
+	next := newGeneration(g.number + 1)
+	next.roots = spare.roots
+	if g.searched {
+		if next.newest = spare.newest; next.newest == nil {
+			next.makeFindable()
+		}
+	}
+	return next
 }
 
 var emptySpan span

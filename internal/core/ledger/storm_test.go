@@ -8,12 +8,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
 func cpuTime() time.Duration {
@@ -26,10 +26,9 @@ func cpuTime() time.Duration {
 // processor's caches cold. It leads every third. Give it a number of rows, as in -benchtime 4500000x.
 func BenchmarkStorm(b *testing.B) {
 	const ledgers, rowsPerRound, roundsPerCheckpoint, followerRounds = 12, 750, 2000, 5
-	var dbs [ledgers]store.DB
+	dbs := diskDBs(b, ledgers)
 	var all [ledgers]*Ledger
 	for i := range all {
-		dbs[i] = diskDB(b)
 		all[i] = Open(dbs[i], 256<<20, secret)
 	}
 	roots, random := make([]ident.Root, 40_000), rand.New(rand.NewPCG(1, 1))
@@ -66,7 +65,7 @@ func BenchmarkStorm(b *testing.B) {
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
-	began, saving, pause := cpuTime(), time.Duration(0), time.Duration(0)
+	began, saving, pauses := cpuTime(), time.Duration(0), []time.Duration{0}
 	for round, filed := 1, 0; filed < b.N; round++ {
 		for i, l := range all {
 			leads, n := i%3 == 1, rowsPerRound*10/31/(i+1)
@@ -78,21 +77,22 @@ func BenchmarkStorm(b *testing.B) {
 				filed += min(n, WarmBatch)
 			}
 			if (round+i*roundsPerCheckpoint/ledgers)%roundsPerCheckpoint == 0 {
-				before := cpuTime()
+				before, frozen := cpuTime(), time.Now()
 				c := l.Checkpoint()
-				pause = max(pause, cpuTime()-before)
+				pause := time.Since(frozen)
 				if err := dbs[i].Commit(c.Write); err != nil {
 					b.Fatal(err)
 				}
 				written := time.Now()
 				c.Done()
-				pause, saving = max(pause, time.Since(written)), saving+cpuTime()-before
+				pauses, saving = append(pauses, pause+time.Since(written)), saving+cpuTime()-before
 			}
 		}
 	}
 	b.ReportMetric(float64(cpuTime()-began)/float64(b.N), "cpu-ns/row")
 	b.ReportMetric(float64(saving)/float64(b.N), "saving-ns/row")
-	b.ReportMetric(float64(pause.Microseconds()), "pause-µs")
+	slices.Sort(pauses)
+	b.ReportMetric(float64(pauses[len(pauses)/2].Microseconds()), "median-pause-µs")
 	b.StopTimer()
 	b.ReportMetric(float64(timeReplays(b, replays)), "ns/replay")
 	var memory runtime.MemStats

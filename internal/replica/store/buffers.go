@@ -1,9 +1,6 @@
 package store
 
-import (
-	"math/bits"
-	"sync"
-)
+import "sync"
 
 const (
 	// Pebble flushes a batch of minLentBytes from its own buffer, and keeps the buffer of a smaller one for itself.
@@ -29,7 +26,7 @@ func (b batchBuffers) take(bytes int) []byte {
 		}
 	default:
 	}
-	return make([]byte, 0, 1<<bits.Len(uint(bytes-1)))
+	return make([]byte, 0, min(bytes+bytes/4, maxKeptBytes))
 }
 
 func (b batchBuffers) give(buffer []byte) {
