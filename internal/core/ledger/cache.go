@@ -17,8 +17,11 @@ type cache struct {
 	// byHash has the roots' numbers.
 	byHash   slots
 	hashMask uint64
-	slabs    []*[rootsPerSlab]RootLedger
-	free     []*RootLedger
+	// slabs are slices, since Go would check a pointer to an array by reading its start, which waits for memory.
+	slabs [][]RootLedger
+	// lastNumber is the highest that a root has had, and free has the places up to it that none has now.
+	lastNumber uint32
+	free       []*RootLedger
 	// current is the root last handed out.
 	current *RootLedger
 	hand    int
@@ -37,7 +40,8 @@ type cache struct {
 
 const (
 	stepsPerCall = 32
-	rootsPerSlab = 64
+	// A slab is too large for the allocator to put a header before it, so its roots begin at cache lines.
+	rootsPerSlab = 512
 	numberBits   = 32
 	// The sizes include a share of the maps and slices that lead to each thing.
 	rootLedgerBytes = int64(unsafe.Sizeof(RootLedger{})) + 24
@@ -76,12 +80,12 @@ func (c *cache) find(root ident.Root) *RootLedger {
 // add takes a root that is not in memory.
 func (c *cache) add(l *Ledger, root ident.Root) *RootLedger {
 	if len(c.free) == 0 {
-		slab := new([rootsPerSlab]RootLedger)
-		for i := len(slab) - 1; i >= 0; i-- {
-			slab[i].number = uint32(len(c.slabs)*rootsPerSlab + i + 1)
-			c.free = append(c.free, &slab[i])
+		if c.lastNumber%rootsPerSlab == 0 {
+			c.slabs = append(c.slabs, make([]RootLedger, rootsPerSlab))
 		}
-		c.slabs = append(c.slabs, slab)
+		c.lastNumber++
+		c.free = append(c.free, c.numbered(uint64(c.lastNumber)))
+		c.free[0].number = c.lastNumber
 	}
 	rl := c.free[len(c.free)-1]
 	c.free, rl.ledger = c.free[:len(c.free)-1], l
@@ -179,7 +183,7 @@ func (c *cache) makeRoom(rl *RootLedger, older []run, bytes int64) bool {
 // trim takes some of the steps owed. It may evict any root that has no pending rows.
 func (c *cache) trim() {
 	for steps := 0; c.owed > 0 && steps < stepsPerCall && c.byHash.used > 0; steps++ {
-		c.hand = c.hand%(len(c.slabs)*rootsPerSlab) + 1
+		c.hand = c.hand%int(c.lastNumber) + 1
 		rl := c.numbered(uint64(c.hand))
 		if rl.ledger == nil {
 			continue

@@ -388,7 +388,7 @@ func checkAccounts(t *testing.T, l *Ledger, inFlight ...store.Checkpoint) {
 		}
 	}
 	c, roots, hot := &l.cache, 0, 0
-	for number := range uint64(len(c.slabs) * rootsPerSlab) {
+	for number := range uint64(c.lastNumber) {
 		rl := c.numbered(number + 1)
 		if rl.ledger == nil {
 			continue
@@ -411,7 +411,7 @@ func checkAccounts(t *testing.T, l *Ledger, inFlight ...store.Checkpoint) {
 		t.Fatalf("the cache counts %d bytes, %d in filters, but has %d and %d", c.used, c.usedByFilters, used+filters,
 			filters)
 	}
-	if int(c.byHash.used) != roots || len(c.free) != len(c.slabs)*rootsPerSlab-roots || len(c.running) != hot {
+	if int(c.byHash.used) != roots || len(c.free) != int(c.lastNumber)-roots || len(c.running) != hot {
 		t.Fatalf("of %d roots, %d hot, the cache links %d, %d hot", roots, hot, c.byHash.used, len(c.running))
 	}
 }
