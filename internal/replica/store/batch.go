@@ -75,7 +75,7 @@ func (w *batchWriter) joinPrefixes() {
 }
 
 // batch returns the changes in a batch that the caller must close, even after an error.
-func (w *batchWriter) batch(db *pebble.DB, buffers batchBuffers) (batch *pebble.Batch, err error) {
+func (w *batchWriter) batch(db *pebble.DB, buffers *batchBuffers) (batch *pebble.Batch, err error) {
 	const slack = 64 // Pebble has a header, and makes room for a change's longest lengths.
 	w.joinPrefixes()
 	batch = db.NewBatch()

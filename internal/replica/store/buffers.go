@@ -1,45 +1,72 @@
 package store
 
-import "sync"
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
 
 const (
 	// Pebble flushes a batch of minLentBytes from its own buffer, and keeps the buffer of a smaller one for itself.
 	minLentBytes = memTableBytes
-	// A volume keeps up to keptBuffers, none over maxKeptBytes.
-	keptBuffers  = 2
-	maxKeptBytes = 64 << 20
+	// maxKeptBytes bounds a volume's spare buffers together.
+	maxKeptBytes = 96 << 20
 )
 
 // batchBuffers has the memory of a volume's batches between commits. Pebble keeps pointing to a store's last batch
 // until the next, so a new buffer for each would keep a whole checkpoint of every store in memory for good.
-type batchBuffers chan []byte
-
-// take returns an empty buffer with room for that many bytes.
-func (b batchBuffers) take(bytes int) []byte {
-	if bytes < minLentBytes || bytes > maxKeptBytes {
-		return make([]byte, 0, bytes)
-	}
-	select {
-	case spare := <-b:
-		if cap(spare) >= bytes {
-			return spare[:0]
-		}
-	default:
-	}
-	return make([]byte, 0, min(bytes+bytes/4, maxKeptBytes))
+type batchBuffers struct {
+	mu sync.Mutex
+	// spare ascends by capacity.
+	spare [][]byte
+	bytes int
 }
 
-func (b batchBuffers) give(buffer []byte) {
-	select {
-	case b <- buffer:
-	default:
+func byCapacity(buffer []byte, bytes int) int { return cmp.Compare(cap(buffer), bytes) }
+
+// take returns an empty buffer with room for that many bytes.
+func (b *batchBuffers) take(bytes int) []byte {
+	if bytes < minLentBytes {
+		return make([]byte, 0, bytes)
+	}
+	if spare := b.smallestFor(bytes); spare != nil {
+		return spare
+	}
+	return make([]byte, 0, bytes+bytes/2)
+}
+
+// smallestFor drops a spare buffer if all are too small, since the caller will make one in its place.
+func (b *batchBuffers) smallestFor(bytes int) (spare []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if at, _ := slices.BinarySearchFunc(b.spare, bytes, byCapacity); at < len(b.spare) {
+		return b.remove(at)
+	} else if at > 0 {
+		b.remove(0)
+	}
+	return nil
+}
+
+func (b *batchBuffers) remove(at int) []byte {
+	buffer := b.spare[at]
+	b.spare, b.bytes = slices.Delete(b.spare, at, at+1), b.bytes-cap(buffer)
+	return buffer[:0]
+}
+
+func (b *batchBuffers) give(buffer []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	at, _ := slices.BinarySearchFunc(b.spare, cap(buffer), byCapacity)
+	b.spare, b.bytes = slices.Insert(b.spare, at, buffer), b.bytes+cap(buffer)
+	for b.bytes > maxKeptBytes {
+		b.remove(0)
 	}
 }
 
 // openIterators counts those of one store. One that began before a flush ended may still read the batch's buffer,
 // which is therefore given back only when none is open.
 type openIterators struct {
-	buffers batchBuffers
+	buffers *batchBuffers
 
 	mu      sync.Mutex
 	count   int

@@ -20,27 +20,27 @@ func fillWith(round byte) func(Writer) {
 	}
 }
 
-func twoStores(t *testing.T) (a, b DB, buffers batchBuffers) {
+func twoStores(t *testing.T) (a, b DB, buffers *batchBuffers) {
 	volume := must.Get(OpenVolume(t.TempDir(), Options{}))
 	a, b = must.Get(volume.Open("a")), must.Get(volume.Open("b"))
 	t.Cleanup(func() { _, _ = a.Close(), b.Close() })
-	return a, b, volume.(*diskVolume).buffers
+	return a, b, &volume.(*diskVolume).buffers
 }
 
 func TestABatchsBufferIsUsedAgainOnlyOnceNoIteratorIsOpen(t *testing.T) {
 	a, b, buffers := twoStores(t)
 	must.Do(t, a.Commit(fillWith(1)))
 	must.Do(t, b.Commit(fillWith(2)))
-	if len(buffers) != 1 {
-		t.Fatalf("two commits in turn left %d buffers, want one", len(buffers))
+	if len(buffers.spare) != 1 {
+		t.Fatalf("two commits in turn left %d buffers, want one", len(buffers.spare))
 	}
 	a.Scan(nil, nil, func(_, _ []byte) bool {
-		if must.Do(t, a.Commit(fillWith(3))); len(buffers) != 0 {
+		if must.Do(t, a.Commit(fillWith(3))); len(buffers.spare) != 0 {
 			t.Error("a buffer was given back during a scan")
 		}
 		return false
 	})
-	if len(buffers) != 1 {
+	if len(buffers.spare) != 1 {
 		t.Error("the buffer was not given back after the scan")
 	}
 }
@@ -74,4 +74,20 @@ func TestAScanNeverSeesAnotherStoresBatch(t *testing.T) {
 	}
 	close(done)
 	scanning.Wait()
+}
+
+func TestSpareBuffersAreFewAndBounded(t *testing.T) {
+	var b batchBuffers
+	for bytes := minLentBytes; bytes < 8<<20; bytes *= 2 {
+		b.give(b.take(bytes))
+	}
+	if len(b.spare) != 1 {
+		t.Errorf("growing batches, one at a time, left %d buffers", len(b.spare))
+	}
+	for range 3 {
+		b.give(make([]byte, 0, maxKeptBytes/2))
+	}
+	if len(b.spare) != 2 || b.bytes != maxKeptBytes {
+		t.Errorf("%d buffers of %d bytes are kept", len(b.spare), b.bytes)
+	}
 }

@@ -50,7 +50,7 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		return nil, fmt.Errorf("store: %w", err)
 	}
 	return &pebbleDB{
-		pebbleReader: pebbleReader{db, h, &openIterators{buffers: v.buffers}},
+		pebbleReader: pebbleReader{db, h, &openIterators{buffers: &v.buffers}},
 		db:           db,
 		stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes),
 		filters:      newKeyFilters(db),

@@ -53,7 +53,6 @@ func OpenVolume(dir string, options Options) (Volume, error) {
 	if err := v.prepare(); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, err)
 	}
-	v.buffers = make(batchBuffers, keptBuffers)
 	v.cache = pebble.NewCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	runtime.AddCleanup(v, (*pebble.Cache).Unref, v.cache)
 	v.files = pebble.NewFileCache(fileCacheShards, cmp.Or(options.OpenTables, defaultOpenTables))
