@@ -200,7 +200,7 @@ func (r *role) describe(p *permit, now moment, query listQuery) *apiv1.Permit {
 		Carrier: id.Carrier.String(), Key: string(id.Key), Root: p.root.Name(), Epoch: p.root.Epoch(),
 		Holder: string(admit.Holder), Operation: string(admit.Operation), PayloadDigest: admit.PayloadDigest,
 		AgeMs: uint64(p.age(now.wall).Milliseconds()), Fenced: r.fenced(p.root),
-		Overdue: r.silence(p, now) >= OverdueAfter,
+		Overdue:  r.silence(p, now) >= OverdueAfter,
 		Voidable: admit.Voidable, VoidScope: string(admit.VoidScope), HolderState: r.holderState(p),
 		Suspended: p.suspended,
 	}
