@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -25,9 +26,11 @@ const (
 	// That is lingerPerNode for each node that it sends effects to, within these bounds.
 	// So a busy client begins about as many rounds in either layout.
 	lingerPerNode, minLongest, maxLinger = time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond
-	// A batch also lingers for this part of the time that answers take. A fleet's many thin streams
-	// would otherwise send a message for nearly every call, and the more so the busier the network is.
-	lingerParts = 4
+	// A fleet's many thin streams send a message for nearly every call, which can take more cores than there are.
+	// So a batch of under thinCalls also lingers for as long as its node is late by more than calmDelay,
+	// up to crowdedLinger. The fleet then gets slower, and does not fail.
+	thinCalls                = 32
+	calmDelay, crowdedLinger = 10 * time.Millisecond, 100 * time.Millisecond
 	// A batch ends at batchCalls calls, or with the call that takes it past batchBytes.
 	batchCalls = 1024
 	batchBytes = 1 << 20
@@ -44,8 +47,8 @@ type batcher struct {
 	ready  chan struct{}
 	// awaited says that a caller is blocked on a call that waits.
 	awaited atomic.Bool
-	// answerTime is a moving average of how long calls wait for their answers.
-	answerTime atomic.Int64
+	// delay is a moving average of how much longer than at best the node takes to answer, and best is that time.
+	delay, best atomic.Int64
 
 	// lanes only grows, by a copy that is made under adding.
 	lanes  atomic.Pointer[[]*lane]
@@ -133,24 +136,29 @@ func (b *batcher) run() {
 
 // nextBatch lets busy batchers send at the same moments. The nodes' rounds then coincide, and share their syncs.
 func (b *batcher) nextBatch(now instant, calls int) instant {
-	linger := lingerAfter(calls, time.Duration(b.answerTime.Load()))
 	longest := min(max(time.Duration(b.client.sinkNodes.Load())*lingerPerNode, minLongest), maxLinger)
-	if linger < longest {
-		return now + min(linger, longest)
+	linger, crowded := time.Duration(calls)*lingerPerCall, time.Duration(b.delay.Load())-calmDelay
+	switch {
+	case calls < thinCalls && crowded > min(linger, longest):
+		return now + min(crowded, crowdedLinger)
+	case linger < longest:
+		return now + linger
 	}
 	return (now + longest).Round(longest)
 }
 
-// lingerAfter returns how long the batch after one of that many calls waits for more.
-func lingerAfter(calls int, answerTime time.Duration) time.Duration {
-	return min(max(time.Duration(calls)*lingerPerCall, answerTime/lingerParts), maxLinger)
+// noteAnswer takes the time of a call that has waited for nothing but the cluster.
+func (b *batcher) noteAnswer(took time.Duration) {
+	best := min(int64(took), cmp.Or(b.best.Load(), int64(took)))
+	b.best.Store(best)
+	b.noteDelay(took - time.Duration(best))
 }
 
-// noteAnswer takes the time of one call. A stall counts for no more than it takes to reach maxLinger.
-func (b *batcher) noteAnswer(took time.Duration) {
-	const weight = 8
-	average := b.answerTime.Load()
-	b.answerTime.Store(average + (int64(min(took, lingerParts*maxLinger))-average)/weight)
+// noteDelay counts a stall for no more than it takes to reach crowdedLinger.
+func (b *batcher) noteDelay(delay time.Duration) {
+	const weight = 4
+	average := b.delay.Load()
+	b.delay.Store(average + (int64(min(delay, 2*crowdedLinger))-average)/weight)
 }
 
 // open returns a new stream, or fails the queued calls and returns nil.
@@ -221,6 +229,7 @@ type streamedAnswer interface {
 func distribute[A streamedAnswer](b *batcher, answers []A, leaders map[uint32]uint64, out *endings) {
 	now, lanes := b.client.now(), *b.lanes.Load()
 	b.node.hear(now)
+	b.node.answers.Add(int64(len(answers)))
 	for len(answers) > 0 {
 		number, n := answers[0].GetId()>>idBits, 1
 		for n < len(answers) && answers[n].GetId()>>idBits == number {

@@ -5,26 +5,46 @@ import (
 	"time"
 )
 
-func TestAThinStreamLingersOnlyWhileAnswersAreSlow(t *testing.T) {
-	var b batcher
-	after := func(answers int, took time.Duration) time.Duration {
-		for range answers {
-			b.noteAnswer(took)
-		}
-		return lingerAfter(1, time.Duration(b.answerTime.Load())).Round(100 * time.Microsecond)
-	}
-	for _, c := range []struct {
-		answers    int
-		took, want time.Duration
+func TestHowLongABatchLingers(t *testing.T) {
+	const ms, now = time.Millisecond, 3 * time.Second
+	for name, c := range map[string]struct {
+		calls, nodes int
+		delay, want  time.Duration
 	}{
-		{100, time.Millisecond, lingerPerCall},
-		{1, time.Minute, 800 * time.Microsecond},
-		{100, 12 * time.Millisecond, 3 * time.Millisecond},
-		{100, time.Second, maxLinger},
-		{30, time.Millisecond, lingerPerCall},
+		"thin":                       {1, 3, 4 * ms, lingerPerCall},
+		"thin, at a crowded node":    {1, 3, 30 * ms, 20 * ms},
+		"thin, after a stall":        {1, 3, time.Second, crowdedLinger},
+		"busy":                       {100, 3, 4 * ms, 3 * ms},
+		"busy, at a crowded node":    {100, 3, time.Second, 3 * ms},
+		"busy, with one node":        {100, 1, 0, minLongest},
+		"busy, with a dozen of them": {100, 12, 0, maxLinger},
 	} {
-		if got := after(c.answers, c.took); got != c.want {
-			t.Errorf("%+v: it lingers for %v", c, got)
+		b := batcher{client: &Client{}}
+		b.client.sinkNodes.Store(int64(c.nodes))
+		b.noteAnswer(60 * ms) // A distant node is not a crowded one.
+		for range 200 {
+			b.noteAnswer(60*ms + c.delay)
 		}
+		if got := (b.nextBatch(now, c.calls) - now).Round(time.Microsecond); got != c.want {
+			t.Errorf("%s: it lingers for %v", name, got)
+		}
+		if c.calls == 100 && b.nextBatch(now+c.want/4, c.calls) != now+c.want {
+			t.Errorf("%s: a batch that left late has moved the next", name)
+		}
+	}
+}
+
+func TestProbesOfASlowNodeFollowItsAnswers(t *testing.T) {
+	allowed := func(answersPerSecond int) (probes int) {
+		var b budget
+		for now := time.Duration(0); now < 100*time.Second; now += 100 * time.Millisecond {
+			if b.earn(probePace, answersPerSecond/10); b.take(probePace, now) {
+				probes++
+			}
+		}
+		return probes
+	}
+	if quiet, busy := allowed(20), allowed(1000); quiet > 250 || quiet < 100 || busy != 1000 {
+		t.Errorf("of 1,000 probes, a quiet client sent %d and a busy one %d", quiet, busy)
 	}
 }

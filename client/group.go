@@ -30,6 +30,8 @@ type group struct {
 	id     topology.GroupID
 	// service is empty for the authority.
 	service string
+	// external says that a Commit waits for an upstream.
+	external bool
 	// restUntil belongs to the watcher.
 	restUntil instant
 
@@ -53,13 +55,13 @@ type group struct {
 	used     atomic.Bool
 	troubled bool
 
-	retries retryBudget
+	retries budget
 	lanes   map[*node]*lane
 	calls   table
 }
 
 func newGroup(c *Client, g *topology.Group) *group {
-	return &group{client: c, id: g.ID, service: g.Service, lanes: map[*node]*lane{}}
+	return &group{client: c, id: g.ID, service: g.Service, external: g.External, lanes: map[*node]*lane{}}
 }
 
 func (g *group) setMembers(members []*node) {
@@ -246,7 +248,7 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 		g.troubled = true
 	} else if r != reason.Overloaded && c.needsLeader() {
 		g.answeredAt = now
-		g.retries.noteServed()
+		g.retries.earn(retryPace, 1)
 	}
 	c.uncertain = c.uncertain || r.Uncertain()
 	passes := r.Temporary() && r != reason.Suspended || r.Uncertain()
@@ -267,10 +269,20 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 	*out = append(*out, ending{c, answer, err})
 }
 
-// sweep ends, moves and retries the calls that are due for it. It returns whether
-// one has waited for a tick, the nodes that should be asked whether they are alive and who
-// leads, and how long it held the lock.
-func (g *group) sweep() (late bool, doubted []*node, held time.Duration) {
+// swept is what a sweep of a group has found.
+type swept struct {
+	// late says that a call has waited for a tick, and troubled that one has failed.
+	late, troubled bool
+	// doubted has the nodes that should be asked whether they are alive, and who leads.
+	doubted []*node
+	// held is how long it held the lock.
+	held time.Duration
+}
+
+// sweep ends, moves and retries the calls that are due for it.
+func (g *group) sweep() swept {
+	var doubted []*node
+	late := false
 	var out endings
 	g.mu.Lock()
 	now := g.client.now()
@@ -296,11 +308,11 @@ func (g *group) sweep() (late bool, doubted []*node, held time.Duration) {
 	} else if inUse && g.leader != nil && g.leader.suspect.Load() {
 		doubted = append(doubted, g.leader)
 	}
+	found := swept{late, g.troubled, doubted, g.client.now() - now}
 	g.troubled = false
-	held = g.client.now() - now
 	g.mu.Unlock()
 	g.deliver(out)
-	return late, doubted, held
+	return found
 }
 
 // sweepCall may register the call again. If the sweep then meets it again, it finds nothing to do.
@@ -312,7 +324,7 @@ func (g *group) sweepCall(c *call, now instant, out *endings) {
 	case c.ended(now):
 		why = "the call timed out or was canceled"
 	case c.retryAt != 0:
-		if now >= c.retryAt && (reason.Of(c.last) != reason.Overloaded || g.retries.take(now)) {
+		if now >= c.retryAt && (reason.Of(c.last) != reason.Overloaded || g.retries.take(retryPace, now)) {
 			g.dispatch(c, now)
 		}
 		return

@@ -117,7 +117,7 @@ func match[A streamedAnswer](l *lane, answers []A, leaders map[uint32]uint64, no
 	routed := false
 	for i, a := range answers {
 		if c := g.calls.find(a.GetId() % (1 << idBits)); c != nil && c.node == b.node {
-			if i == 0 {
+			if i == 0 && (!g.external || c.field != rpc.FieldCommit) {
 				b.noteAnswer(now - c.sentAt)
 			}
 			routed = routed || c.pinned == nil && c.sentAt > g.learntAt

@@ -39,8 +39,11 @@ type node struct {
 	// suspect is set while the node seems dead, paused or out of reach.
 	suspect atomic.Bool
 	heard   atomic.Int64
+	// answers counts those that probes has not yet earned by.
+	answers atomic.Int64
 
 	mu        sync.Mutex
+	probes    budget
 	probing   bool
 	probedAt  instant
 	roundTrip time.Duration

@@ -160,6 +160,10 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	n.hear(now)
 	n.mu.Lock()
 	n.opinion, n.roundTrip = opinion{askedAt, answer.Leaders}, min(now-askedAt, cmp.Or(n.roundTrip, time.Second))
+	// A client whose calls all wait for upstreams has no other measure of the node.
+	for _, b := range n.batchers {
+		b.noteDelay(now - askedAt - n.roundTrip)
+	}
 	n.mu.Unlock()
 	for id := range answer.Leaders {
 		if g := r.groups[topology.GroupID(id)]; g != nil {

@@ -35,7 +35,7 @@ func (c *Client) watch() {
 		}
 		if now := c.now(); now-refreshedAt > refreshInterval {
 			known := slices.Concat(c.routes.Load().all, c.seeds)
-			c.probe(known[rand.N(len(known))], now)
+			c.probe(known[rand.N(len(known))], now, true)
 			refreshedAt = now
 		}
 		// Clear the flag before the sweep. A call that arrives too late for the sweep then wakes the watcher again.
@@ -73,26 +73,26 @@ func (c *Client) sweep() (next time.Duration) {
 			next = tick
 			continue
 		}
-		late, doubted, held := g.sweep()
-		g.restUntil = now + held + min(sweepRest*held, maxRest)
-		if next = cmp.Or(next, calmTick); late {
+		found := g.sweep()
+		g.restUntil = now + found.held + min(sweepRest*found.held, maxRest)
+		if next = cmp.Or(next, calmTick); found.late {
 			next = tick
 		}
-		for _, n := range doubted {
-			c.probe(n, now)
+		for _, n := range found.doubted {
+			c.probe(n, now, found.troubled)
 		}
 		for _, n := range c.routes.Load().unlisted {
 			// It may be the only way in, and no group has it as a member.
-			if len(doubted) > 0 && n.suspect.Load() {
-				c.probe(n, now)
+			if len(found.doubted) > 0 && n.suspect.Load() {
+				c.probe(n, now, true)
 			}
 		}
 	}
 	return next
 }
 
-// probe asks a node who leads, which also shows that it is awake.
-func (c *Client) probe(n *node, now instant) {
+// probe asks a node who leads, which also shows that it is awake. Unless it is needed, it is paced.
+func (c *Client) probe(n *node, now instant, needed bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.probing {
@@ -102,6 +102,10 @@ func (c *Client) probe(n *node, now instant) {
 		return
 	}
 	if n.probedAt != 0 && now-n.probedAt < probeInterval {
+		return
+	}
+	n.probes.earn(probePace, int(n.answers.Swap(0)))
+	if !needed && !n.suspect.Load() && !n.probes.take(probePace, now) {
 		return
 	}
 	n.probedAt = now
