@@ -31,7 +31,7 @@ zeros: a new file of the log grew by 512 KiB inside an append, so one sync in ab
 
 ## Options
 
-All but the last three are switches in `experiments/one-goroutine-follower/switches.patch`, which applies to fbe13dd.
+All but the last three are switches in `experiments/one-goroutine-follower/switches.patch`, which is in commit 6d30ab2 and applies to fbe13dd.
 
 | option | CPU µs | ack p99 ms | kept |
 |---|--:|--:|---|

@@ -10,7 +10,7 @@ connection of its own, with a length before each frame.
 
 A profile of 39 nodes at 100,000 effects/s showed 15% of all samples in the transport's reading and writing, and 6% more in `futex`. Handing a frame to
 the link's goroutine is one of those wake-ups. The rival lets the sender encrypt and write by itself when the link is idle, without blocking
-(`experiments/peer-inline-write/inline.patch`, against e0cd95a).
+(`experiments/peer-inline-write/inline.patch` in commit 6d30ab2, against e0cd95a).
 
 The runs alternated, with `experiments/runtime-settings/workload.json`, on a 32-core AMD EPYC that other work kept at a load average of 25 to 45.
 

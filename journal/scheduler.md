@@ -23,7 +23,7 @@ so only large differences count. `results.jsonl` has every run. None broke a pro
 
 ## First round
 
-The patches apply to 1582f74. Each cell has the other roots' p99 in ms on the three machines, and the worst share of their effects that failed. ∞ means over 1% failed.
+The patches are in `experiments/scheduler` of commit 6d30ab2, and apply to 1582f74. Each cell has the other roots' p99 in ms on the three machines, and the worst share of their effects that failed. ∞ means over 1% failed.
 
 | scheduler | small | large | shared |
 |---|---|---|---|

@@ -34,9 +34,9 @@ difference between 67 µs an effect in the storm and 9 at full throughput.
 | In a storm a rebind's grants wait up to 40 ms, to travel with the next fence | Fewer entries in every partition. A rebind's answer is that much later; a revoke's never is | yes |
 | A rebind reads behind a quorum only before it says `NOT_FOUND` | Its other refusals rest on facts that never change | yes |
 | A final dossier without a quorum read (in 1dfba5a) | 0.2 ms sooner, but a certificate more often overtook the end of a carrier | no |
-| The client lingers for 6 ms (`experiments/fewer-wake-ups/linger.patch` has it at 5) | 58 µs, but live p99 rose from 7.5 to 10.4 ms | no |
+| The client lingers for 6 ms (`experiments/fewer-wake-ups/linger.patch` in commit 6d30ab2 has it at 5) | 58 µs, but live p99 rose from 7.5 to 10.4 ms | no |
 | The leader sleeps through its own sync, and arms no hedge (`leader.patch` there) | About 2.5% | no: within the noise, for a subtler rule |
-| Writing to a peer on the group's goroutine (`experiments/peer-inline-write`) | 69.5 and 70.2 µs, against 68.7 and 66.5 | no |
+| Writing to a peer on the group's goroutine (`experiments/peer-inline-write` in commit 6d30ab2) | 69.5 and 70.2 µs, against 68.7 and 66.5 | no |
 | One thread for each sink | 49 µs, but an acknowledgement's p99 of 89 ms | no |
 | No timer slack | 79.8 µs | no |
 | A slack of 1.5 ms | 63 to 66 µs against 66.5 to 68.7, but each p99 rose by 1.2 to 1.6 ms | no |

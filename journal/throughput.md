@@ -28,7 +28,7 @@ Single runs on family 26, unless it says otherwise. f5d728a carried 1.33 million
 | Huge pages for the heap | 11.8 µs became 9.4. In the storm's 39 small processes they saved nothing, and the p99 was worse | for a node with four or more services |
 | A fingerprint is hashed once, not three times; a seal reads its rows once; the leader warms only what it screens | Not measured apart from the [stalls](stalls-and-wake-ups.md) | yes |
 | 40,000 in flight instead of 20,000 | The benchmark's setting. Figures from before it are not comparable | yes |
-| A busy replica checkpoints less often (`experiments/runtime-settings/rare-checkpoints.patch`) | A tenth less CPU, but 30 GiB instead of 16, a worse tail, and more to replay | no |
+| A busy replica checkpoints less often (`experiments/runtime-settings/rare-checkpoints.patch` in commit 6d30ab2) | A tenth less CPU, but 30 GiB instead of 16, a worse tail, and more to replay | no |
 | Denser filters | They broke the test of the memory limit | no |
 | A profile-guided build (`experiments/profile-guided`) | None; see below | no |
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one of this directory's workloads against each program, on a machine of 8 cores. The cluster gets 3 of them,
-# so that a generator on the rest can overload it. Build each program with one of the patches. See journal/scheduler.md.
+# so that a generator on the rest can overload it. journal/scheduler.md says where the patch for each program is.
 set -euo pipefail
 if [[ $# -lt 2 ]]; then
   echo "usage: $0 WORKLOAD PROGRAM..." >&2
