@@ -21,7 +21,7 @@ Run it once on each node of a new cluster, while the node is stopped. It refuses
 a group that the data directory already has. Do not run it on a node that has
 lost its disk, or that joins groups that exist: just serve, and the node catches
 up from its peers.`,
-		Example: `  rootfence bootstrap --config /etc/rootfence/payments-0/node.json
+		Example: `  rootfence bootstrap --config /etc/rootfence/sink-0/node.json
   rootfence bootstrap --config /etc/rootfence/authority-0/node.json --service billing`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

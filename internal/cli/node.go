@@ -45,7 +45,7 @@ func newNodeAddCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comman
 beside the cluster file. It gets the settings in the other's node.json there, and the files that
 those name. Start it with "rootfence serve", and never bootstrap it. Then give it replicas with
 "rootfence node replace" or "rootfence node move".`,
-		Example: "  rootfence node add payments-3 --like payments-0 --host 10.0.0.7 --zone east",
+		Example: "  rootfence node add sink-3 --like sink-0 --host 10.0.0.7 --zone east",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {

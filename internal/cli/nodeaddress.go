@@ -27,7 +27,7 @@ is in use, and an authority node without which the authority would stop, so move
 If the authority's own nodes have moved, the map cannot change until they meet. Then run it with
 --offline for each node that has moved, copy every node's files, restart all nodes, and run
 the same commands again without --offline.`,
-		Example: "  rootfence node set-address payments-0 --host 10.0.9.7",
+		Example: "  rootfence node set-address sink-0 --host 10.0.9.7",
 		Args:    cobra.ExactArgs(1),
 	}
 	command.RunE = func(command *cobra.Command, args []string) error {

@@ -22,7 +22,7 @@ func newNodeMoveCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 		Short: "Move one replica to another node, while the group serves",
 		Long: `Move one replica to another node, while the group serves, and wait until it has caught up.
 If you interrupt the wait the move goes on, and the same command waits again.`,
-		Example: "  rootfence node move payments.0 --from payments-0 --to payments-3",
+		Example: "  rootfence node move payments.0 --from sink-0 --to sink-3",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			request.Group = args[0]
@@ -57,8 +57,8 @@ func newNodeReplaceCommand(cluster *clusterFlags, output *outputFlags) *cobra.Co
 		Long: `Move every replica of a node to another, wait until they have caught up, and remove the old
 node for good. The new one comes from "rootfence node add", and must be running.
 If you interrupt it, run it again.`,
-		Example: `  rootfence node replace payments-0 payments-3
-  rootfence node replace payments-0 payments-3 --dead`,
+		Example: `  rootfence node replace sink-0 sink-3
+  rootfence node replace sink-0 sink-3 --dead`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
 			request.From, request.To = args[0], args[1]
@@ -81,7 +81,7 @@ func newNodeRemoveCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 	return &cobra.Command{
 		Use:     "remove NODE",
 		Short:   "Remove a node that holds no replica, for good",
-		Example: "  rootfence node remove payments-0",
+		Example: "  rootfence node remove sink-0",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return removeNode(command, cluster, output, args[0])
