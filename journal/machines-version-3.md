@@ -32,7 +32,7 @@ What is left in 62001 is the one partition of `payments`, which is offered 62,00
 
 ### A backlog that no deadline saw
 
-Twice an atomic service confirmed nothing in time for a minute, while its leader committed effects whose callers had gone: in 62002, and at four times the mission.
+Twice an atomic service confirmed nothing in time for a minute, while its leader committed effects whose callers had gone: in 62002, and at four times the storm's load.
 We blamed the client's queue, and did not change it. It has not recurred since fc7e2aa and 9d3a6df, which refuse an overload earlier and count the wait in the leader's mailbox.
 
 ### The authority filled three machines
@@ -70,7 +70,7 @@ against about none in draws with fewer rebinds. One follower waited 86% of the t
 A partition caches 32 MiB of roots' records, at 192 bytes for each rebound carrier, so many rebinds may overflow that. A cut with two services and 12,000 revokes made only 4 reads a second,
 with that cache or with eight times the room. So that guess is unconfirmed, and the cache stays as it is.
 
-Four times the mission, for 50 s, confirmed 513,000 effects a second. It failed 9.5%, nearly all at `payments`, with a certificate p99 of 716. The storm itself failed none, at 44 ms (0546592).
+Four times the storm's load, for 50 s, confirmed 513,000 effects a second. It failed 9.5%, nearly all at `payments`, with a certificate p99 of 716. The storm itself failed none, at 44 ms (0546592).
 
 ## Real faults
 

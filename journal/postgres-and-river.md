@@ -174,3 +174,15 @@ Go had the same fault in another form: a `Result` with the status 202 and no kin
 
 The HTTP clients add the token for each hop. They leave it out after a redirect from elsewhere too, since a third party could otherwise
 send the agent to the proxy with a request of its choice.
+
+## What the guard costs
+
+A transaction of one row, on PostgreSQL 15 with `fsync` and 64 connections, and three nodes. All shared 22 cores of a busy VM.
+Each figure is from version 2, and is the median of three runs of `go test -tags integration -run '^$' -bench Insert ./test/integration/postgres`.
+
+| | plain | with the attempt's row | with the permit too |
+|---|--:|--:|--:|
+| one caller | 0.5 ms | 0.8 ms | 2.4 ms |
+| 64 callers | 53,700/s | 26,000/s | 10,000/s |
+
+No connection is held while the permit is opened and settled.

@@ -106,7 +106,7 @@ goroutines, nearly all of it waiting for memory, and a tenth in the tokens' MACs
 | 400,000 roots, and the authority's node with the most shards killed in a revoke of 10,000 (22 s) | after fccc029 | all certified in 3.3 s, and nothing failed | 5 s: met |
 | The same, wiped | | no figure: set-up outlasted the time that we gave it | |
 | 36,000 roots at once (18 s) | after fccc029 | acknowledged in 9.2 s, certified in 18.6; 0.6% failed | set for one machine |
-| Four times the mission (25 s) | after c6826ac | 553,000 effects a second; 6% failed; certificate p99 386 | set for one machine |
+| Four times the storm's load (25 s) | after c6826ac | 553,000 effects a second; 6% failed; certificate p99 386 | set for one machine |
 
 The silence in the power loss includes the time for which the machines were down. "After" marks a build with one of the scheduler's changes on top of that commit.
 

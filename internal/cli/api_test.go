@@ -19,6 +19,8 @@ import (
 	"github.com/rootfence/rootfence/test/guides"
 )
 
+func TestTheExampleOfTheConcepts(t *testing.T) { guides.Run(t, "docs/concepts.md") }
+
 func TestIncidentGuide(t *testing.T) { guides.Run(t, "docs/incident.md") }
 
 func TestCommandsCoverTheAPI(t *testing.T) {
