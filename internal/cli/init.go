@@ -66,6 +66,9 @@ func initCluster(ctx context.Context, descriptionPath, dir string, source *gener
 	if err := config.ReadJSON(descriptionPath, &description); err != nil {
 		return nil, err
 	}
+	for i := range description.Services {
+		completeProxy(&description.Services[i])
+	}
 	plan, claimArchive, err := generations.Begin(ctx, description, source)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", descriptionPath, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/server/config"
 )
 
 func TestInitBootstrapAndServe(t *testing.T) {
@@ -64,5 +65,26 @@ func TestInitBootstrapAndServe(t *testing.T) {
 		Token: localtest.Carrier(t, operator, "r", "tickets"), Key: "k",
 	}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestInitNeedsOnlyTheHandlerOfAProxy(t *testing.T) {
+	dir := t.TempDir()
+	description := `{"version": 1, "dataDir": "data", "machines": [{"host": "127.0.0.1"}],
+		"services": [{"name": "orders", "handler": "http", "upstream": "http://127.0.0.1:8080"}]}`
+	if err := os.WriteFile(filepath.Join(dir, "description.json"), []byte(description), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	command := exec.Command(localtest.Binary(t), "init", "description.json", "--out", "out")
+	command.Dir = dir
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	var sink config.Settings
+	if err := config.ReadJSON(filepath.Join(dir, "out/nodes/sink-0/node.json"), &sink); err != nil {
+		t.Fatal(err)
+	}
+	if proxy := sink.Services[0]; !proxy.External || proxy.Listen == "" {
+		t.Errorf("the proxy is %+v, want it external and with a port", proxy)
 	}
 }

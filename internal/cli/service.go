@@ -41,9 +41,7 @@ whether it is external cannot be changed.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			service.Name, service.Proxy = args[0], proxy.OrNil()
-			if service.Handler == local.HandlerHTTP {
-				service.External, service.Listener = true, true
-			}
+			completeProxy(&service)
 			entry, err := service.Entry()
 			if err := errors.Join(err, checkWayOfCommitting(command, service)); err != nil {
 				return err
@@ -85,6 +83,13 @@ whether it is external cannot be changed.`,
 		"the machine of each new node, at least three (default: those of the first authority nodes)")
 	flags.IntVar(&port, "port", 0, "the first port to use on each host (default: the host's next)")
 	return command
+}
+
+// completeProxy sets what is true of every proxy. Without it the service's nodes could never start.
+func completeProxy(service *config.ServiceDescription) {
+	if service.Handler == local.HandlerHTTP {
+		service.External, service.Listener = true, true
+	}
 }
 
 // checkWayOfCommitting catches the mistakes that could not be undone. A handler's name can be, in node.json.
