@@ -21,7 +21,7 @@ type checkpoint struct {
 	// unlisted has the roots that left memory before their rows in this generation, if any, were appended.
 	unlisted []ident.Root
 	erased   map[ident.Root]bool
-	searched bool
+	findable bool
 
 	// Write leaves these for Done.
 	after     meta
@@ -61,7 +61,7 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 	unlisted, erased := l.cache.unlisted, l.erased
 	l.cache.unlisted, l.erased = nil, nil
 	return &checkpoint{
-		unlisted: unlisted, erased: erased, directory: l.directory, searched: l.frozen.searched,
+		unlisted: unlisted, erased: erased, directory: l.directory, findable: l.frozen.newest != nil,
 		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows,
 		history: history{state: l.state, stored: l.stored, lastChained: l.lastChained, frozen: l.frozen},
 	}
@@ -94,7 +94,7 @@ func (c *checkpoint) Write(w store.Writer) {
 	}
 	c.directory = writer.changes.write(w, c.history.state, c.directory)
 	w.Set(metaKey, appendMeta(nil, &c.after))
-	c.spare = newSpareMemory(c.history.frozen, c.searched)
+	c.spare = newSpareMemory(c.history.frozen, c.findable)
 }
 
 // Done implements store.Checkpoint.

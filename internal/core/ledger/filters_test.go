@@ -32,7 +32,7 @@ func TestAMergeResumesWithinAGroupOfFilters(t *testing.T) {
 		appendRows(l, bigRoot, rows, rows+interval)
 		save(t, db, l)
 		rows, paused = rows+interval, nil
-		runs := l.Root(bigRoot).indexed().head.runs
+		runs := l.Root(bigRoot).indexed().runs
 		for i := range runs {
 			if !runs[i].finished() {
 				paused = &runs[i]

@@ -93,7 +93,7 @@ func TestCostsDoNotFollowHistory(t *testing.T) {
 		if written := costOf(&db.written, func() { save(t, db, l) }); written > 400*interval {
 			t.Fatalf("the checkpoint at row %d wrote %d bytes", n, written)
 		}
-		if runs := len(l.Root(bigRoot).indexed().head.runs); runs > 16 {
+		if runs := len(l.Root(bigRoot).indexed().runs); runs > 16 {
 			t.Fatalf("there are %d runs at row %d", runs, n)
 		}
 	}

@@ -20,10 +20,11 @@ type generation struct {
 	// ends has how much of each block is in use.
 	ends []int
 	rows int
-	// newest leads to the rows by their fingerprints. It is nil until a Find needs it, as a follower's seldom does.
+	// newest leads to the rows by their fingerprints. It is nil until the ledger's first Find, which may never come
+	// to a follower. Later generations all have it, so that a partition waits for it to be filled only once.
 	newest *splitSlots
-	// searched says that a Find came while the generation was active.
-	searched bool
+	// noise keeps prefetching reads from being compiled away.
+	noise uint64
 	// roots are those with a row here.
 	roots []pendingRoot
 	// hot are those of them with at least tuning.hotRows.
@@ -56,7 +57,8 @@ const offsetBits, placeBits = 16, 40
 
 func placeOf(block, offset int) place { return place(block+1)<<offsetBits | place(offset) }
 
-// A record is a header, with numbers at these offsets, and then the row. The root is a position in the generation's list.
+// A record is a header, with numbers at these offsets, and then the row.
+// The root is a position in the generation's list.
 const (
 	previousOfRootAt = 0
 	fingerprintAt    = 5
@@ -109,9 +111,9 @@ type spareMemory struct {
 	roots  []pendingRoot
 }
 
-func newSpareMemory(like *generation, searched bool) spareMemory {
+func newSpareMemory(like *generation, findable bool) spareMemory {
 	spare := spareMemory{roots: make([]pendingRoot, 0, len(like.roots)+len(like.roots)/8)}
-	if searched {
+	if findable {
 		spare.newest = newSplitSlots(like.rows)
 		for _, part := range spare.newest {
 			clear(part.table) // New pages fault at their first write, which is better taken here.
@@ -120,11 +122,11 @@ func newSpareMemory(like *generation, searched bool) spareMemory {
 	return spare
 }
 
-// next returns the generation that follows, which is findable from its start if this one was searched.
+// next returns the generation that follows, which is findable from its start if this one is.
 func (g *generation) next(spare spareMemory) *generation {
 	next := newGeneration(g.number + 1)
 	next.roots = spare.roots
-	if g.searched {
+	if g.newest != nil {
 		if next.newest = spare.newest; next.newest == nil {
 			next.makeFindable()
 		}
@@ -198,9 +200,24 @@ func (g *generation) records(yield func(place, record) bool) {
 // makeFindable fills newest, which Append then keeps up.
 func (g *generation) makeFindable() {
 	g.newest = newSplitSlots(g.rows)
-	for at, r := range g.records {
-		g.newest.of(r.fingerprint()).add(uint64(r.fingerprint()), uint64(at))
+	var places [WarmBatch]place
+	n := 0
+	add := func() {
+		for _, at := range places[:n] {
+			g.noise += g.warm(g.record(at).fingerprint())
+		}
+		for _, at := range places[:n] {
+			f := g.record(at).fingerprint()
+			g.newest.of(f).add(uint64(f), uint64(at))
+		}
+		n = 0
 	}
+	for at := range g.records {
+		if places[n], n = at, n+1; n == len(places) {
+			add()
+		}
+	}
+	add()
 }
 
 // find returns whether to go on.
@@ -275,7 +292,8 @@ func (p *pendingRows) scan(root ident.Root, after uint64, visit func(*Row) bool)
 func (g *generation) byRoot() (roots []sortedRoot, places []place) {
 	roots = make([]sortedRoot, len(g.roots))
 	for owner, rl := range g.roots {
-		roots[owner] = sortedRoot{store.KeyStart(string(rl.name())), uint32(owner), uint32(g.spanOf(rl.RootLedger).rows)}
+		rows := g.spanOf(rl.RootLedger).rows
+		roots[owner] = sortedRoot{store.KeyStart(string(rl.name())), uint32(owner), uint32(rows)}
 	}
 	slices.SortFunc(roots, func(a, b sortedRoot) int {
 		if a.start != b.start {

@@ -96,8 +96,8 @@ func TestAFollowerKeepsNoIndexOrTalliesUntilItLeads(t *testing.T) {
 		t.Errorf("the tallies add up to %d of %d", sum, n)
 	}
 	save(t, db, l)
-	if save(t, db, l); l.active.newest != nil {
-		t.Error("a ledger that is no longer searched still indexes its pending rows")
+	if save(t, db, l); l.active.newest == nil {
+		t.Error("a ledger that was searched would have to index its pending rows again")
 	}
 }
 

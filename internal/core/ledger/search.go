@@ -13,7 +13,9 @@ import (
 func (rl *RootLedger) Find(carrier ident.Carrier, key []byte, visit func(*Row) bool) {
 	l := rl.ledger
 	q := query{carrier: carrier, key: key, fingerprint: l.fingerprint(carrier, key)}
-	l.active.searched = true
+	if l.active.newest == nil {
+		l.active.makeFindable()
+	}
 	if !l.active.find(rl, &q, visit) || !l.frozen.find(rl, &q, visit) {
 		return
 	}
@@ -98,7 +100,8 @@ func (rl *RootLedger) planSearch(q *query) *Search {
 	s := &Search{
 		query: query{ident.Carrier{Birth: cloneRoot(q.carrier.Birth), Ordinal: q.carrier.Ordinal},
 			bytes.Clone(q.key), q.fingerprint},
-		root: cloneRoot(rl.name()), stored: l.storedHistory(), inTail: inTail, indexed: h.indexed.sequence, pages: pages,
+		root: cloneRoot(rl.name()), stored: l.storedHistory(),
+		inTail: inTail, indexed: h.indexed.sequence, pages: pages,
 	}
 	if !rl.loaded {
 		s.fresh = new(newHasher(l.meta.hashKey, l.tuning.hashMask))

@@ -74,12 +74,11 @@ func (w *batchWriter) joinPrefixes() {
 	}
 }
 
-// batch returns the changes in a batch that the caller must close, even after an error.
-func (w *batchWriter) batch(db *pebble.DB, buffers *batchBuffers) (batch *pebble.Batch, err error) {
+// moveTo takes an empty batch.
+func (w *batchWriter) moveTo(batch *pebble.Batch, buffers *batchBuffers) error {
 	const slack = 64 // Pebble has a header, and makes room for a change's longest lengths.
 	w.joinPrefixes()
-	batch = db.NewBatch()
-	err = batch.SetRepr(append(buffers.take(w.bytes+slack), make([]byte, batchrepr.HeaderLen)...))
+	err := batch.SetRepr(append(buffers.take(w.bytes+slack), make([]byte, batchrepr.HeaderLen)...))
 	for _, p := range w.earlier {
 		for in := (codec.Reader{Rest: p.changes}); len(in.Rest) > 0 && err == nil; {
 			switch kind, key, value := pebble.InternalKeyKind(in.Byte()), in.Bytes(), in.Bytes(); kind {
@@ -95,5 +94,5 @@ func (w *batchWriter) batch(db *pebble.DB, buffers *batchBuffers) (batch *pebble
 			sparePieces.Put(p)
 		}
 	}
-	return batch, err
+	return err
 }

@@ -149,8 +149,9 @@ func (p *pebbleDB) Commit(fill func(Writer)) error {
 	defer p.filters.commits.Unlock()
 	w := batchWriter{filters: p.filters}
 	fill(&w)
-	batch, err := w.batch(p.db, p.open.buffers)
+	batch := p.db.NewBatch()
 	defer batch.Close()
+	err := w.moveTo(batch, p.open.buffers)
 	metrics := p.db.Metrics()
 	p.pace.noteCommit(time.Now(), batch.Len(), int(metrics.Levels[0].Sublevels))
 	p.reclaimer.consider(metrics, batch.Len())
