@@ -66,6 +66,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Version 3 on separate machines](machines-version-3.md)
 - [The most effects a second, against PostgreSQL](throughput.md)
 - [Rows stay in Pebble, and segment files lost](ledger-storage.md)
+- [A ledger costs what it keeps in memory](ledger-memory.md)
 - [A start takes seconds, whatever the rate was](bounded-restart.md)
 - [Exporting a long ledger](ledger-export.md)
 - [On many machines](many-machines.md)

@@ -29,7 +29,8 @@ const (
 	maxLogSegments = 24
 	// However many groups a node has, together they keep about unsavedShares times Tuning.CheckpointBytes unsaved,
 	// and tailShares times Tuning.TailBytes. So many thin groups take no more memory than a few thick ones.
-	unsavedShares = 3
+	// Fewer shares cost more CPU: see journal/ledger-memory.md.
+	unsavedShares = 5
 	tailShares    = 8
 )
 
