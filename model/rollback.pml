@@ -7,7 +7,9 @@
      SUSPECT_CONFIRMS  a suspect partition answers a delivery
      SUSPECT_DELIVERS  a suspect shard delivers its feed
      SUSPECT_SEALS     a suspect group seals batches, whose numbers hide the lost ones
-     SILENCE_CLEARS    a store that does not answer counts as one without a newer batch */
+     SILENCE_CLEARS    a store that does not answer counts as one without a newer batch
+     IDLE_SEALS        a group in which nothing has changed seals a batch before it has seen the other cleared
+     CHANGED_IS_IDLE   a group that has changed holds its empty batch back too */
 
 #define A 1
 #define B 2
@@ -21,6 +23,11 @@ Partition part, newestPart;
 bool oldShard, oldPart;         /* it runs on a backup. No replica knows this */
 bool suspectShard, suspectPart;
 bool storeUp;
+
+/* A second shard, whose backup lacks no batch. A change in it, such as a spawn, is in no batch's notes. */
+byte idleSealed, idleNewest, idleArchived;
+bool oldIdle, suspectIdle, touched, sawCleared;
+bool ranOn;                     /* it has changed on the backup, or has seen the first shard cleared */
 
 #define BIT(root) (1 << root)
 #define ARCHIVED 1              /* each group's newest batch in the store. A backup has none */
@@ -56,6 +63,35 @@ inline cut(root) { shard.feed[shard.length] = root; shard.length++ }
 #else
 #define RULED_OUT(sealed) (storeUp && sealed >= ARCHIVED)
 #endif
+#ifdef IDLE_SEALS
+#define MAY_SEAL true
+#else
+#ifdef CHANGED_IS_IDLE
+#define MAY_SEAL sawCleared
+#else
+#define MAY_SEAL (touched || sawCleared)
+#endif
+#endif
+
+/* Both shards go back to their backups together. The operator then puts the newest disks back. */
+inline idleShard() {
+  if
+  :: atomic { !oldIdle && !oldShard && idleArchived == 0 ->
+       copyShard(newestShard, shard); copyShard(shard, noShard); oldShard = true; suspectShard = true;
+       idleNewest = idleSealed; oldIdle = true; suspectIdle = true; touched = false; sawCleared = false; ranOn = false }
+  :: atomic { oldIdle ->
+       assert(ranOn || idleNewest >= idleArchived);                            /* they are not refused for nothing */
+       idleSealed = idleArchived; oldIdle = false; suspectIdle = true; touched = false; sawCleared = false }
+  :: atomic { storeUp && idleSealed >= idleArchived -> suspectIdle = false }
+  :: atomic { !suspectIdle && !suspectShard -> sawCleared = true; ranOn = true }
+  :: atomic { !suspectIdle -> touched = true; ranOn = true }
+  :: atomic { !suspectIdle && storeUp && idleSealed == 0 ->                    /* an empty batch is due */
+       if
+       :: MAY_SEAL -> idleSealed = 1; idleArchived = 1; touched = false
+       :: else -> assert(!touched)                                             /* a backup without the change is old */
+       fi }
+  fi
+}
 
 init {
   Shard noShard;
@@ -67,6 +103,7 @@ init {
 end:
   do
   :: storeUp = !storeUp
+  :: idleShard()
   :: suspectShard = true
   :: suspectPart = true
   :: atomic { !oldShard -> copyShard(newestShard, shard); copyShard(shard, noShard); oldShard = true; suspectShard = true }

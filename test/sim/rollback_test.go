@@ -31,6 +31,8 @@ func TestRollbackScripts(t *testing.T) {
 		{"all restart while the store is down, and an operator vouches", three, allRestartWithoutTheStore},
 		{"members restart in turn while the store is down", three, membersRestartInTurn},
 		{"an idle group is cleared", three, idleGroupIsCleared},
+		{"an idle group runs on old disks for a minute", three, idleGroupRunsOnOldDisks},
+		{"a group changes without a note while another is down", three, changesWhileAnotherIsDown},
 	})
 }
 
@@ -59,8 +61,6 @@ func (w *world) onOldDisks(ids []topology.NodeID, old []media, story func()) {
 		}
 	}
 	w.expectsRefusal = true
-	// So does the archive. A group that had uploaded nothing since the backup may go on from it, and upload more.
-	changes := len(w.objects.changes)
 	newest := w.restartAll(ids, old)
 	story()
 	for _, id := range ids {
@@ -68,7 +68,6 @@ func (w *world) onOldDisks(ids []topology.NodeID, old []media, story func()) {
 	}
 	w.sleep(time.Second)
 	w.groups = facts
-	w.objects.data, w.objects.changes = w.objects.after(changes).data, w.objects.changes[:changes]
 	w.restartAll(ids, newest)
 	w.expectsRefusal = false
 	w.storeIsDown(false)
@@ -188,6 +187,32 @@ func idleGroupIsCleared(w *world) {
 			history.Violate(history.Progress, "the newest disks would lack the empty batch %s", c.name)
 		}
 	}
+}
+
+// The second shard lacks no batch, and has its node to itself while the other nodes have stopped.
+func idleGroupRunsOnOldDisks(w *world) {
+	root := w.rootIn(0)
+	w.sleep(time.Second)
+	old := w.restartAll(nodes(6, 7), nil)
+	w.archive(root)
+	w.onOldDisks(nodes(6, 7), old, func() { w.sleep(time.Minute) })
+	w.sleep(3 * time.Second)
+}
+
+// A spawn is in no batch, so only an empty one shows that a backup lacks it.
+func changesWhileAnotherIsDown(w *world) {
+	root := w.rootIn(0)
+	w.sleep(time.Second)
+	w.node(7).crash(false)
+	old := w.restartAll(nodes(6), nil)
+	w.child(root.Self, "agent")
+	w.sleep(7 * time.Second)
+	w.onOldDisks(nodes(6), old, func() {
+		if w.sleep(2 * time.Second); !w.refusals[6] {
+			history.Violate(history.P4, "the shard of %s serves from a disk that lacks its spawn", root)
+		}
+	})
+	w.node(7).start()
 }
 
 func allRestartWithoutTheStore(w *world) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -26,6 +27,49 @@ func (w *Worker) Suspicion() error {
 	}
 	return reason.Unavailable.Errorf("every member of %s has restarted, so it waits for the archive to show that its "+
 		"disks are current; try again, or have an operator run `rootfence status`", w.host.Group.Name)
+}
+
+// A group that lacks no batch is cleared, although the cluster's disks may all be old. Any batch that it then seals
+// makes its newest disks old in turn, and the operator could not put them back. So while nothing has changed in it,
+// a leader seals no empty batch before it has seen every group cleared. One that was suspect begins no sweep either.
+
+// census is how far a leader has come in asking the other groups.
+type census struct {
+	// restarted says that this leader began as a suspect.
+	restarted bool
+	// cleared counts the groups of the map, from its first, that are not suspect.
+	cleared int
+	asking  bool
+	// held says that a batch has been held back. After a wrong vouch, its upload would have shown the rollback.
+	// So the leader then asks the store, until it has compared.
+	held, compared bool
+}
+
+// holdsBack reports that a batch without news must wait.
+func (w *Worker) holdsBack() bool {
+	if w.host.Stream.touched || w.askNextGroup() {
+		return false
+	}
+	w.census.held = true
+	return true
+}
+
+// askNextGroup goes on with the census, and reports whether that is complete.
+func (w *Worker) askNextGroup() bool {
+	c, groups := &w.census, archiving(w.host.Leader.Map())
+	if c.cleared >= len(groups) || c.asking {
+		return !c.asking
+	}
+	c.asking = true
+	options := replica.CallOptions{Timeout: maxPeriod}
+	replica.Call(w.host.Leader, groups[c.cleared].ID, &pb.GetGauges{}, options, func(g *pb.Gauges, err error) {
+		if c.asking = false; err == nil && !g.Archive.GetSuspect() {
+			if c.cleared++; w.askNextGroup() {
+				w.seal.dueAt, w.sweep.dueAt = 0, 0
+			}
+		}
+	})
+	return false
 }
 
 // newest is what the store has of a group's stream.
@@ -67,6 +111,7 @@ func (w *Worker) ruleOutRollback() {
 				w.config.Stop(err)
 			} else if err == nil {
 				w.host.Leader.ClearSuspicion()
+				w.census.compared = true
 				// Another group may be about to stop these nodes. An empty batch would then make the newest disks old.
 				w.sealedAt = w.host.Leader.Now()
 			}

@@ -41,6 +41,8 @@ type Stream struct {
 	// notes and rows are the open batch. They only grow, so a slice of them is a snapshot.
 	notes, rows []byte
 	sweeping    bool
+	// touched is set by Touch, until the next batch. It is not stored, and only a leader reads it.
+	touched bool
 	// version is that of the entry that is being applied.
 	version topology.Version
 	// mirrored has the tables whose writes are noted, by prefix.
@@ -194,6 +196,10 @@ func (s *Stream) BeginEntry(version topology.Version) {
 	s.sealIfFull()
 }
 
+// Touch says that an entry has changed the group, perhaps without a note. Disks that lack the next batch are then old,
+// even if it is empty.
+func (s *Stream) Touch() { s.touched = true }
+
 // sealInsideEntry is how entries from before version 4 are applied.
 func (s *Stream) sealInsideEntry() {
 	if s.version < topology.FourthVersion {
@@ -217,6 +223,7 @@ func MayEndInsideEntry(info *pb.BatchInfo) bool {
 func (s *Stream) seal() {
 	s.saveOpen()
 	s.state.Sealed++
+	s.touched = false
 	s.table.Put(partKey(infoPart, s.state.Sealed), store.Encode(&pb.BatchInfo{
 		Number: s.state.Sealed, TimeMs: s.state.TimeMs, KnownUntilMs: s.knownAt(s.state.TimeMs),
 		RestoreFrom: s.state.RestoreFrom, WholeFrom: s.state.WholeFrom, LackedThrough: s.state.LackedThrough,

@@ -54,6 +54,8 @@ func (w *Worker) sweepKeys() {
 	s, fourth := w.host.Stream, w.host.Leader.Version() >= topology.FourthVersion
 	full := fourth && s.state.WholeFrom == 0
 	switch {
+	case w.census.restarted && (w.auditor.lacks != nil || w.sweeper.from == 0 && w.sweepIsDue()) && w.holdsBack():
+		w.end(&w.sweep, w.config.period(), nil)
 	case w.auditor.lacks != nil:
 		w.Propose(&pb.ArchiveEntry{Lacks: true, Seal: true}, func() {
 			w.sweeper, w.auditor = sweeper{}, auditor{}

@@ -56,6 +56,7 @@ type Worker struct {
 	moveTurn int
 	sweeper  sweeper
 	auditor  auditor
+	census   census
 	askers   []asker
 	// logging says that an entry is under way for the askers, which says what has been uploaded.
 	logging bool
@@ -74,6 +75,9 @@ type task struct {
 func NewWorker(config *Config, host Host) *Worker {
 	w := &Worker{host: host, uploaded: host.Stream.state.Shipped, sealedAt: host.Leader.Now()}
 	w.config = config
+	if w.census.restarted = host.Leader.Suspect(); w.census.restarted {
+		host.Stream.touched = false // Newer disks have all that these were started with.
+	}
 	if config == nil {
 		host.Leader.ClearSuspicion() // Nothing could show a rollback.
 	} else {
@@ -90,9 +94,10 @@ func (w *Worker) Step(now replica.Instant) replica.Instant {
 	}
 	w.finishJobs()
 	wake := w.expireReads(now)
-	if w.host.Leader.Suspect() {
+	if w.host.Leader.Suspect() || w.census.held && !w.census.compared {
 		wake = min(wake, w.run(&w.check, now, (*Worker).ruleOutRollback))
-	} else {
+	}
+	if !w.host.Leader.Suspect() {
 		wake = min(wake, w.runTasks(now))
 	}
 	return min(wake, w.nextPoll(now))
@@ -144,7 +149,7 @@ func (w *Worker) sealBatch() {
 	switch {
 	case !s.Started():
 		entry.Start, entry.BatchBytes = w.folder.Generation, w.config.BatchBytes
-	case s.openBytes() == 0 && now < w.sealedAt+idlePeriod && !w.sweeper.unsealed && !s.owes():
+	case s.openBytes() == 0 && !w.sweeper.unsealed && !s.owes() && (now < w.sealedAt+idlePeriod || w.holdsBack()):
 		w.end(&w.seal, period, nil)
 		return
 	}

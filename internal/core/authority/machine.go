@@ -210,6 +210,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 	for _, route := range e.Routes {
 		m.routes.Put(route.Service, route)
 	}
+	if e.GetArchive() == nil {
+		m.stream.Touch()
+	}
 	switch c := e.Command.(type) {
 	case *pb.ShardEntry_Authorize:
 		return m.authorize(c.Authorize, timeMs)

@@ -41,6 +41,9 @@ var archiveMutants = []mutant{
 			"wake = min(wake, w.runTasks(now), w.run(&w.check,"},
 	}},
 	{"CLEARED_SEALS_AT_ONCE", []edit{{archive + "rollback.go", "w.sealedAt = w.host.Leader.Now()", ""}}},
+	{"IDLE_SEALS", []edit{{archive + "rollback.go", "w.host.Stream.touched || w.askNextGroup()", "true"}}},
+	{"IDLE_SWEEPS", []edit{{archive + "sweep.go", "case w.census.restarted &&", "case false &&"}}},
+	{"CHANGED_IS_IDLE", []edit{{archive + "rollback.go", "w.host.Stream.touched || ", ""}}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
 	{"SUSPECT_RENEWS", []edit{
 		{shard + "leader.go", "err != nil && !servedWhileSuspect(request)", "false"},
