@@ -9,7 +9,9 @@
      SUSPECT_SEALS     a suspect group seals batches, whose numbers hide the lost ones
      SILENCE_CLEARS    a store that does not answer counts as one without a newer batch
      IDLE_SEALS        a group in which nothing has changed seals a batch before it has seen the other cleared
-     CHANGED_IS_IDLE   a group that has changed holds its empty batch back too */
+     CHANGED_IS_IDLE   a group that has changed holds its empty batch back too
+     NO_CONTROL_CHECK  the control group does not compare itself with the newest restore point
+     SUSPECT_CHANGES   a suspect control group makes changes, also for a key that was revoked */
 
 #define A 1
 #define B 2
@@ -93,6 +95,30 @@ inline idleShard() {
   fi
 }
 
+/* The control group. The newest restore point has the version ARCHIVED, which revoked an API key. */
+byte controlVersion = ARCHIVED;
+bool oldControl, suspectControl;
+
+#ifdef NO_CONTROL_CHECK
+#define HAS_POINT true
+#else
+#define HAS_POINT (controlVersion >= ARCHIVED)
+#endif
+#ifdef SUSPECT_CHANGES
+#define CHANGES true
+#else
+#define CHANGES (!suspectControl)
+#endif
+
+inline controlGroup() {
+  if
+  :: atomic { controlVersion = 0; oldControl = true; suspectControl = true }
+  :: atomic { controlVersion = ARCHIVED; oldControl = false; suspectControl = true }
+  :: atomic { storeUp && HAS_POINT -> suspectControl = false }
+  :: atomic { CHANGES && oldControl -> assert(false) }                         /* the revoked key changes nothing */
+  fi
+}
+
 init {
   Shard noShard;
   Partition noPart;
@@ -104,6 +130,7 @@ end:
   do
   :: storeUp = !storeUp
   :: idleShard()
+  :: controlGroup()
   :: suspectShard = true
   :: suspectPart = true
   :: atomic { !oldShard -> copyShard(newestShard, shard); copyShard(shard, noShard); oldShard = true; suspectShard = true }

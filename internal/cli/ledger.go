@@ -14,25 +14,23 @@ import (
 	"github.com/rootfence/rootfence/internal/cli/incident"
 )
 
-// exitLacksRows is the status of an export that has all that the cluster has, when a restore has lost more.
+// exitLacksRows is the status of an export that has all that the cluster has, when a restore may have lost more.
 const exitLacksRows = 3
 
-// writeLacks reports whether any rows are missing, beyond those of a lost cluster's last seconds.
-func writeLacks(w io.Writer, lacks []incident.Lack) bool {
+func writeLacks(w io.Writer, lacks []incident.Lack) {
 	const shownTimes = 10
-	missing, others := false, 0
+	others := 0
 	for _, lack := range lacks {
-		if len(lack.Missing) > 0 {
-			missing = true
-		} else if others++; others > shownTimes {
-			continue
+		if len(lack.Missing) == 0 {
+			if others++; others > shownTimes {
+				continue
+			}
 		}
 		say(w, "%s.", lack)
 	}
 	if others > shownTimes {
 		say(w, "%s more may lack their last rows too.", count(others-shownTimes, "root"))
 	}
-	return missing
 }
 
 func newLedgerCommand() *cobra.Command {
@@ -45,7 +43,7 @@ other calls that reached an upstream (refused, read, not_processed). No export h
 JSON Lines is exact, and ` + "`rootfence verify --ledger`" + ` holds a whole one against a certificate. In CSV,
 a cell that a spreadsheet would run as a formula gets an apostrophe in front.
 
-It exits 3 if a restore has lost rows from before the cluster's last seconds, or any that a certificate counts.`,
+After a restore it exits 3 if rows may be missing, as they may for any root that was live at the loss.`,
 		Example: `  rootfence ledger export run-42 > run-42.jsonl
   rootfence ledger export --label team=billing --since 15m --csv
   rootfence ledger export --from incident --csv --out effects.csv`,
@@ -86,7 +84,8 @@ It exits 3 if a restore has lost rows from before the cluster's last seconds, or
 				return err
 			})
 		}
-		if err == nil && writeLacks(command.ErrOrStderr(), lacks) {
+		if err == nil && len(lacks) > 0 {
+			writeLacks(command.ErrOrStderr(), lacks)
 			return ExitError{Code: exitLacksRows}
 		}
 		return err

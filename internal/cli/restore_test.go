@@ -180,7 +180,7 @@ func TestARestoreHasAnAddedServiceAndFollowsRotatedKeys(t *testing.T) {
 
 	s.exits(0, "archive check archive --trust trust.json", "is sound", "with 3 rows")
 	s.restore(s.trust)
-	s.exports("refunded", 0, 3, "was live when its cluster was lost")
+	s.exports("refunded", 3, 3, "was live when its cluster was lost")
 	must.Get(s.Client.Reauthorize(s.Ctx, &apiv1.ReauthorizeRequest{Root: "refunded", AfterEpoch: 1}))
 }
 
@@ -197,7 +197,7 @@ func TestTheFirstPointHasTheRowsThatALiveRootAlreadyHad(t *testing.T) {
 	s.lose()
 
 	s.restore(s.trust)
-	s.exports("early", 0, rows)
+	s.exports("early", 3, rows)
 	if text := s.exits(3, "certificate early", "not counted"); strings.Contains(text, "0 effects") {
 		t.Errorf("a lost root with %d rows is shown as:\n%s", rows, text)
 	}
@@ -232,7 +232,7 @@ func TestAStoreThatLosesObjectsIsMendedAndNoRestoreGuesses(t *testing.T) {
 	s.lose()
 
 	s.restore(s.trust)
-	s.exports("live", 0, 5)
+	s.exports("live", 3, 5)
 	s.exports("ended", 0, 2)
 	if s.Envelope("ended") != envelope {
 		t.Error("the certificate has changed its bytes")
@@ -264,9 +264,9 @@ func TestAnArchiveThatIsMovedKeepsWhatWasWrittenAfterTheCopy(t *testing.T) {
 
 	s.archive = filepath.Join(s.d.dir, "moved")
 	s.restore(s.trust)
-	for root, rows := range map[string]int{"live": 5, "later": 3, "gone": 2} {
-		s.exports(root, 0, rows)
-	}
+	s.exports("live", 3, 5)
+	s.exports("later", 3, 3)
+	s.exports("gone", 0, 2)
 	if s.Envelope("gone") != envelope {
 		t.Error("the certificate has changed its bytes")
 	}
@@ -464,15 +464,15 @@ func TestAnArchiveWithoutRestorePointsStillRestores(t *testing.T) {
 		t.Error("the certificate has changed its bytes")
 	}
 	s.exports("done", 0, 2)
-	s.exports("live", 0, 2)
-	s.exports("added", 0, 1)
+	s.exports("live", 3, 2)
+	s.exports("added", 3, 1)
 	s.exports("early", 3, 0, "any at payments.0 before")
 
 	// What is missing stays known after the next restore, which has a point.
 	s.awaitPoint()
 	s.lose()
 	s.restore(s.Cluster.File.TrustFile)
-	s.exports("live", 0, 2)
+	s.exports("live", 3, 2)
 	s.exports("early", 3, 0, "any at payments.0 before")
 	s.exits(0, "archive check archive --trust "+s.Cluster.File.TrustFile, "is sound", "generations:   3")
 }

@@ -27,6 +27,9 @@ const nextClusterID = "00000000000000bb"
 
 // successor is the next generation: one machine for each group, which only answers reads.
 type successor struct {
+	point *archive.Point
+	// refused says that an export got UNAVAILABLE, from a partition of which the restore lists a batch as missing.
+	refused bool
 	reader
 	layout *topology.Map
 	roles  map[topology.GroupID]replica.Role
@@ -65,7 +68,7 @@ func (w *world) restoreFrom(point *archive.Point) *successor {
 	next.ClusterId, next.Generation, next.Restored = nextClusterID, 2, []*apiv1.Restored{point.Restored()}
 	s := &successor{
 		reader: reader{w.node(w.layout.Groups[0].Members[0]).process}, layout: mapOf(&pb.ControlState{Map: next}),
-		roles: map[topology.GroupID]replica.Role{}, stores: map[topology.GroupID]store.DB{},
+		roles: map[topology.GroupID]replica.Role{}, stores: map[topology.GroupID]store.DB{}, point: point,
 	}
 	// It writes to a copy of the archive.
 	open := w.machinesWith(&archive.Config{
@@ -112,8 +115,8 @@ func (w *world) checkRestores(ledger []*apiv1.Receipt) {
 			return c.data == nil || c.garbled && strings.Contains(c.name, archive.PointsFolder)
 		})
 		switch point, err := findPoint(from, pinned, spoilt); {
-		case err == nil && spoilt && lacksOlderRows(point):
-			w.note("restore: listed a missing batch")
+		case err == nil && !spoilt && lacksOlderRows(point):
+			history.Violate(history.P3, "the store has lost nothing, and after %d changes it lacks older rows", count)
 		case err == nil:
 			w.checkRestore(point, ledger, false)
 		case errors.Is(err, archive.ErrNoPoint) || spoilt:
@@ -154,12 +157,14 @@ func (w *world) checkRestore(point *archive.Point, ledger []*apiv1.Receipt, whol
 	// An effect is whole: the state counts just the payments that have a row.
 	for _, g := range s.layout.Partitions(payments) {
 		var committed []*apiv1.Receipt
+		s.refused = false
 		for _, root := range w.history.Roots {
 			committed = append(committed, s.export(root, g, clusterID, 1)...)
 		}
 		committed = slices.DeleteFunc(committed, func(row *apiv1.Receipt) bool { return row.Outcome != "committed" })
 		value, _ := s.stores[g.ID].Get([]byte("scount"))
-		if count, _ := binary.Uvarint(value); int(count) != len(committed) {
+		count, _ := binary.Uvarint(value)
+		if int(count) < len(committed) || !s.refused && int(count) > len(committed) {
 			history.Violate(history.P3, "the restored state of %s counts %d of %d effects",
 				g.Name, count, len(committed))
 		}
@@ -181,10 +186,14 @@ func (w *world) checkRestoredRows(
 		history.Violate(history.P3, "the restored rows of %s are %+v (%v)", root, found, err)
 	}
 	cluster, generation := authority.RowsOf(detail, nextClusterID)
+	s.refused = false
 	for _, partition := range found.Partitions {
 		rows = append(rows, s.export(root, s.layout.Group(topology.GroupID(partition)), cluster, generation)...)
 	}
-	if detail.Loss != nil {
+	if s.refused {
+		w.note("restored: an export that needs a listed batch")
+	}
+	if detail.Loss != nil || s.refused {
 		return rows
 	}
 	issued, _, err := authority.Certifier{}.Render(detail, authority.NewestRevision(detail))
@@ -240,7 +249,10 @@ func (s *successor) export(
 	for after, more := uint64(0), true; more; more = after != 0 {
 		request := &pb.ListAcceptances{Root: []byte(root.ID), After: after, Rows: 3, Generation: generation}
 		page, err := ask(s, g.ID, request)
-		if err != nil {
+		if reason.Of(err) == reason.Unavailable && s.point.HasOlderRows(g) != nil {
+			s.refused = true
+			break
+		} else if err != nil {
 			history.Violate(history.P3, "the restored cluster cannot export %s: %v", root, err)
 		}
 		receipts, err := sink.Names{Cluster: cluster, Group: g}.Unpack(root.ID, page)

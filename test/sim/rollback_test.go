@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
@@ -33,6 +35,44 @@ func TestRollbackScripts(t *testing.T) {
 		{"an idle group is cleared", three, idleGroupIsCleared},
 		{"an idle group runs on old disks for a minute", three, idleGroupRunsOnOldDisks},
 		{"a group changes without a note while another is down", three, changesWhileAnotherIsDown},
+	})
+}
+
+func TestControlRollbackScripts(t *testing.T) {
+	t.Parallel()
+	apart := func(s script) plan {
+		p := s.plan()
+		p.archive.after, p.control = 100*ms, []uint64{5}
+		return p
+	}
+	runScriptsOn(t, apart, []script{{"only the control group is rolled back", three, controlIsRolledBack}})
+}
+
+// The holder of the revoked key tries to make itself another, while the store is down.
+func controlIsRolledBack(w *world) {
+	create := func(secret, name string) *pb.ChangeControl {
+		hash := access.Hash(name)
+		key := &pb.StoredKey{Key: &apiv1.Key{Name: name, Roles: []string{string(access.Operator)}}, Hash: hash[:]}
+		return &pb.ChangeControl{Secret: secret, Change: &pb.ChangeControl_CreateKey{CreateKey: key}}
+	}
+	insist(w, topology.Control, create(operatorKey, "leaked"))
+	old := w.restartAll(nodes(5), nil)
+	insist(w, topology.Control, &pb.ChangeControl{
+		Secret: operatorKey, Change: &pb.ChangeControl_RevokeKey{RevokeKey: &apiv1.RevokeKeyRequest{Name: "leaked"}},
+	})
+	w.sleep(3 * time.Second)
+	w.storeIsDown(true)
+	w.onOldDisks(nodes(5), old, func() {
+		for range 5 {
+			if _, err := call(w, topology.Control, create("leaked", "another")); err == nil {
+				history.Violate(history.P1, "a revoked key has made another")
+			}
+			w.sleep(time.Second)
+		}
+		w.storeIsDown(false)
+		if w.sleep(3 * time.Second); !w.refusals[5] {
+			history.Violate(history.P1, "the control group serves from a disk that lacks the revoke of a key")
+		}
 	})
 }
 

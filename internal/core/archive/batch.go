@@ -167,9 +167,10 @@ type RolledBackError struct {
 
 func (e *RolledBackError) Error() string {
 	return fmt.Sprintf("the archive has history of %s that its replicas lack (batch %d), so their disks were rolled "+
-		"back and revoked tokens would work again; put the newest data directories back, or restore the archive "+
-		"as a new generation", e.Group, e.Batch)
+		"back and revoked tokens would work again; %s", e.Group, e.Batch, rollbackAdvice)
 }
+
+const rollbackAdvice = "put the newest data directories back, or restore the archive as a new generation"
 
 // CheckContent reads the whole batch.
 func (b *Batch) CheckContent() error {

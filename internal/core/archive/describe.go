@@ -12,7 +12,7 @@ import (
 
 // describeCluster returns a restore point's share of the control state, without the secrets of its URLs.
 func describeCluster(state *pb.ControlState) *pb.RestorePoint {
-	p := &pb.RestorePoint{Map: proto.CloneOf(state.Map)}
+	p := &pb.RestorePoint{Map: proto.CloneOf(state.Map), ControlVersion: state.Version}
 	for _, s := range p.Map.Services {
 		if d := s.Declarations; d != nil {
 			d.Upstream, d.Former = "", nil

@@ -46,9 +46,12 @@ type pointMachine struct {
 
 func (m pointMachine) Lead(leader replica.Leader) replica.Role {
 	maker := &pointMaker{Role: m.Machine.Lead(leader), leader: leader, wholeAt: leader.Now()}
+	maker.holdUntil = leader.Now() + changePatience
 	if m.config != nil && leader.Version() >= topology.FourthVersion {
 		maker.config = m.config
 		maker.points = Points{m.config.Store, leader.Map().Proto.Generation}
+	} else {
+		leader.ClearSuspicion() // Nothing could show a rollback.
 	}
 	return maker
 }
@@ -72,10 +75,15 @@ type pointMaker struct {
 	// looked says that this leader has looked for a point. Until then, questions about it wait.
 	looked  bool
 	waiting []replica.Reply
+	// held has the changes that wait, until holdUntil, for a rollback to be ruled out.
+	held      []func()
+	holdUntil replica.Instant
 }
 
 func (m *pointMaker) Request(request proto.Message, reply replica.Reply) {
 	switch _, asks := request.(*pb.GetGauges); {
+	case m.leader.Suspect() && needsCurrentKeys(request):
+		m.holdChange(request, reply)
 	case !asks:
 		m.Role.Request(request, reply)
 	case m.config != nil && !m.looked && len(m.waiting) < maxAskers:
@@ -118,7 +126,7 @@ func (m *pointMaker) Step() replica.Instant {
 			m.gather()
 		}
 	}
-	wake := min(m.Role.Step(), m.nextPoll(now))
+	wake := min(m.releaseChanges(now), m.Role.Step(), m.nextPoll(now))
 	if m.busy {
 		return wake
 	}
@@ -169,16 +177,20 @@ func (m *pointMaker) load() {
 			m.end(err)
 			return
 		}
-		m.next, m.dueAt = newest+1, 0
-		if found == nil || m.last != nil && found.Number <= m.last.Number {
-			m.end(m.failure)
-			return
-		}
-		groups := archiving(found.Layout)
-		m.each(groups, func(i int) error { return found.checkPosition(groups[i]) }, func(err error) {
-			m.last, m.whole = found, err == nil && found.Number == newest
-			m.end(err)
-		})
+		m.ruleOutRollback(found, func() { m.adopt(found, newest) })
+	})
+}
+
+func (m *pointMaker) adopt(found *Point, newest uint64) {
+	m.next, m.dueAt = newest+1, 0
+	if found == nil || m.last != nil && found.Number <= m.last.Number {
+		m.end(m.failure)
+		return
+	}
+	groups := archiving(found.Layout)
+	m.each(groups, func(i int) error { return found.checkPosition(groups[i]) }, func(err error) {
+		m.last, m.whole = found, err == nil && found.Number == newest
+		m.end(err)
 	})
 }
 

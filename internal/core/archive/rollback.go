@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -37,8 +39,8 @@ func (w *Worker) Suspicion() error {
 type census struct {
 	// restarted says that this leader began as a suspect.
 	restarted bool
-	// cleared counts the groups of the map, from its first, that are not suspect.
-	cleared int
+	// cleared has the groups that have said that they are not suspect.
+	cleared []topology.GroupID
 	asking  bool
 	// held says that a batch has been held back. After a wrong vouch, its upload would have shown the rollback.
 	// So the leader then asks the store, until it has compared.
@@ -47,28 +49,39 @@ type census struct {
 
 // holdsBack reports that a batch without news must wait.
 func (w *Worker) holdsBack() bool {
-	if w.host.Stream.touched || w.askNextGroup() {
+	if w.host.Stream.touched || w.allAreCleared() {
 		return false
 	}
 	w.census.held = true
 	return true
 }
 
-// askNextGroup goes on with the census, and reports whether that is complete.
-func (w *Worker) askNextGroup() bool {
-	c, groups := &w.census, archiving(w.host.Leader.Map())
-	if c.cleared >= len(groups) || c.asking {
-		return !c.asking
+// allAreCleared asks the groups that have yet to say so.
+func (w *Worker) allAreCleared() bool {
+	c := &w.census
+	groups := slices.DeleteFunc(archiving(w.host.Leader.Map()), func(g *topology.Group) bool {
+		return slices.Contains(c.cleared, g.ID)
+	})
+	if len(groups) == 0 || c.asking {
+		return len(groups) == 0
 	}
 	c.asking = true
-	options := replica.CallOptions{Timeout: maxPeriod}
-	replica.Call(w.host.Leader, groups[c.cleared].ID, &pb.GetGauges{}, options, func(g *pb.Gauges, err error) {
-		if c.asking = false; err == nil && !g.Archive.GetSuspect() {
-			if c.cleared++; w.askNextGroup() {
-				w.seal.dueAt, w.sweep.dueAt = 0, 0
-			}
+	answered := Gather(len(groups), func(err error) {
+		if c.asking = false; err == nil {
+			w.seal.dueAt, w.sweep.dueAt = 0, 0
 		}
 	})
+	options := replica.CallOptions{Timeout: maxPeriod}
+	for _, g := range groups {
+		replica.Call(w.host.Leader, g.ID, &pb.GetGauges{}, options, func(gauges *pb.Gauges, err error) {
+			if gauges.GetArchive().GetSuspect() {
+				err = errSuspect
+			} else if err == nil {
+				c.cleared = append(c.cleared, g.ID)
+			}
+			answered(err)
+		})
+	}
 	return false
 }
 
@@ -110,10 +123,12 @@ func (w *Worker) ruleOutRollback() {
 			if _, rolledBack := errors.AsType[*RolledBackError](err); rolledBack {
 				w.config.Stop(err)
 			} else if err == nil {
+				if w.host.Leader.Suspect() {
+					// The control group, which no census asks, may be about to stop these nodes.
+					w.sealedAt = w.host.Leader.Now()
+				}
 				w.host.Leader.ClearSuspicion()
 				w.census.compared = true
-				// Another group may be about to stop these nodes. An empty batch would then make the newest disks old.
-				w.sealedAt = w.host.Leader.Now()
 			}
 			w.end(&w.check, 0, err)
 			w.check.dueAt = w.host.Leader.Now() + recheckAfter

@@ -132,6 +132,8 @@ func (s *shard) Call(to topology.GroupID, request proto.Message, _ replica.CallO
 				out.Confirmed = append(out.Confirmed, uint32(i))
 			}
 			done(out, nil)
+		} else if _, ok := request.(*pb.GetGauges); ok && s.rig.shards[to] == nil {
+			done(&pb.Gauges{}, nil)
 		} else {
 			s.rig.shards[to].role.Request(request, done)
 		}

@@ -127,6 +127,7 @@ func (k *Keeper) Run(ctx context.Context, current func() *topology.Map, log *slo
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { pause.Every(ctx, watchInterval, k.checkSuccessor) })
+	watching.Go(func() { k.uploadMaps(ctx, current) })
 	for from := k.node.Archive.MovedFrom; from != "" && ctx.Err() == nil; pause.For(ctx, moveRetry) {
 		err := k.finishMove(ctx, current())
 		if err == nil {

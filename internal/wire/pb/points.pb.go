@@ -100,11 +100,13 @@ type RestorePoint struct {
 	Positions []*GroupPosition `protobuf:"bytes,6,rep,name=positions,proto3" json:"positions,omitempty"`
 	Services  []*ServiceSetup  `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
 	// What operators have set since, as in ServiceSetup.settings.
-	Changes       []*ServiceSetup   `protobuf:"bytes,8,rep,name=changes,proto3" json:"changes,omitempty"`
-	Webhooks      []*apiv1.Webhook  `protobuf:"bytes,9,rep,name=webhooks,proto3" json:"webhooks,omitempty"`
-	Providers     []*apiv1.Provider `protobuf:"bytes,10,rep,name=providers,proto3" json:"providers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Changes   []*ServiceSetup   `protobuf:"bytes,8,rep,name=changes,proto3" json:"changes,omitempty"`
+	Webhooks  []*apiv1.Webhook  `protobuf:"bytes,9,rep,name=webhooks,proto3" json:"webhooks,omitempty"`
+	Providers []*apiv1.Provider `protobuf:"bytes,10,rep,name=providers,proto3" json:"providers,omitempty"`
+	// ControlState.version. A control group that has a lower one was rolled back.
+	ControlVersion uint64 `protobuf:"varint,11,opt,name=control_version,json=controlVersion,proto3" json:"control_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestorePoint) Reset() {
@@ -205,6 +207,13 @@ func (x *RestorePoint) GetProviders() []*apiv1.Provider {
 		return x.Providers
 	}
 	return nil
+}
+
+func (x *RestorePoint) GetControlVersion() uint64 {
+	if x != nil {
+		return x.ControlVersion
+	}
+	return 0
 }
 
 // A new key of the authority, signed by the one before it.
@@ -655,7 +664,7 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\vSignedPoint\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf1\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9a\x04\n" +
 	"\fRestorePoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12*\n" +
@@ -668,7 +677,8 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\achanges\x18\b \x03(\v2#.rootfence.internal.v1.ServiceSetupR\achanges\x121\n" +
 	"\bwebhooks\x18\t \x03(\v2\x15.rootfence.v1.WebhookR\bwebhooks\x124\n" +
 	"\tproviders\x18\n" +
-	" \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\"|\n" +
+	" \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12'\n" +
+	"\x0fcontrol_version\x18\v \x01(\x04R\x0econtrolVersion\"|\n" +
 	"\tKeyChange\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +

@@ -5,6 +5,7 @@ package rolling
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +59,38 @@ func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) {
 	}
 	awaitNewVersion(f)
 	suspendOneMore("new")
+}
+
+// The authority's nodes are new, and a sink's old ones hold the version back.
+func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
+	archive := t.TempDir()
+	f := fleet.Start(t, local.Spec{
+		Release: buildRelease(t, lastRelease), Shards: 1, Services: fleet.StandIns("mail"), Archive: archive,
+	})
+	upgrade := func(role string) {
+		for _, node := range f.Nodes(role) {
+			f.Must(f.Cluster.Upgrade(node))
+			f.Must(f.Cluster.WaitReady(f.Ctx))
+		}
+	}
+	declare := func(d *apiv1.Declarations) error {
+		_, err := f.Client.Cluster(client.Options{}).Declare(f.Ctx, &apiv1.DeclareRequest{Service: "mail", Declarations: d})
+		return err
+	}
+	upgrade("authority")
+	newRule := &apiv1.Declarations{NotProcessedStatuses: []int32{503}}
+	if err := declare(newRule); err == nil || !strings.Contains(err.Error(), "needs cluster version 4") {
+		t.Errorf("a declaration of version 4 got %v", err)
+	}
+	f.Must(declare(&apiv1.Declarations{ReadsHaveNoEffects: true}))
+	f.Until("a restore would have the new map", func() bool {
+		source, err := generations.FindSource(f.Ctx, generations.Restore{Location: archive})
+		return err == nil && source.Map.Services[0].Declarations.GetReadsHaveNoEffects()
+	})
+
+	upgrade("mail")
+	awaitNewVersion(f)
+	f.Must(declare(newRule))
 }
 
 // The last release never uploaded the rows that a live root had before its cluster got an archive.

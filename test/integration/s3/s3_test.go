@@ -77,10 +77,16 @@ func (store *server) hangs(t *testing.T) {
 	s.Must(store.Process.Signal(syscall.SIGSTOP))
 	s.Must(local.AwaitStopped(store.Process.Pid))
 	s.Restart()
+	_, err := s.CommitAt(s.Nodes("payments")[0], "payments", archivestory.Deposit(s.Live, "unvouched"))
+	s.Want(err, reason.Unavailable)
 	s.Vouch()
-	_, err := s.CommitAt(s.Nodes("payments")[0], "payments", replay)
+	_, err = s.CommitAt(s.Nodes("payments")[0], "payments", replay)
 	s.Want(err, reason.Unavailable)
 	s.Commit("payments", archivestory.Deposit(s.Live, "two"))
+	// A node that restarts alone needs no vouch.
+	for _, node := range append(s.Nodes("authority"), s.Nodes("payments")...) {
+		s.Must(errors.Join(s.Cluster.Terminate(node), s.Cluster.Restart(node), s.Cluster.WaitReady(s.Ctx)))
+	}
 	s.Acknowledge("small", "live")
 	s.RefusedEverywhere("payments", archivestory.Deposit(s.Live, "three"))
 	s.Certificate("live")

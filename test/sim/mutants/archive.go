@@ -41,8 +41,10 @@ var archiveMutants = []mutant{
 			"wake = min(wake, w.runTasks(now), w.run(&w.check,"},
 	}},
 	{"CLEARED_SEALS_AT_ONCE", []edit{{archive + "rollback.go", "w.sealedAt = w.host.Leader.Now()", ""}}},
-	{"IDLE_SEALS", []edit{{archive + "rollback.go", "w.host.Stream.touched || w.askNextGroup()", "true"}}},
+	{"IDLE_SEALS", []edit{{archive + "rollback.go", "w.host.Stream.touched || w.allAreCleared()", "true"}}},
 	{"IDLE_SWEEPS", []edit{{archive + "sweep.go", "case w.census.restarted &&", "case false &&"}}},
+	{"NO_CONTROL_CHECK", []edit{{archive + "controlrollback.go", "newest.ControlVersion > state.Version", "false"}}},
+	{"SUSPECT_CHANGES", []edit{{archive + "pointmaker.go", "m.leader.Suspect() && needsCurrentKeys(request)", "false"}}},
 	{"CHANGED_IS_IDLE", []edit{{archive + "rollback.go", "w.host.Stream.touched || ", ""}}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
 	{"SUSPECT_RENEWS", []edit{

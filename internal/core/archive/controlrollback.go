@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// The control group has no stream, so it compares itself with the newest restore point. On old disks a revoked API key
+// works again. While it is suspect, keys must still work, for cuts. But it changes nothing except to revoke one.
+
+// changePatience is how long after its start a leader lets changes wait for the store, before it refuses them.
+const changePatience = 2 * time.Second
+
+var errControlSuspect = reason.Unavailable.Errorf("every member of the control group has restarted, so it waits for " +
+	"the archive to show that its disks are current; bring the store back, or see `rootfence node vouch --help`")
+
+func needsCurrentKeys(request proto.Message) bool {
+	change, ok := request.(*pb.ChangeControl)
+	return ok && change.GetRevokeKey() == nil
+}
+
+func (m *pointMaker) holdChange(request proto.Message, reply replica.Reply) {
+	if m.leader.Now() >= m.holdUntil || len(m.held) >= maxAskers {
+		reply(nil, errControlSuspect)
+		return
+	}
+	m.held = append(m.held, func() { m.Request(request, reply) })
+}
+
+func (m *pointMaker) releaseChanges(now replica.Instant) replica.Instant {
+	if len(m.held) > 0 && m.leader.Suspect() && now < m.holdUntil {
+		return m.holdUntil
+	}
+	held := m.held
+	m.held = nil
+	for _, retry := range held {
+		retry()
+	}
+	return replica.Never
+}
+
+// ruleOutRollback calls then unless the point, which may be nil, has a newer state than the group.
+func (m *pointMaker) ruleOutRollback(newest *Point, then func()) {
+	options := replica.CallOptions{Timeout: positionTimeout}
+	replica.Call(m.leader, topology.Control, &pb.WatchControl{}, options, func(state *pb.ControlState, err error) {
+		if err == nil && newest != nil && newest.ControlVersion > state.Version {
+			err = fmt.Errorf("restore point %d has changes that the control group's replicas lack, so their disks were "+
+				"rolled back and revoked API keys would work again; %s", newest.Number, rollbackAdvice)
+			m.config.Stop(err)
+		}
+		if err != nil {
+			m.end(err)
+			return
+		}
+		m.leader.ClearSuspicion()
+		then()
+	})
+}
