@@ -35,7 +35,11 @@ a backup that takes hours needs one from before it began. Their folder sorts fir
 So a partition sends its public keys with its position, over the mutual TLS that already speaks for its service, and the point's signature vouches for them.
 Only the authority's own keys need a chain. The operator's `rotate` signs it, since nodes could not if the store were down until the old key was destroyed.
 
-A trust file lists retired keys like any other. So a leaked key of the authority can sign a point, as it can a certificate.
+A trust file lists retired keys like any other. So a leaked key of the authority can sign a point, as it can a certificate, until it is taken out of the file that `--trust` names.
+Refusing every key that has a successor would refuse the true points between `rotate add` and `use`. Taking it out does not protect a point's earlier batches,
+which only their signatures cover, nor a running cluster, which learns keys from its last point. That needs a chain of digests and a mark for retired keys, and is not built. It takes the key and the right to write to the store.
+
+A cluster that an old node holds at version 3 writes no points, so its new authority nodes upload the map and the keys as version 3 did. Without that, a restore lacked a service that was added meanwhile.
 
 What a new generation begins from is in its `keys.json`. It was in the archive, unsigned, where it could change between one replica's bootstrap and the next.
 
@@ -54,7 +58,7 @@ A pack of a root that has left the nodes cannot be made again. A moved archive u
 Counting an export against its certificate would need every row read before the certificate could say anything. The new map instead names the partitions that were behind.
 Only for those does a restore keep a mark for each root that had drained, and only then does a reply ask the partition.
 
-A root that was live may always lack its last seconds. Its export says so and exits 0, or no export after any restore could succeed. It exits 3 if the partition was over 10 s behind.
+A root that was live may always lack its last seconds. Its export says so, and exits 3. It first exited 0, so that exports after a restore could succeed, but a script then took a ledger without confirmed rows for a whole one.
 
 ## What went wrong on the way
 

@@ -31,6 +31,28 @@ that the real history gives to another root. When the operator then puts the new
 The leader confirms its leadership between the store's answer and the comparison, or a deposed one would stop its node over its successor's batches.
 A directory that is not mounted lists no batches, so a list counts only if the cluster's claim is there too.
 
+## A group that has lost nothing
+
+When every disk goes back a few seconds, an idle group may lack no batch. It was cleared, sealed one, and so made its newest disks old: the operator put those back, and they exited.
+For a while the simulator put the archive back too, which hid that.
+
+| option | why not |
+|---|---|
+| Pass over empty batches in the comparison | A spawn is in no batch. Only an empty one shows that a backup lacks it (`CHANGED_IS_IDLE`) |
+| Clear no group until all are | One group that is down would stop all effects |
+| Wait 5 s after the clearing | It helps only if another group stops the same nodes by then. It stays, for the control group |
+| Seal no idle batch after a clearing | The batch in the failing story came from a sweep, which garbled reads had set off. And after a wrong vouch, only an upload showed the rollback |
+| **Hold back batches without news until every group is cleared** | Chosen. A leader asks the others once. A group that has changed seals as ever, and one that holds back compares itself with the store, vouched or not |
+
+A group that takes new work on old disks does seal it. Its newest disks then exit, since they lack confirmed history: keep the disks that it runs on, or restore.
+So does a batch of notes that the backup had yet to seal, or an empty one from a later leader that replayed changes. None of those is silent.
+
+## The control group
+
+It has no stream, so a revoked API key came back with its disks, and could make itself another. A restore point now has the control state's version, and a leader that has a lower one stops its node.
+While the group is suspect, it refuses every change but the revoke of a key. Keys still work meanwhile, since a cut must: so until the store answers, a key that old disks have brought back can read and cut.
+A point that cannot be read is passed over, or one damaged object would hold up the group for good.
+
 ## What it does not cover
 
-History that never reached the archive, and the control group, which has no stream.
+History that never reached the archive, and a cluster without one.
