@@ -161,7 +161,7 @@ func (r *run) checkAll() error {
 	for seed := r.seed; seed < r.seed+uint64(r.adapters); seed++ {
 		waiters.Go(func() error {
 			return r.onCluster("adapters", seed, func(at *site, ctx context.Context) error {
-				return at.checkAdapters(ctx, r.duration, &deck{kinds: nodeFaults})
+				return at.checkAdapters(ctx, r.settings, &deck{kinds: nodeFaults})
 			})
 		})
 	}
