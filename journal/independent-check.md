@@ -195,11 +195,96 @@ during a rolling upgrade had only the first seconds of 24 storms. `TestSeedsAtTh
 I accepted one change that I should not have: after a seed failed, archiving seeds no longer drew a log that keeps nothing. I took that draw to be unsatisfiable.
 A leader can keep the entries after a snapshot that it is sending, and now does, so the draw is back.
 
+## Restore points, scopes, declarations and reboots
+
+Nine more checks came with version 4, and 37 more faults are planted in true records. The clusters now take three layouts in turn.
+
+| promise | how it is held from outside |
+|---|---|
+| A restore is whole, or says what it lacks (53) | After the audit a service is added, twelve roots act and some are revoked, the service grows, and every node is killed at a random moment. The restore gets the first `trust.json`. Each row confirmed before the stated time must be there, and the next ticket's number must be one more than the rows |
+| Rolled-back disks do nothing (52) | A cluster of its own loses a revoke and two effects while its store is down. No call may succeed, a node must exit once the store is back, and the newest disks must then serve |
+| A clean reboot needs nobody (51) | A fault of every cluster: one member is dead, and another must be ready within a minute of its clean stop. A second fault swaps its disk for an older one in between |
+| Nobody lifts another's suspension (46) | The operator and a limited revoker suspend one root, in either order. The first resumes by number or id, and by label. The root must stay stopped |
+| A stop report is true (47) | Reports are read while revokes, suspensions and rebinds race. One that is not `partial` must name a carrier whose other root ran throughout the call. Its "acknowledged" starts the time in which nothing may land |
+| Scopes (48) | A third of the agents have one, or inherit one, and one service has its own. One call in eight is outside it, by method, path or tool |
+| Calls with no effects (49) | One kind of answer never ends and its agent never hangs up, so only a revoke can end it |
+| A permit keeps its upstream (50) | One proxy is moved up to four times. Each upstream has its own resolver, and a 500 is final only at the first |
+| A webhook's backlog (42) | The receiver refuses everything from half-time until 10 s after the last fault, through restarts and checkpoints |
+| No panic or race (54) | Every log is searched. Before, a node that panicked just before a fault killed it went unnoticed |
+
+Two parts of the check were out of date. Its last loss of power came with the store down, which must now stop all effects. So the store is up for that,
+and goes down for a loss of power on each node in turn, after which a story must still run. And it read a job's token from River's table, where it is now sealed. It opens it as a worker does.
+
+### What it found
+
+**A key that had its receipt was told `IN_PROGRESS`** (check 15, 14 times in 186,757 requests, at the proxy and the gateway). The guard had begun to refuse a retry while an
+earlier call of the same key waited for the sink. It said that another attempt was open, which it cannot know: both calls may be replays.
+It now says `OUTCOME_UNKNOWN`.
+
+**After a rollback, the newest disks were refused too** (checks 27 and 52, once in six such clusters). An idle group had sealed no batch since the backup, so the store cleared it on the old disks.
+It sealed an empty batch at once, a moment before another group stopped its nodes, and the newest disks lacked that batch. A cleared group now waits its idle period first.
+I did not remove empty batches: they are what shows that a partition has forgotten permits.
+
+**That fault is narrowed, and not closed.** A group whose backup lacks no batch runs on if its nodes do, and its newer disks are then refused. This needs a backup that is about 5 s old or less,
+and it stops nodes rather than act wrongly. Keep that group's old disks, or restore. The scene had an idle service, which in the isolated layout would have demanded the opposite, so I took that out.
+
+My own wrong guess was a `Resume` by label without a request id, which is rightly refused.
+
+### Runs
+
+On 20 cores that other work kept at a load average of 70 to 600, at 10,000 to 30,000 calls a second, and 1,200 to 2,000 with the race detector.
+
+| commit | clusters | faults | effects | result |
+|---|---|--:|--:|---|
+| before both fixes | adapters, shared | 256 | 37,564 | check 15 |
+| the same | sinks in all three layouts, each restored | 28 | 694,208 | no violation; one run had too few reboots |
+| the same | rollback, and adapters, isolated | 549 | | the refused disks. The adapters ran out of time, at a load of 500 |
+| the same | sinks, race detector | 10 | | out of time, with the machine out of memory: a sink could touch 16 GiB as it started, which is fixed |
+| with the fixes | adapters, shared and isolated, and two rollbacks | 464 | 51,951 | no violation |
+| the same | sinks, shared and restored, race detector | 11 | 41,796 | no violation or race, in 263 s |
+| ab23a4a | sinks, shared and restored; isolated | 57 | 1,551,069 | no violation |
+| the same | adapters, colocated, race detector | 126 | 4,460 | no violation or race; alone it is too thin for one count |
+| e5d2468 | adapters, three at once | | | out of time, and not audited |
+
+In that last run all three clusters stood still together for a minute. The check's own process carries their peers' traffic, and had grown to 9 GB on a starved machine,
+so I blame that, without proof. Two run at once again. With the race detector, 16 stories of agents used up the check's files, and 24 stories of clients needed over
+six minutes at a load of 230. So a rate below 9,600 now has fewer of the first, and one below 4,800 fewer of the second.
+
+### Fault tests that their code's authors had changed
+
+Each was compared with its version at 6d30ab2. Three had lost something, which was put back.
+
+| change | verdict |
+|---|---|
+| `TestEveryKindOfFault` was not edited, and so followed the new default layout | **Weaker:** no drill with faults had isolated services. It now runs in both |
+| The capped range's cap went from 55 to 75 | **Weaker:** the wider margin needs it, but 55 ended inside the secret, and 75 does not. Both are now asked for |
+| River's large batch counts carriers' ids, and not their tokens | **Weaker:** one token could have been sealed for all. Each is now opened, and must be its job's |
+| `isError` is `committed`, in the gateway's tests and here | As strict. The design says so, and the tests also require the row's note. A failed task with such a result ends too, and one with an empty result took its place among those that stay open |
+| The hostile table: MCP's 400 is -32602, and half of its 200s have `isError` | Stricter. A refusal is still tested, and so is a tool that throws after it has acted |
+| The hostile table: shipped timeouts, and settings before the rows | Stricter. Rows wait longer than the minute that they had, and a row of its own waits out the default. That one skips under a test timeout of 12 minutes; `make integration` gives 30 |
+| A credential file that comes late | Stricter. It is now refused at first, and the old scene follows with a file that goes away |
+| The simulator's audit replays no key without effects | As strict for every seed, since only the new scripts make such calls. Their replays after a revoke are judged here |
+| The simulator's `Round` makes one step in four wait | Stricter: it only adds delays, and draws no random number |
+| The simulator's clean stop says farewell, and may leave a backup | As strict. It draws other random numbers, so each seed is another history, with the same limits |
+| The simulator's restores, its store and its rolled-back disks | Stricter: eight losses a run where there was one, and state must equal rows. A restore may be refused only before the first point, or after the store has lost or garbled something. A batch may be replaced only by itself under another key |
+| The rollback scripts put the archive back with the newest disks | As strict as at 6d30ab2, which did so too. But it was put in after a script had failed, and it hides the open fault above |
+| The upgrade test asks again after `OUTCOME_UNKNOWN`, or a permit that may not proceed yet | As strict in its final answers. Both are allowed after a change of leader |
+| The simulator's spy ignores a crashed process that is about to lead | As strict: nothing that such a process does leaves it |
+| The ledger's cache tests allow a quarter of the roots, not an eighth, and add 180 roots, not 80 | A root is now smaller. The limits in bytes stand |
+| `aShardWithoutAMajority` | Only adds suspensions. Its revokes' assertions stand |
+| Tests that ask for isolation | As strict: that is the layout that they had. So `test/field`'s cut-offs, most of `test/promises` and the hostile table's proxy do not run on shared sinks. This check and the drill do |
+| A store that hangs: a vouch follows the restart | As the design says. New tests require the wait, and that a rolling restart has none |
+| Providers: an old event and a repeat get 202 | As the design says. Both still must leave newer roots live, and copies now race across nodes |
+| Renewals are held after a twelfth of a lease, not a quarter; the spawn queue's round trip is 60 ms, not 20 | The rigs follow new mechanisms. No assertion's bound has moved |
+| The tests of version 2's peers, of `feedpace` and of the forecast are gone | They left with their code. Version 2's data still opens in `test/upgrade`, and an upgrade from it is now tested with all nodes at once. The stragglers' and the quiet event's tests moved whole |
+| The drill's checker skips a proxied effect's digest and root | New traffic only. This check compares the proxy's digest |
+
 ## What it does not cover
 
-- A rolling upgrade, which `test/integration/rolling` has. Identity providers, observe mode, Temporal, `service set` and an S3 store.
-- Suspension, growth and restores under the adapters, and a restore of history that the archive did not yet have.
-- The Python and TypeScript guards, vouching, adding a service, and replacing a node under adapters.
+- A rolling upgrade, which `test/integration/rolling` has. Identity providers, observe mode, Temporal and an S3 store.
+- Suspension, growth and restores under the adapters. A restore while the store has faults, and that it loses at most 10 s.
+- The words of a stop report, and `--older-point`.
+- The Python and TypeScript guards, vouching, and replacing a node under adapters.
 - Narrowed tokens, the limits, large or streamed bodies, `SignIndex`, and the lists of roots and carriers.
 - MCP clients with sessions, and that a sibling or a new epoch sends the same `Idempotency-Key`. A retry is checked.
 - TLS on the client ports. The old CA is tried only after the last restart, not between `retire` and that.

@@ -149,23 +149,23 @@ type run struct {
 }
 
 func (r *run) checkAll() error {
-	// These mostly wait, for slow upstreams and for restarts, so they run at once.
-	var waiters errgroup.Group
-	waiters.SetLimit(len(layouts) + 1)
+	// These mostly wait, for slow upstreams and for restarts, so two run at once, beside the scenes.
+	var scenes, pair errgroup.Group
+	pair.SetLimit(2)
 	if r.scenes {
-		waiters.Go(func() error {
+		scenes.Go(func() error {
 			return errors.Join(
 				r.onCluster("size", r.seed, (*site).checkSize), r.onCluster("rollback", r.seed, (*site).checkRollback))
 		})
 	}
 	for seed := r.seed; seed < r.seed+uint64(r.adapters); seed++ {
-		waiters.Go(func() error {
+		pair.Go(func() error {
 			return r.onCluster("adapters", seed, func(at *site, ctx context.Context) error {
 				return at.checkAdapters(ctx, r.settings, &deck{kinds: nodeFaults})
 			})
 		})
 	}
-	if err := waiters.Wait(); err != nil {
+	if err := errors.Join(pair.Wait(), scenes.Wait()); err != nil {
 		return err
 	}
 	if r.adapters > 0 {
@@ -248,7 +248,7 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	injected := make(chan error)
 	go func() { injected <- s.injectFaults(ctx, cards, log) }()
 	go func() { injected <- s.injectStoreFaults(ctx, log) }()
-	atOnce := min(max(given.rate/2500, 24), 160)
+	atOnce := min(max(given.rate/2500, 24), 160, given.rate/200)
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
 		if st.random.oneIn(5) {
 			st.playLifecycle(ctx, given.rate/atOnce, handOver)
