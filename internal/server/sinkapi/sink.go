@@ -69,6 +69,8 @@ type gate struct {
 	err   error
 	// allowed is the last service for which the key was good.
 	allowed *hosted
+	// keyErr fails every call that needs the key. The check may be slow when it cannot tell, so it is not repeated.
+	keyErr error
 }
 
 // For returns the same server, for a port at which a call that names no service is for this one.
@@ -115,10 +117,12 @@ func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
 	if err != nil || call.Commit != nil || g.allowed == h {
 		return h, err
 	}
+	if g.keyErr != nil {
+		return nil, g.keyErr
+	}
 	if _, err := g.server.config.Access.Authorize(g.key, access.Service(h.name)); err != nil {
-		// The key's check may be slow when it cannot tell, so it is not repeated for each call.
 		if reason.Of(err).Temporary() {
-			g.err = err
+			g.keyErr = err
 		}
 		return nil, err
 	}
@@ -130,7 +134,7 @@ func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
 // so it must not happen during a worker's turn.
 func (g *gate) checkKey(calls []*apiv1.SinkCall) {
 	for _, call := range calls {
-		if g.allowed != nil || g.err != nil {
+		if g.allowed != nil || g.err != nil || g.keyErr != nil {
 			return
 		}
 		if call.Commit == nil {
