@@ -42,6 +42,8 @@ type fairQueue[T any] struct {
 	// served is about the cost that was taken in the last MaxWait.
 	served           int
 	sweepAt, takenAt time.Duration
+	// gaining counts the sweeps in a row that found more common work than sweptCost, although some had been taken.
+	gaining, sweptCost int
 	// lastRoot is the root of the last item. It has the queue to itself from aloneAt.
 	lastRoot []byte
 	aloneAt  time.Duration
@@ -157,11 +159,24 @@ func (q *fairQueue[T]) nextSweep() time.Duration {
 	return q.sweepAt
 }
 
+// patience returns how long common work may wait before the group counts as overloaded. A queue that keeps growing
+// while it is served will not catch up, as one does after a stall. It is called once in each sweep.
+func (q *fairQueue[T]) patience() time.Duration {
+	if q.gaining++; q.common.cost <= q.sweptCost || q.takenAt < q.sweepAt-sweepInterval {
+		q.gaining = 0
+	}
+	if q.sweptCost = q.common.cost; q.gaining >= 2 {
+		return MaxWait / 5
+	}
+	return MaxWait * 2 / 5
+}
+
 // removeLate returns the work that has waited too long. It looks only now and then, since it visits every backlog.
 func (q *fairQueue[T]) removeLate(now time.Duration) (late []T) {
 	if now < q.sweepAt {
 		return nil
 	}
+	patience := q.patience()
 	q.sweepAt = now + sweepInterval
 	q.served -= q.served / int(MaxWait/sweepInterval)
 	sweep := func(f *fifo[T]) (shed bool) {
@@ -170,7 +185,7 @@ func (q *fairQueue[T]) removeLate(now time.Duration) (late []T) {
 		}
 		return shed
 	}
-	if sweep(&q.common) || q.limit > 0 || q.common.len() > 0 && now-q.common.head().arrived > MaxWait*2/5 {
+	if sweep(&q.common) || q.limit > 0 || q.common.len() > 0 && now-q.common.head().arrived > patience {
 		q.limit = max(q.served/4, minLimit)
 	}
 	q.turns = slices.DeleteFunc(q.turns, func(b *backlog[T]) bool {
