@@ -66,7 +66,8 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	declarations.register(command)
 	flags.IntVar(&spec.Shards, "shards", 0, fmt.Sprintf("shards of the authority (default %d)", config.DefaultShards))
 	flags.IntVar(&spec.Partitions, "partitions", 0,
-		fmt.Sprintf("partitions of each service (default %d, or 1 with --isolate)", config.PartitionsPerTrio))
+		fmt.Sprintf("partitions of each service (default %d, %d for a lone service, or 1 with --isolate)",
+			config.PartitionsPerTrio, config.PartitionsOfALoneService))
 	flags.BoolVar(&spec.Isolate, "isolate", false, isolateUsage)
 	flags.StringVar(&spec.Archive, "archive", "", "a `DIR` or s3:// URL that history leaves the nodes for")
 	flags.DurationVar(&spec.ArchiveAfter, "archive-after", 0, archiveAfterUsage)

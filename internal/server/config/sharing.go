@@ -13,6 +13,10 @@ import (
 // PartitionsPerTrio is how many partitions a service has by default on each trio of shared sink nodes.
 const PartitionsPerTrio = 3
 
+// PartitionsOfALoneService takes its place when a service has those nodes to itself. Three partitions would
+// then be full while most cores were idle. See journal/drawn-fleets-on-shared-sinks.md.
+const PartitionsOfALoneService = 2 * PartitionsPerTrio
+
 // StockHandlers are those that `rootfence serve` implements. Its atomic ones are all service.Partitionable.
 var StockHandlers = []string{"http", "upstream", "payments", "tickets", "generic"}
 
@@ -45,9 +49,13 @@ func (d *Description) fillInServices() {
 	if len(sharing) > 0 {
 		d.SinkNodes = cmp.Or(d.SinkNodes, max(Replicas, len(machines)))
 	}
+	perTrio := PartitionsPerTrio
+	if len(sharing) == 1 {
+		perTrio = PartitionsOfALoneService
+	}
 	for i := range d.Services {
 		s := &d.Services[i]
-		partitions := min(PartitionsPerTrio*trios(d.SinkNodes), limits.PartitionsPerService)
+		partitions := min(perTrio*trios(d.SinkNodes), limits.PartitionsPerService)
 		if !slices.Contains(sharing, s.Name) {
 			if d.Colocate {
 				s.Nodes = cmp.Or(s.Nodes, d.AuthorityNodes)

@@ -61,6 +61,17 @@ func TestEachMachineHasTwoProcessesAndEachTrioTheSameSlots(t *testing.T) {
 	}
 }
 
+func TestALoneServiceHasMorePartitions(t *testing.T) {
+	for services, want := range map[int]int{1: 6, 2: 3, 6: 3} {
+		d := sharing(3, 0)
+		d.Services = d.Services[:services]
+		m := must.Get(topology.New(must.Get(config.Generate(d)).Map))
+		if got := len(m.Partitions("s0")); got != want {
+			t.Errorf("one of %d services has %d partitions, want %d", services, got, want)
+		}
+	}
+}
+
 func TestFewPartitionsStillSpreadTheirLeaders(t *testing.T) {
 	for _, partitions := range []int{1, 2, 4} {
 		all := map[uint64]int{}
