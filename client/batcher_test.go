@@ -48,3 +48,20 @@ func TestProbesOfASlowNodeFollowItsAnswers(t *testing.T) {
 		t.Errorf("of 1,000 probes, a quiet client sent %d and a busy one %d", quiet, busy)
 	}
 }
+
+func TestOnlyANodeThatWasPromptIsSoonSuspected(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		delay, silence time.Duration
+		want           bool
+	}{{0, 250 * ms, true}, {100 * ms, 500 * ms, false}, {100 * ms, 700 * ms, true}, {time.Minute, 1100 * ms, true}} {
+		b := &batcher{}
+		for range 100 {
+			b.noteDelay(c.delay)
+		}
+		n := &node{probing: true, batchers: map[bool]*batcher{false: b}}
+		if new(Client).probe(n, c.silence, false); n.suspect.Load() != c.want {
+			t.Errorf("%+v: suspect is %v", c, !c.want)
+		}
+	}
+}

@@ -158,3 +158,11 @@ func dialLoopback(ctx context.Context, address string) (net.Conn, error) {
 	}}
 	return dialer.DialContext(ctx, "tcp", address)
 }
+
+// delay returns how much longer than at best the node's last answers took. It needs the mutex.
+func (n *node) delay() (longest time.Duration) {
+	for _, b := range n.batchers {
+		longest = max(longest, time.Duration(b.delay.Load()))
+	}
+	return longest
+}

@@ -19,6 +19,9 @@ const (
 	probeInterval = 50 * time.Millisecond
 	// silenceLimit, plus two round trips, is how long a probed node may say nothing before it is suspect.
 	silenceLimit = 200 * time.Millisecond
+	// A node whose answers have been late may be silent for silentDelays of their delay as well. Otherwise
+	// a crowded fleet sends every call again through a follower, and stays crowded.
+	silentDelays = 4
 	// refreshInterval is how often a busy client asks some node for a newer map.
 	refreshInterval = 2 * time.Second
 )
@@ -96,7 +99,7 @@ func (c *Client) probe(n *node, now instant, needed bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.probing {
-		if now-max(n.probedAt, instant(n.heard.Load())) > silenceLimit+2*n.roundTrip {
+		if now-max(n.probedAt, instant(n.heard.Load())) > silenceLimit+2*n.roundTrip+silentDelays*n.delay() {
 			n.suspect.Store(true)
 		}
 		return
