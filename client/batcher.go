@@ -44,9 +44,8 @@ type batcher struct {
 	client *Client
 	node   *node
 	spawns bool
-	ready  chan struct{}
-	// awaited says that a caller is blocked on a call that waits.
-	awaited atomic.Bool
+	// ready says that calls wait, and awaited that a caller is blocked on one.
+	ready, awaited chan struct{}
 	// delay is a moving average of how much longer than at best the node takes to answer, and best is that time.
 	delay, best atomic.Int64
 
@@ -62,13 +61,18 @@ type stream struct {
 	broken     atomic.Bool
 }
 
+func newBatcher(c *Client, n *node, spawns bool) *batcher {
+	b := &batcher{client: c, node: n, spawns: spawns, ready: make(chan struct{}, 1), awaited: make(chan struct{}, 1)}
+	b.lanes.Store(new([]*lane))
+	return b
+}
+
 func (n *node) batcherFor(g *group) *batcher {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	spawns := g.service == ""
 	if n.batchers[spawns] == nil {
-		b := &batcher{client: g.client, node: n, spawns: spawns, ready: make(chan struct{}, 1)}
-		b.lanes.Store(new([]*lane))
+		b := newBatcher(g.client, n, spawns)
 		n.batchers[spawns] = b
 		if g.client.start(b.run); !spawns {
 			g.client.sinkNodes.Add(1)
@@ -86,9 +90,9 @@ func (b *batcher) addLane(g *group) *lane {
 	return l
 }
 
-func (b *batcher) signal() {
+func signal(c chan<- struct{}) {
 	select {
-	case b.ready <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -113,11 +117,14 @@ func (b *batcher) run() {
 				continue
 			}
 		}
-		if b.awaited.Swap(false) {
+		select {
+		case <-b.awaited:
 			// Answers wake callers in bursts. Letting them run first saves most messages.
 			runtime.Gosched()
-		} else if s.unanswered.Load() > 0 && !next.full() {
-			time.Sleep(nextAt - b.client.now())
+		default:
+			if s.unanswered.Load() > 0 && !next.full() {
+				b.linger(nextAt - b.client.now())
+			}
 		}
 		now, lanes := b.client.now(), *b.lanes.Load()
 		next.encoded, next.calls = next.encoded[:0], 0
@@ -131,6 +138,18 @@ func (b *batcher) run() {
 			nextAt = b.nextBatch(now, next.calls)
 			_ = s.SendMsg(raw(next.message())) // a failure ends the stream, and the receiver hears why
 		}
+	}
+}
+
+// linger lets a blocked caller end a long wait. A revoke may be waiting for its settlement.
+func (b *batcher) linger(wait time.Duration) {
+	if wait <= 2*maxLinger {
+		time.Sleep(wait)
+		return
+	}
+	select {
+	case <-time.After(wait):
+	case <-b.awaited:
 	}
 }
 

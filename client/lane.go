@@ -44,11 +44,12 @@ func (l *lane) enqueue(c *call) {
 }
 
 func (l *lane) signal(awaited bool) {
-	if awaited {
-		l.batcher.awaited.Store(true)
-	}
+	// This comes first, since a lingering batcher takes the pending calls as soon as one is awaited.
 	l.pending.Store(true)
-	l.batcher.signal()
+	if awaited {
+		signal(l.batcher.awaited)
+	}
+	signal(l.batcher.ready)
 }
 
 func (l *lane) dropEnded() {

@@ -58,10 +58,7 @@ func (c *Client) watch() {
 
 func (c *Client) wakeWatcher() {
 	if !c.watching.Load() && !c.watching.Swap(true) {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+		signal(c.wake)
 	}
 }
 
