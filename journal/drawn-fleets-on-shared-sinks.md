@@ -52,8 +52,12 @@ This is `many-clients` with 30 carriers a root, on top of 1be5dc4's longer linge
 |---|--:|---|---|---|
 | before, as the machine's first run | 15 | 892,512 | unbounded | 6.8 million |
 | after | 15 | 0 | 874 | 12,425 |
+| before, alternately with the next row | 11 | 347,961; 137,922; 82,160 | unbounded | 3.6; 2.4; 2.0 million |
+| after, beginning with the machine's first run | 11 | 4; 0; 0 | 4,150; 1,690; 1,490 | 91,098; 76,317; 70,425 |
 
-The machine is still nearly full: the sinks take 13 cores, and the generator as many. What remains is the cost of a message.
+The wait was at most 2 cores. The draws with many clients were not run again.
+
+The machine is still nearly full: the sinks take 11 to 13 cores, and the generator 13 to 15. What remains is the cost of a message.
 
 ## An overload's first moments
 
