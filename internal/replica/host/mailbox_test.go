@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +12,9 @@ import (
 
 // handDriven returns a mailbox that no runner serves, and what gives it turns until it needs no more.
 func handDriven(t *testing.T, clock func() replica.Instant) (m *mailbox, drive func(afterTurn func())) {
-	r := newRunners(t.Context(), clock, nil, func(func()) {})
+	life, end := context.WithCancel(t.Context())
+	end() // Otherwise the real timer would read the clock and the mailbox beside the test.
+	r := newRunners(life, clock, nil, func(func()) {})
 	m = r.spawn("actor", func() replica.Instant { return replica.Never })
 	return m, func(afterTurn func()) {
 		for more := true; more; afterTurn() {
