@@ -25,6 +25,7 @@ At the storm's rate, one log would save 1.7 µs an effect in the library. With o
 
 - **Runners.** A group is a mailbox, and has no goroutine. One runner takes every turn that is due. Then it sends each peer one message, releases the replies, and writes the log once.
   Another runner is woken only when 500 µs of work waits for each, or the queue has not moved for that long. So a stuck handler or disk holds up one runner.
+  A runner whose task has taken 5 ms no longer counts. While it did, each hop of another group's lone call could wait 5 ms for the timer.
 - **One pace.** The next round begins 500 µs later for each call in the last but the first, up to 2.5 ms. A lone caller never waits. This replaced the groups' own gaps, the feeds' pacing and the authority's overlap timer.
 - **One spare follower for a node.** All its groups leave the same peer out of the hurry, and hold that peer's messages for up to 10 ms.
 - **A client sends on a common tick**, so that its batches for three nodes begin their rounds together. Its linger is 1 ms for each sink, from 2 to 5 ms.

@@ -19,7 +19,7 @@ const (
 	// So a lone caller never waits, and many share each round's messages and syncs.
 	// maxGap is a little less than a busy client's linger, so that its batch begins a round at once.
 	gapPerCall, maxGap = 500 * time.Microsecond, 2500 * time.Microsecond
-	// stuckAfter is when the timer looks at the queue, if nothing else does.
+	// stuckAfter is when the timer looks at the queue, if nothing else does. Nobody waits for a task that is older.
 	stuckAfter = 5 * time.Millisecond
 	// maxSleep keeps the arithmetic of an actor that never wants to wake within range.
 	maxSleep       = time.Hour
@@ -49,6 +49,8 @@ type runners struct {
 	// awake leaves out the runner that waits for the disk.
 	awake int
 	idle  []chan struct{}
+	// began has when each of the queue's tasks that are under way was taken, oldest first.
+	began []replica.Instant
 
 	// log has its turn after the others, if logDue, so that one sync serves them all.
 	log    *mailbox
@@ -228,7 +230,7 @@ func (r *runners) summon(now replica.Instant) {
 		return
 	}
 	r.setTimer(min(r.timerAt, now+stuckAfter), now)
-	if r.awake > 0 && !behind && now-r.movedAt < workPerRunner {
+	if r.awake > r.stuck(now) && !behind && now-r.movedAt < workPerRunner {
 		return
 	}
 	r.awake, r.movedAt = r.awake+1, now
@@ -238,6 +240,14 @@ func (r *runners) summon(now replica.Instant) {
 	} else {
 		r.start(r.run)
 	}
+}
+
+// stuck counts the runners that are awake, and will not come back to the queue soon.
+func (r *runners) stuck(now replica.Instant) (n int) {
+	for n < len(r.began) && now-r.began[n] >= stuckAfter {
+		n++
+	}
+	return n
 }
 
 // run is a runner's goroutine.
@@ -260,7 +270,10 @@ func (r *runners) run() {
 		case len(r.queue) > 0:
 			next := r.queue[0]
 			r.queue, r.queuedWork = slices.Delete(r.queue, 0, 1), r.queuedWork-next.work
+			r.began = append(r.began, now)
 			r.take(next, now)
+			at := slices.Index(r.began, now)
+			r.began = slices.Delete(r.began, at, at+1)
 		default:
 			r.awake--
 			if r.arm(now); len(r.idle) >= maxIdleRunners {

@@ -158,6 +158,20 @@ func TestAStuckTurnHoldsUpOthersAndTheirFramesOnlyBriefly(t *testing.T) {
 	})
 }
 
+// Each hop of another group's call would otherwise wait for the timer again.
+func TestASlowHandlerHoldsUpOthersOnlyOnce(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		other, release := b.actor("other"), make(chan struct{})
+		defer close(release)
+		b.compute(func() { <-release })
+		b.expect(t, stuckAfter, "")
+		for range 3 {
+			other.Post(replica.Urgent, b.note("hop"))
+			b.expect(t, 0, "hop")
+		}
+	})
+}
+
 func TestActorsWakeAtTheirOwnTimes(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		var wakes [2][]replica.Instant
