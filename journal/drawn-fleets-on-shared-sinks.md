@@ -21,7 +21,8 @@ At eae209d, which capped an entry at 512 spawns and could touch up to 16 GiB in 
 | 62004 | 0.9 | 139,376; 106; 2,480 | 0; 116; 2,790 |
 
 With one, the busiest leader was awake for 76 to 90% of its worst 5 s. So **the default stays 3**, although one is cheaper in the storm.
-One partition for atomic services alone was not tried: `four-times` would give it 190,000 effects a second.
+One partition for atomic services alone was tried once each way, on 20 cores of a busy machine, at 120,000 effects a second. The storm took 40.2 µs against 42.7.
+A draw with a skew of 1.4 and 9,717 revokes at once failed 141,312 effects against 611. Both of its runs were overloaded, so that proves little. But no failed effect comes before CPU, and `four-times` would give one partition 190,000 effects a second.
 
 **A lone service gets 6.** `one-service-external` offers 300,000 effects a second. It ran for 18 s with 30 to 60 carriers a root, at ab23a4a, alternately:
 
