@@ -28,6 +28,7 @@ func TestRollbackScripts(t *testing.T) {
 		{"every disk is rolled back while the store is down", three, everyDiskIsRolledBack(true)},
 		{"the store comes back, and garbles what it reads", three, newestBatchIsUnreadable},
 		{"an operator vouches for old disks", three, wrongVouch},
+		{"an operator vouches for old disks that have taken a cut", three, wrongVouchAfterACut},
 		{"a partition is rolled back while the store is down", three, partitionIsRolledBack},
 		{"a shard is rolled back while the store is down", three, shardIsRolledBack},
 		{"all restart while the store is down, and an operator vouches", three, allRestartWithoutTheStore},
@@ -167,6 +168,19 @@ func wrongVouch(w *world) {
 	w.afterALostRevoke(true, func(*history.Carrier) {
 		w.sleep(time.Second)
 		_ = w.node(6).process.Vouch(w.layout.Shards[0].ID) // If it refuses, the store stops the node all the same.
+		w.sleep(time.Second)
+		w.storeIsDown(false)
+		w.sleep(7 * time.Second)
+	})
+}
+
+// The shard has news, so it holds no batch back. Only the upload can show it that the store has another.
+func wrongVouchAfterACut(w *world) {
+	other := w.rootIn(0)
+	w.afterALostRevoke(true, func(*history.Carrier) {
+		// The cut goes past the history, since it is lost with the old disk.
+		insist(w, w.shard(other.ID), &pb.Cut{Roots: [][]byte{[]byte(other.ID)}, Actor: "operator", Reason: "leak"})
+		_ = w.node(6).process.Vouch(w.layout.Shards[0].ID)
 		w.sleep(time.Second)
 		w.storeIsDown(false)
 		w.sleep(7 * time.Second)
