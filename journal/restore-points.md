@@ -68,3 +68,15 @@ A root that was live may always lack its last seconds. Its export says so, and e
 - A sweep begins at a checkpoint, which an idle group makes every 30 s. A mended archive would have waited that long, and a sweep by the count of batches began too early to shorten anything. A sweep now asks for its checkpoint.
 - A restore used to fall back to the generation before when the newest had written nothing. Then the second of two restores always succeeds, whatever the conditional write says. That needs `--older-point` now.
 - An export read a lost root's batches without checking their signatures.
+
+## Tests that changed, read by someone who did not change them
+
+| test | verdict |
+|---|---|
+| The simulator skipped a restore that lists an older batch as missing | Weaker. It now judges that restore too, and excuses only an `UNAVAILABLE` export from that partition. Such a list from a store that has lost nothing is a violation |
+| A write beside an unmounted archive expects `errUnclaimed` | Stricter. Both writes must still fail, and must not pass for a loss |
+| The S3 store that hangs vouches after its restart | The rule had changed, but nothing was asserted in the old claim's place. An effect must now be refused before the vouch, and each node then restarts alone without one |
+| The upgrade test asks again on `OUTCOME_UNKNOWN`, or `proceed` false | As strict: the last answer is compared field by field, and a state that lasts still fails. A replayed permit has `proceed` false while its leader lacks a view, as P2 demands. That and a change of leader are the likely causes, from reading the code: a run on two busy cores met neither |
+| The rolling lifecycle test was replaced | Weaker: no test was left in which a cluster that is held back refuses a new rule. One does again, with a declaration of version 4 |
+
+A node of version 2 is not refused at the handshake. It offers the same protocol name as version 3, which must be let in. It exits once it sees version 3, and the manual says to stop all such nodes first.
