@@ -38,7 +38,7 @@ For a while the simulator put the archive back too, which hid that.
 
 | option | why not |
 |---|---|
-| Pass over empty batches in the comparison | A spawn is in no batch. Only an empty one shows that a backup lacks it (`CHANGED_IS_IDLE`) |
+| Pass over empty batches in the comparison | An open permit is in no batch. Only an empty one shows that a backup lacks it (`CHANGED_IS_IDLE`) |
 | Clear no group until all are | One group that is down would stop all effects |
 | Wait 5 s after the clearing | It helps only if another group stops the same nodes by then. It stays, for the control group |
 | Seal no idle batch after a clearing | The batch in the failing story came from a sweep, which garbled reads had set off. And after a wrong vouch, only an upload showed the rollback |

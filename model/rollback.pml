@@ -26,10 +26,10 @@ bool oldShard, oldPart;         /* it runs on a backup. No replica knows this */
 bool suspectShard, suspectPart;
 bool storeUp;
 
-/* A second shard, whose backup lacks no batch. A change in it, such as a spawn, is in no batch's notes. */
+/* A second group, whose backup lacks no batch. A change in it, such as an open permit, is in no batch's notes. */
 byte idleSealed, idleNewest, idleArchived;
 bool oldIdle, suspectIdle, touched, sawCleared;
-bool ranOn;                     /* it has changed on the backup, or has seen the first shard cleared */
+bool ranOn;                     /* it has changed on the backup, or has seen the shard cleared */
 
 #define BIT(root) (1 << root)
 #define ARCHIVED 1              /* each group's newest batch in the store. A backup has none */
@@ -75,8 +75,8 @@ inline cut(root) { shard.feed[shard.length] = root; shard.length++ }
 #endif
 #endif
 
-/* Both shards go back to their backups together. The operator then puts the newest disks back. */
-inline idleShard() {
+/* It and the shard go back to their backups together. The operator then puts the newest disks back. */
+inline idleGroup() {
   if
   :: atomic { !oldIdle && !oldShard && idleArchived == 0 ->
        copyShard(newestShard, shard); copyShard(shard, noShard); oldShard = true; suspectShard = true;
@@ -129,7 +129,7 @@ init {
 end:
   do
   :: storeUp = !storeUp
-  :: idleShard()
+  :: idleGroup()
   :: controlGroup()
   :: suspectShard = true
   :: suspectPart = true

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
@@ -253,20 +255,31 @@ func idleGroupRunsOnOldDisks(w *world) {
 	w.sleep(3 * time.Second)
 }
 
-// A spawn is in no batch, so only an empty one shows that a backup lacks it.
+// An open permit is in no batch, so only an empty one shows that a backup lacks it.
 func changesWhileAnotherIsDown(w *world) {
-	root := w.rootIn(0)
+	_, carrier := w.agent()
 	w.sleep(time.Second)
-	w.node(7).crash(false)
-	old := w.restartAll(nodes(6), nil)
-	w.child(root.Self, "agent")
+	for _, id := range nodes(1, 2, 3) {
+		w.node(id).crash(false)
+	}
+	old := w.restartAll(nodes(7), nil)
+	w.sleep(time.Second)
+	holder := w.history.Holder(w.history.Effect(carrier, mail, w.name("key")), w.name("holder"), "send")
+	var permit uint64
+	w.persist("a permit", func() bool {
+		permit = w.admit(holder, habits{dies: true}).Permit // So it never gives its key up.
+		return permit != 0
+	})
 	w.sleep(7 * time.Second)
-	w.onOldDisks(nodes(6), old, func() {
-		if w.sleep(2 * time.Second); !w.refusals[6] {
-			history.Violate(history.P4, "the shard of %s serves from a disk that lacks its spawn", root)
+	w.onOldDisks(nodes(7), old, func() {
+		if w.sleep(2 * time.Second); !w.refusals[7] {
+			history.Violate(history.P5, "a partition serves from a disk that lacks an open permit")
 		}
 	})
-	w.node(7).start()
+	for _, id := range nodes(1, 2, 3) {
+		w.node(id).start()
+	}
+	w.persist("its end", func() bool { return w.settle(holder, sink.Op{Attempt: permit, Outcome: ident.Failed}) })
 }
 
 func allRestartWithoutTheStore(w *world) {

@@ -51,8 +51,8 @@ func (m *pointMaker) ruleOutRollback(newest *Point, then func()) {
 	options := replica.CallOptions{Timeout: positionTimeout}
 	replica.Call(m.leader, topology.Control, &pb.WatchControl{}, options, func(state *pb.ControlState, err error) {
 		if err == nil && newest != nil && newest.ControlVersion > state.Version {
-			err = fmt.Errorf("restore point %d has changes that the control group's replicas lack, so their disks were "+
-				"rolled back and revoked API keys would work again; %s", newest.Number, rollbackAdvice)
+			err = fmt.Errorf("restore point %d has changes that the control group's replicas lack, so their disks "+
+				"were rolled back and revoked API keys would work again; %s", newest.Number, rollbackAdvice)
 			m.config.Stop(err)
 		}
 		if err != nil {

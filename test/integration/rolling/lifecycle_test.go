@@ -74,7 +74,8 @@ func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
 		}
 	}
 	declare := func(d *apiv1.Declarations) error {
-		_, err := f.Client.Cluster(client.Options{}).Declare(f.Ctx, &apiv1.DeclareRequest{Service: "mail", Declarations: d})
+		request := &apiv1.DeclareRequest{Service: "mail", Declarations: d}
+		_, err := f.Client.Cluster(client.Options{}).Declare(f.Ctx, request)
 		return err
 	}
 	upgrade("authority")

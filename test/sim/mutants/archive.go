@@ -44,7 +44,7 @@ var archiveMutants = []mutant{
 	{"IDLE_SEALS", []edit{{archive + "rollback.go", "w.host.Stream.touched || w.allAreCleared()", "true"}}},
 	{"IDLE_SWEEPS", []edit{{archive + "sweep.go", "case w.census.restarted &&", "case false &&"}}},
 	{"NO_CONTROL_CHECK", []edit{{archive + "controlrollback.go", "newest.ControlVersion > state.Version", "false"}}},
-	{"SUSPECT_CHANGES", []edit{{archive + "pointmaker.go", "m.leader.Suspect() && needsCurrentKeys(request)", "false"}}},
+	{"SUSPECT_CHANGES", []edit{{archive + "pointmaker.go", "needsCurrentKeys(request)", "false"}}},
 	{"CHANGED_IS_IDLE", []edit{{archive + "rollback.go", "w.host.Stream.touched || ", ""}}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
 	{"SUSPECT_RENEWS", []edit{
