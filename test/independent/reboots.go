@@ -92,9 +92,9 @@ func (f *findings) judgeRollback(r rollback) {
 }
 
 // checkRollback puts every disk back to before a revoke and an effect, and later puts the newest back.
-// Every tier loses history, since one that has lost none rightly runs on.
+// Payments stays idle. It loses nothing and runs on, and must still accept its newest disks.
 func (s *site) checkRollback(ctx context.Context) error {
-	if err := s.start(ctx, s.spec(firstPartitions, tickets)); err != nil {
+	if err := s.start(ctx, s.spec(firstPartitions, tickets, payments)); err != nil {
 		return err
 	}
 	st := s.newStory(0)
