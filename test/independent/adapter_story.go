@@ -12,8 +12,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// A low rate has fewer stories, since agents do not wait for their answers.
-const adapterStoriesAtOnce, ratePerAdapterStory = 16, 600
+const adapterStoriesAtOnce = 16
 
 // adapterStory is the life of two roots of one issuer and one of another, whose agents use every adapter.
 type adapterStory struct {
@@ -24,7 +23,7 @@ type adapterStory struct {
 
 // checkAdapters keeps the load and the faults going for the duration, and until every key has been rotated.
 func (s *site) checkAdapters(ctx context.Context, given *settings, cards *deck) error {
-	duration, atOnce := given.duration, min(given.rate/ratePerAdapterStory, adapterStoriesAtOnce)
+	duration, atOnce := given.duration, min(adapterStoriesAtOnce, given.stories)
 	s.rotation = &rotation{done: make(chan struct{}), times: noRotation}
 	a := &adapters{}
 	defer a.stop()
@@ -54,7 +53,7 @@ func (s *site) checkAdapters(ctx context.Context, given *settings, cards *deck) 
 		sleep(ctx, duration/10)
 		close(s.closing)
 	})
-	stories := playUntilClosing(s, max(atOnce, 2), func(number int) *adapterStory {
+	stories := playUntilClosing(s, atOnce, func(number int) *adapterStory {
 		st := &adapterStory{story: s.newStory(number), adapters: a}
 		st.settlements, st.amendments = map[string]*settlement{}, map[string]amendment{}
 		return st

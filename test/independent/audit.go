@@ -12,6 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/standin"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // cutPower comes before the evidence is read, so that none of it is served from memory.
@@ -24,6 +25,52 @@ func (s *site) cutPower(ctx context.Context) error {
 	s.awaitReady(ctx, s.allNodes())
 	fmt.Printf("seed %d: ready %.1f s after the last loss of power\n", s.seed, time.Since(began).Seconds())
 	return nil
+}
+
+// cutPowerWithoutStore leaves nothing to show that the disks are current. A root can then be cut, but none can act, and
+// no revoke ends. Once the store is back, the cluster needs no operator. The story's calls are judged only here.
+func (s *story) cutPowerWithoutStore(ctx context.Context) error {
+	ended, live := s.create(ctx, "a", "first"), s.create(ctx, "b", "second")
+	c := s.spawn(ctx, s.plan(live, nil))
+	if s.spawn(ctx, s.plan(ended, nil)) == nil || c == nil {
+		return ctx.Err()
+	}
+	var seen rollback
+	err := s.withoutStore(func() error {
+		s.kill(s.allNodes()...)
+		if err := s.run(s.allNodes()...); err != nil {
+			return err
+		}
+		revoke := func() error {
+			request := s.orderExactly(ended).request
+			request.WaitMs = new(uint32(100))
+			err := s.askAuthority(ctx, "Revoke", request, &apiv1.RevokeResponse{})
+			if err == nil {
+				addOnce(&seen.succeeded, "a revoke")
+			}
+			return err
+		}
+		s.persist(ctx, "cutting "+ended.String()+" without the store", func() (bool, error) {
+			err := revoke()
+			return err == nil || errors.Is(err, reason.Pending), err
+		})
+		for until := time.Now().Add(2 * overLease); time.Now().Before(until); {
+			s.tryForgotten(ctx, []*carrier{c}, &seen)
+			_ = revoke() // Only its success counts.
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	s.judgeWait(seen)
+	s.awaitReady(ctx, s.allNodes())
+	// A node is ready before its groups have compared their history with the store's. Their next batches come after.
+	s.awaitArchive(ctx, 0)
+	s.revoke(ctx, s.orderExactly(ended))
+	s.runOnce(ctx, live)
+	s.finalCertificate(ctx, ended)
+	return ctx.Err()
 }
 
 // cutPowerInTurn restarts every node, and leaves two members of each group up all the time.
@@ -41,12 +88,15 @@ func (s *site) cutPowerInTurn(ctx context.Context) error {
 }
 
 // These stories are played after the faults.
-const storyWithoutStore, firstDoomedStory = 1 << 20, 1<<20 + 1
+const storyWithoutStore, waitingStory, firstDoomedStory = 1 << 20, 1<<20 - 1, 1<<20 + 1
 
 // audit returns what a restore must keep. It holds one story's ledger for each worker.
 func (s *site) audit(ctx context.Context, stories []*story) ([]keepsake, error) {
-	alone := s.newStory(storyWithoutStore)
-	if err := s.cutPower(ctx); err != nil {
+	alone, waiting, cutPower := s.newStory(storyWithoutStore), s.newStory(waitingStory), s.cutPower
+	if s.archive != nil {
+		cutPower = waiting.cutPowerWithoutStore
+	}
+	if err := cutPower(ctx); err != nil {
 		return nil, err
 	}
 	err := s.withoutStore(func() error {
@@ -58,7 +108,7 @@ func (s *site) audit(ctx context.Context, stories []*story) ([]keepsake, error) 
 		return nil, err
 	}
 	stories = append(stories, alone)
-	due := 0
+	due := waiting.markLeaving()
 	for _, st := range stories {
 		due += st.markLeaving()
 	}

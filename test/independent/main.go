@@ -40,6 +40,7 @@ const (
 )
 
 type settings struct {
+	stories                                   int
 	duration                                  time.Duration
 	rate, faults, effects, clusters, adapters int
 	seed                                      uint64
@@ -51,6 +52,7 @@ func main() {
 	var s settings
 	flag.DurationVar(&s.duration, "duration", 50*time.Second, "how long each cluster is under load and faults")
 	flag.IntVar(&s.rate, "rate", 600_000, "the most calls to send to the sinks in a second")
+	flag.IntVar(&s.stories, "stories", 160, "the most stories of roots to play at once; lower it for slow nodes")
 	flag.IntVar(&s.faults, "faults", 200, "go on until this many faults have struck clusters without adapters")
 	flag.IntVar(&s.effects, "effects", 100_000_000, "go on until this many effects have been committed and checked")
 	flag.IntVar(&s.clusters, "clusters", len(layouts), "run at least this many clusters without adapters")
@@ -82,8 +84,8 @@ func main() {
 }
 
 func (s *settings) run() error {
-	if s.duration <= 0 || s.rate < 1000 {
-		return errors.New("there is nothing to check; give a positive -duration, and a -rate of at least 1000")
+	if s.duration <= 0 || s.rate < 1000 || s.stories < 2 {
+		return errors.New("there is nothing to check; give a positive -duration, and at least -rate 1000 -stories 2")
 	}
 	dir, err := os.MkdirTemp("", "independent-")
 	if err != nil {
@@ -248,7 +250,7 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	injected := make(chan error)
 	go func() { injected <- s.injectFaults(ctx, cards, log) }()
 	go func() { injected <- s.injectStoreFaults(ctx, log) }()
-	atOnce := min(max(given.rate/2500, 24), 160, given.rate/200)
+	atOnce := min(max(given.rate/2500, 24), given.stories)
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
 		if st.random.oneIn(5) {
 			st.playLifecycle(ctx, given.rate/atOnce, handOver)

@@ -82,10 +82,14 @@ type rollback struct {
 	logs []string
 }
 
-func (f *findings) judgeRollback(r rollback) {
+func (f *findings) judgeWait(r rollback) {
 	if len(r.succeeded) > 0 {
-		f.flag(rollbacksAreRefused, "on disks that were all rolled back, these succeeded: %q", r.succeeded)
+		f.flag(rollbacksAreRefused, "with no rollback ruled out, these succeeded: %q", r.succeeded)
 	}
+}
+
+func (f *findings) judgeRollback(r rollback) {
+	f.judgeWait(r)
 	if !slices.ContainsFunc(r.logs, func(log string) bool { return strings.Contains(log, "rolled back") }) {
 		f.flag(rollbacksAreRefused, "no node has exited and said that the disks were rolled back: %q", r.logs)
 	}
@@ -170,12 +174,12 @@ func (s *site) changeDisks(change func(dir string) error) (err error) {
 	return errors.Join(err, s.run(s.allNodes()...))
 }
 
-// tryForgotten has each carrier act, and the first, which is revoked, spawn. It keeps out of the story's history.
+// tryForgotten has each carrier act, and the first spawn. It keeps out of the story's history.
 func (s *story) tryForgotten(ctx context.Context, carriers []*carrier, seen *rollback) {
 	trying, stop := context.WithTimeout(ctx, time.Second)
 	defer stop()
 	note := func(what string, c *carrier, err error) {
-		if s.count("calls to disks that were all rolled back", 1); err == nil {
+		if s.count("calls with no rollback ruled out", 1); err == nil {
 			s.locked(func() { addOnce(&seen.succeeded, fmt.Sprint(what, " by ", c.id)) })
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -107,7 +108,10 @@ func (s *adapterStory) enqueue(ctx context.Context, parent *carrier, b behaviour
 			}
 			return
 		}
-		token := s.openToken(ctx, metadata.Carrier.Sealed)
+		token := s.openToken(ctx, child, metadata.Carrier.Sealed)
+		if token != "" && bytes.Contains(inserted.Job.Metadata, []byte(token)) {
+			s.flag(onlyHoldersAuthorize, "the row of the job %s has its token in the clear", r.id)
+		}
 		s.locked(func() {
 			born := s.noteBirth(child, &apiv1.SpawnedCarrier{Id: metadata.Carrier.ID, Token: token})
 			if r.carrier == nil && born != nil {
@@ -117,12 +121,16 @@ func (s *adapterStory) enqueue(ctx context.Context, parent *carrier, b behaviour
 	}
 }
 
-// openToken does as a worker does, so that the story can spawn under a job. A retired key's token stays sealed.
-func (s *adapterStory) openToken(ctx context.Context, sealed string) (token string) {
+// openToken does as a worker does, so that the story can spawn under a job. Only a retired key's stays sealed.
+func (s *adapterStory) openToken(ctx context.Context, job *spawn, sealed string) (token string) {
 	s.persist(ctx, "opening a job's token", func() (bool, error) {
 		sink := s.client.Sink(jobs, client.Options{Timeout: callTimeout})
 		reply, err := sink.OpenToken(ctx, &apiv1.OpenTokenRequest{Sealed: sealed})
 		token = reply.GetToken()
+		retired := errors.Is(err, reason.Unauthenticated) && s.rotation.record().mayRefuse(job.firstSent, now())
+		if answerTo(err).isFinal() && token == "" && !retired {
+			s.flag(rotatedKeysEnd, "the token of the job %s did not open: %v", job.name, err)
+		}
 		return answerTo(err).isFinal(), err
 	})
 	return token
