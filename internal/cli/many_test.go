@@ -196,7 +196,8 @@ func TestAProxyThatRefusesTheClusterIsNamed(t *testing.T) {
 	}))
 	defer proxy.Close()
 	// The name is never looked up: only the proxy is dialed. A loopback address would go round it.
-	command := exec.CommandContext(t.Context(), localtest.Binary(t), "status", "--cluster", "https://fence.invalid:7000")
+	command := exec.CommandContext(t.Context(), localtest.Binary(t),
+		"status", "--cluster", "https://fence.invalid:7000")
 	address := proxy.Listener.Addr().String()
 	command.Env = []string{"HTTPS_PROXY=http://ada:secret@" + address}
 	output, _ := command.CombinedOutput()

@@ -48,7 +48,8 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	if s == nil {
 		return
 	}
-	say(w, "Restored from the cluster %s, whose history is known until %s.", s.Map.ClusterId, timeText(s.KnownUntilMs()))
+	say(w, "Restored from the cluster %s, whose history is known until %s.",
+		s.Map.ClusterId, timeText(s.KnownUntilMs()))
 	if s.PassedOver {
 		say(w, "The archive has later history, which is not whole and was left out.")
 	}

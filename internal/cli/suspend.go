@@ -152,7 +152,8 @@ Exit status: 0 if every service takes the tokens again; 3 if some have yet to he
 	flags := addPauseFlags(command)
 	number := command.Flags().Uint32("suspension", 0,
 		"with one root: end the suspension with this `number`, whoever made it")
-	owner := command.Flags().String("suspended-by", "", "end the suspensions of the key with this `name`, and not yours")
+	owner := command.Flags().String("suspended-by", "",
+		"end the suspensions of the key with this `name`, and not yours")
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		c, epochs, err := flags.connect(command, ids)
 		if err != nil {

@@ -51,7 +51,8 @@ func TestTheCreatorUsesAReauthorizedRootWhileTheStoreIsDown(t *testing.T) {
 			for name, want := range map[string]reason.Reason{issuer.name: "", "stranger": reason.Forbidden} {
 				_, err = g.ask(second, &pb.RenewRoot{Root: &apiv1.RootEpoch{Root: second.Name()}, Actor: name})
 				g.want(err, want)
-				g.want(g.rebind(key{name: name}, g.child(itself(g.root(key{name: name}, name, 0)), "agent"), second), want)
+				agent := g.child(itself(g.root(key{name: name}, name, 0)), "agent")
+				g.want(g.rebind(key{name: name}, agent, second), want)
 			}
 		})
 	}

@@ -19,7 +19,8 @@ type effectIndex map[uint64]*permit
 
 func hashEffect(carrier ident.Carrier, key []byte) uint64 {
 	const odd = 0x9e3779b97f4a7c15
-	return maphash.Bytes(permitSeed, key) ^ (maphash.String(permitSeed, string(carrier.Birth))+uint64(carrier.Ordinal))*odd
+	return maphash.Bytes(permitSeed, key) ^
+		(maphash.String(permitSeed, string(carrier.Birth))+uint64(carrier.Ordinal))*odd
 }
 
 func (x effectIndex) find(carrier ident.Carrier, key []byte) *permit {
@@ -143,7 +144,8 @@ func (ps *permits) warm(lookups []ledger.Lookup) {
 	}
 	for i := range lookups {
 		if p := found[i]; p != nil {
-			ps.noise += p.encoded[0] + p.encoded[len(p.encoded)-1] + byte(p.fencedBytes+len(ps.order.slots[p.slot].stored))
+			ps.noise += p.encoded[0] + p.encoded[len(p.encoded)-1] +
+				byte(p.fencedBytes+len(ps.order.slots[p.slot].stored))
 		}
 		if own := owners[i]; own != nil {
 			ps.noise += own.root[0] + byte(own.open[len(own.open)-1].position)

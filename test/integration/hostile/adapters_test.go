@@ -92,7 +92,9 @@ const noStatus = "its work has no HTTP status"
 func gateway(name string, target func(*row) []string) *adapter {
 	return &adapter{
 		name: name, protocol: mcp, holdsLock: true, cancelProvesNothing: true,
-		lacks:          map[any]string{misdirected: "MCP gives no HTTP status the meaning that a call may be sent again"},
+		lacks: map[any]string{
+			misdirected: "MCP gives no HTTP status the meaning that a call may be sent again",
+		},
 		shippedTimeout: mcpguard.DefaultTimeout, resolves: func(s situation) bool { return s.ending == answered },
 		command: func(r *row, lockFile string) []string {
 			command := []string{
