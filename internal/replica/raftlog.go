@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,15 +29,35 @@ func positionOf(e *raftpb.Entry) position { return position{e.GetTerm(), e.GetIn
 type raftLog struct {
 	*raft.MemoryStorage
 	snapshot func() (*raftpb.Snapshot, error)
+	// changes has the entries that change the members. After a start every tick and poll asks for those, and a walk
+	// through all that is left to replay can take longer than a tick.
+	changes []*raftpb.Entry
 }
 
 func newRaftLog(base checkpoint, entries []*raftpb.Entry, snapshot func() (*raftpb.Snapshot, error)) *raftLog {
-	l := &raftLog{raft.NewMemoryStorage(), snapshot}
+	l := &raftLog{MemoryStorage: raft.NewMemoryStorage(), snapshot: snapshot}
 	if base.index > 0 {
 		must(l.ApplySnapshot(base.describe()))
 	}
 	must(l.Append(entries))
 	return l
+}
+
+// Append adds entries, in place of any from the first one's index on.
+func (l *raftLog) Append(entries []*raftpb.Entry) error {
+	base := l.base()
+	if len(entries) == 0 || entries[len(entries)-1].GetIndex() <= base {
+		return nil
+	}
+	l.changes = slices.DeleteFunc(l.changes, func(e *raftpb.Entry) bool {
+		return e.GetIndex() <= base || e.GetIndex() >= entries[0].GetIndex()
+	})
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryConfChange {
+			l.changes = append(l.changes, e)
+		}
+	}
+	return l.MemoryStorage.Append(entries)
 }
 
 // Snapshot implements raft.Storage.
