@@ -45,3 +45,9 @@ Here the first is a `ReadError` and the second fails the commit. For the third, 
 Pebble takes damage at the very end of a manifest for a torn write, and opens at an earlier checkpoint. That is a disk that was rolled back,
 which the restart rule must cover anyway. Nothing scrubs old files, so damage is found only when it is read. If a crash has left a spare
 blob file and a live one is lost as well, the count agrees, and reading the lost one stops the process.
+
+## Opening on a full disk
+
+`bootstrap` spun for three minutes on a disk that had filled. Pebble's `Open` waits for a first flush, and retries a failed one for ever. Opening now ends at the first failed write.
+The test that fills the disk at each write found one more thing, which is not mended. If a blob file's last write fails, Pebble 2.1 panics on its own goroutine.
+The node then stops with a stack trace in place of its usual message. It would have stopped anyway, and its last checkpoint stands.

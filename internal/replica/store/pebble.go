@@ -36,7 +36,7 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		BackgroundError: h.stopWrites,
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { h.markCorrupt(info.Details) },
 	}
-	db, err := pebble.Open(v.path(name), options)
+	db, err := openUnlessWritesFail(v.path(name), options, h)
 	if err == nil {
 		if err = checkBlobs(v.fs, v.path(name), db); err != nil {
 			_ = db.Close()
@@ -57,6 +57,31 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		pace:         pace,
 		reclaimer:    newReclaimer(db),
 	}, nil
+}
+
+// openUnlessWritesFail does not wait for Pebble's first flush on a full disk, since Pebble retries that for ever.
+func openUnlessWritesFail(dir string, options *pebble.Options, h *health) (*pebble.DB, error) {
+	var db *pebble.DB
+	var err error
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		db, err = pebble.Open(dir, options)
+	}()
+	select {
+	case <-returned:
+	case <-h.stopped.Done():
+		if h.corrupt.Load() == nil {
+			go func() {
+				if <-returned; err == nil {
+					_ = db.Close()
+				}
+			}()
+			return nil, context.Cause(h.stopped)
+		}
+		<-returned // A damaged store is moved aside, so nothing may still be opening it.
+	}
+	return db, err
 }
 
 func (p *pebbleDB) Close() error {

@@ -3,7 +3,9 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -93,6 +95,32 @@ func TestFailedWriteFailsTheCommit(t *testing.T) {
 			_ = db.Close()
 			expect(t, onDisk(t, disk, "/stores"), "s", version(1))
 		})
+	}
+}
+
+func TestOpenReturnsOnADiskThatFillsAtAnyWrite(t *testing.T) {
+	for allowed := int64(0); ; allowed++ {
+		var writes atomic.Int64
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite) && writes.Add(1) > allowed {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		v, err := store.OpenVolume("/stores", store.Options{FS: disk, Log: slog.New(slog.DiscardHandler)})
+		if err == nil {
+			var db store.DB
+			if db, err = v.Open("s"); err == nil {
+				err = db.Close()
+			}
+		}
+		if writes.Load() <= allowed {
+			must.Do(t, err)
+			return
+		}
+		if writes.Store(math.MinInt64); isReadError(err) {
+			t.Fatalf("a disk that was full after %d writes was taken for a damaged one: %v", allowed, err)
+		}
 	}
 }
 
