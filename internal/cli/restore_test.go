@@ -396,7 +396,9 @@ func TestARestorePrintsTheSettingsAndAppliesNone(t *testing.T) {
 	const secret = "T0KEN4567secret"
 	crm := local.Protected("crm", withdrawn)
 	crm.Resolver = withdrawn + "/resolve?code=" + secret
-	s := startSite(t, local.Spec{Colocate: true, Services: []local.Service{crm}, Webhook: withdrawn + "/hook/" + secret})
+	s := startSite(t, local.Spec{
+		Colocate: true, Services: []local.Service{crm}, Webhook: withdrawn + "/hook/" + secret,
+	})
 	s.exits(0, "service set crm --upstream "+current+" --resolver "+current+"/resolve --timeout 90s")
 	s.exits(0, "service declare crm --final-status 500,502")
 	s.exits(0, "provider set idp --issuer https://idp.test --audience fence --email-label owner "+

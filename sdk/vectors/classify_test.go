@@ -55,7 +55,8 @@ func TestClassification(t *testing.T) {
 	for _, c := range vectors.Cases {
 		got := guard.Classify(c.Seen, &apiv1.Declarations{
 			FinalStatuses: c.Declarations.FinalStatuses, ReadsHaveNoEffects: c.Declarations.ReadsHaveNoEffects,
-			FinishedWithinMs: c.Declarations.FinishedWithinMs, NotProcessedStatuses: c.Declarations.NotProcessedStatuses,
+			FinishedWithinMs:     c.Declarations.FinishedWithinMs,
+			NotProcessedStatuses: c.Declarations.NotProcessedStatuses,
 		})
 		want := guard.Verdict{
 			Outcome: ident.ParseOutcome(c.Want.Outcome), Holds: c.Want.Holds, SameKey: c.Want.SameKey,

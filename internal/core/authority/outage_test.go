@@ -32,7 +32,9 @@ func TestTheCreatorUsesAReauthorizedRootWhileTheStoreIsDown(t *testing.T) {
 			g.config.Store, g.config.After = store, time.Second
 			g.beginArchiving()
 			first := g.nameIn("run", 0)
-			_, err := g.ask(first, &pb.Authorize{Root: first.Name(), Services: mail, Actor: issuer.name, TtlMs: 600_000})
+			_, err := g.ask(first, &pb.Authorize{
+				Root: first.Name(), Services: mail, Actor: issuer.name, TtlMs: 600_000,
+			})
 			g.want(errors.Join(err, g.cut(first)), "")
 			g.pass(200 * time.Millisecond)
 			g.storeRevision(first, 0)

@@ -54,7 +54,8 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		life, end := context.WithCancel(t.Context())
 		defer end()
 		b, began := &bench{}, time.Now()
-		b.runners = newRunners(life, func() replica.Instant { return time.Since(began) }, b, func(run func()) { go run() })
+		now := func() replica.Instant { return time.Since(began) }
+		b.runners = newRunners(life, now, b, func(run func()) { go run() })
 		test(t, b)
 	})
 }

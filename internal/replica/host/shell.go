@@ -10,7 +10,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// Network carries frames between nodes, as replica.Network says. Its methods never block, and are safe for concurrent use.
+// Network carries frames between nodes, as replica.Network says.
+// Its methods never block, and are safe for concurrent use.
 type Network interface {
 	// Queue takes ownership of a frame, which need not leave before the next Flush.
 	Queue(to topology.NodeID, lane replica.Lane, frame []byte)

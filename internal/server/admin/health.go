@@ -225,8 +225,9 @@ func gaugeProblems(g *apiv1.GroupHealth) (problems []string) {
 		problems = append(problems, fmt.Sprintf("%s is led by %s, which does not serve it yet", g.Name, g.Leader))
 	}
 	if g.Archive.GetSuspect() {
-		return append(problems, fmt.Sprintf("%s waits for the archive to show that its disks were not rolled back: %s; "+
-			"bring the store back, or see `rootfence node vouch --help`", g.Name, g.Archive.Failure))
+		return append(problems, fmt.Sprintf(
+			"%s waits for the archive to show that its disks were not rolled back: %s; "+
+				"bring the store back, or see `rootfence node vouch --help`", g.Name, g.Archive.Failure))
 	}
 	if g.Measured && g.Kind == topology.KindSink && !g.ViewCurrent {
 		problems = append(problems, fmt.Sprintf("%s has no current view of the authority, so it refuses effects",

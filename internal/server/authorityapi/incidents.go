@@ -121,7 +121,9 @@ func (a *Server) pageOfIncidents(
 
 // incidentsOfRoot returns those that cut the newest epochs of the root whose id is searched for, or that epoch.
 // It leaves out those that the search finds by their words.
-func (a *Server) incidentsOfRoot(ctx context.Context, r *apiv1.ListIncidentsRequest) (found []*apiv1.Incident, _ error) {
+func (a *Server) incidentsOfRoot(
+	ctx context.Context, r *apiv1.ListIncidentsRequest,
+) (found []*apiv1.Incident, _ error) {
 	const newestEpochs = 10
 	epochs := []*apiv1.RootEpoch{{Root: r.Contains}}
 	if at := strings.LastIndexByte(r.Contains, '/'); at > 0 {

@@ -71,7 +71,9 @@ func TestLists(t *testing.T) {
 }
 
 func FuzzWhatIsPrintedIsReadBack(f *testing.F) {
-	for _, odd := range []string{"a,b", "a,b=c", " a", "a=", `"`, `a,"b`, "'a", "*", "a\u202e", "a;", "[a]", "a!", `\`} {
+	for _, odd := range []string{
+		"a,b", "a,b=c", " a", "a=", `"`, `a,"b`, "'a", "*", "a\u202e", "a;", "[a]", "a!", `\`,
+	} {
 		f.Add(odd, "plain")
 		f.Add("plain", odd)
 		f.Add("zz"+odd, odd)

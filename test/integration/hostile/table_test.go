@@ -66,7 +66,9 @@ const (
 )
 
 var (
-	endings  = []ending{answered, failed, timedOut, cancelled, killed, restarted, misdirected, queued, failedInside, moved}
+	endings = []ending{
+		answered, failed, timedOut, cancelled, killed, restarted, misdirected, queued, failedInside, moved,
+	}
 	landings = []landing{before, after, never}
 	conducts = []conduct{waits, hangsUp, stalls, retries, twin}
 )

@@ -35,7 +35,8 @@ var installs = map[string]string{
 		go get "$module/guard/temporalguard@HEAD"
 		go run .`,
 	"python from git": `
-		"$3" -m pip install --quiet --no-index --no-build-isolation --target site "git+file://$1#subdirectory=sdk/python"
+		"$3" -m pip install --quiet --no-index --no-build-isolation --target site \
+			"git+file://$1#subdirectory=sdk/python"
 		PYTHONPATH=site "$3" -c "$(cat "$2/revoke.py.txt")"`,
 	"python from a wheel": `
 		"$3" -m build --no-isolation --wheel --outdir . "$1/sdk/python"

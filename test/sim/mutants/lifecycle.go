@@ -58,7 +58,9 @@ var lifecycleMutants = []mutant{
 		{blocks, "func (b *Blocks) index(", "func (*Blocks) Empty(state store.Reader) *Blocks {\n" +
 			"	return &Blocks{Table: store.NewTable[pb.BlockRecord](state, 'B', 0)}\n}\n\nfunc (b *Blocks) index("},
 	}},
-	{"block-spares-next-epoch", []edit{{shard + "roots.go", "m.blocks.Check(a.Root, previous.Labels, m.version)", "nil"}}},
+	{"block-spares-next-epoch", []edit{
+		{shard + "roots.go", "m.blocks.Check(a.Root, previous.Labels, m.version)", "nil"},
+	}},
 	{"late-copy-of-block", []edit{
 		{blocks, "stored.GetRevision() >= block.Revision", "stored == block"},
 	}},
