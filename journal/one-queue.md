@@ -40,7 +40,7 @@ The files that held these mechanisms lost 443 lines and gained 288.
 
 ## What is left
 
-On 32 quiet cores, [two of the four floods and both overloads miss their goals](../docs/performance.md#mass-revokes-floods-and-overloads). `flood-five` and the overload of two services ran before the front's pause.
+On 32 quiet cores, [two of the four floods and both overloads missed their goals](../bench/results/version-3.csv). `flood-five` and the overload of two services ran before the front's pause.
 In the draws that fail, most refusals come from the client's own bound on memory. So a backlog still stands in front of the queue when the machine is full.
 
 ## Wrong guesses
