@@ -27,7 +27,11 @@ func aScopedCarrier(s *shift) {
 	spawn(scoped, "slip", "tool:read_a,tool:read_b").ends(1, "comma")
 	// An unset variable must not give a carrier with no scope.
 	spawn(scoped, "unset", "").ends(1, "pattern")
-	_, err := s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{Token: scoped, Key: "k"})
+	// A slow node can leave an attempt unanswered, and the client then cannot vouch for the refusal of the next.
+	err := error(reason.OutcomeUnknown.Errorf("not yet sent"))
+	for reason.Of(err) == reason.OutcomeUnknown {
+		_, err = s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{Token: scoped, Key: "k"})
+	}
 	s.want(err, reason.Forbidden)
 	s.run("revoke", scoped, "--reason", "it leaked", "--yes").ends(0)
 }
