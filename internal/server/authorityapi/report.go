@@ -35,12 +35,20 @@ func (a *Server) GetStopReport(ctx context.Context, r *apiv1.GetStopReportReques
 	if len(r.Roots) == 0 {
 		return nil, reason.Invalid.Errorf("roots is empty; name the epochs to report on")
 	}
-	return a.StopReport(ctx, distinct(rootsOf(r.Roots)))
+	return a.StopReport(ctx, distinct(rootsOf(r.Roots)), 0)
 }
 
 // StopReport is GetStopReport for the node's own use, which needs no key.
-func (a *Server) StopReport(ctx context.Context, roots []ident.Root) (*apiv1.StopReport, error) {
+// It first gives revokes that long to be acknowledged, since only then are their survivors known.
+func (a *Server) StopReport(ctx context.Context, roots []ident.Root, wait time.Duration) (*apiv1.StopReport, error) {
+	until := time.Now().Add(wait)
 	states, err := a.look(ctx, roots)
+	if err == nil && wait > 0 {
+		err = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
+			a.follow(ctx, c, states, until)
+			return nil
+		})
+	}
 	if err == nil {
 		err = a.askSuspended(ctx, states)
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -124,8 +125,8 @@ func (f *Front) Run(ctx context.Context) {
 }
 
 // StopReport says what has stopped under the epochs, and what still acts. It needs an authority node.
-func (f *Front) StopReport(ctx context.Context, roots []ident.Root) (*apiv1.StopReport, error) {
-	return f.authority.StopReport(ctx, roots)
+func (f *Front) StopReport(ctx context.Context, roots []ident.Root, wait time.Duration) (*apiv1.StopReport, error) {
+	return f.authority.StopReport(ctx, roots, wait)
 }
 
 // KeepSignatures has every final certificate's signature stored. On an authority node it runs until ctx ends.

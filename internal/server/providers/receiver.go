@@ -41,7 +41,8 @@ type Config struct {
 	Self   topology.NodeID
 	Cache  *control.Cache
 	// StopReport says what has stopped under the epochs, and what still acts.
-	StopReport func(context.Context, []ident.Root) (*apiv1.StopReport, error)
+	// It waits that long for them to be acknowledged.
+	StopReport func(context.Context, []ident.Root, time.Duration) (*apiv1.StopReport, error)
 	// Dir has the node's node.json.
 	Dir string
 	Log *slog.Logger

@@ -24,6 +24,8 @@ const (
 	missAction, stopAction = "signal-missed", "signal-revoked"
 	// reportTimeout is how long a report may delay the answer to a provider, and maxReport bounds its text.
 	reportTimeout, maxReport = 2 * time.Second, 4096
+	// reportWait is how long it waits for pending revokes. That is short, since a poll's next events wait too.
+	reportWait = 250 * time.Millisecond
 	// missShown is how long `rootfence status` names a miss, unless the provider's settings change.
 	missShown = time.Hour
 	// Whoever gets signals from the same keys can send them here, so a node records only so many.
@@ -59,7 +61,7 @@ func (r *Receiver) recordStop(ctx context.Context, p *apiv1.Provider, s *signal,
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	report, err := r.config.StopReport(ctx, cut)
+	report, err := r.config.StopReport(ctx, cut, reportWait)
 	if err == nil {
 		text := strings.Join(append([]string{s.name() + ": " + report.Summary}, report.Findings...), "; ")
 		err = r.record(ctx, p, stopAction, strings.ToValidUTF8(text[:min(len(text), maxReport)], ""))
