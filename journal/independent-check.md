@@ -153,7 +153,7 @@ Nine more checks came with version 3, and the stories got more to do.
 | Roots leave the nodes after 1 s, and each story that has ended is visited again | Replays, certificates and exports are then asked for before, during and after the move, under faults |
 | The store goes down, is unmounted, and loses or damages a third of its objects for seconds | The nodes reach it through a link, so no fault needs the product's help |
 | The vault's settlements carry an answer | A replay that lacks it has come from the archive. That counts such replays from outside, and is allowed only once all of the carrier's roots are cut |
-| The last loss of power comes with the store down, and one story is played before it is back | Nothing that is live may wait for the store |
+| With the store down, each node loses power in turn, and one story is played before it is back | Nothing that is live may wait for the store, as long as one member has stayed up |
 | Each root gets one more epoch at the end, and another after a restore | A draft that was dropped but kept its writes leaves the ledger right. Only the service's next count shows it |
 | Every tier's second fault is a growth, with a founder killed or rolled back to before it | A colocated cluster has too few faults to draw one |
 | A webhook counts as an acknowledgement | It is often the first that anyone hears, so P1 is held to its time |
@@ -212,8 +212,8 @@ Nine more checks came with version 4, and 37 more faults are planted in true rec
 | A webhook's backlog (42) | The receiver refuses everything from half-time until 10 s after the last fault, through restarts and checkpoints |
 | No panic or race (54) | Every log is searched. Before, a node that panicked just before a fault killed it went unnoticed |
 
-Two parts of the check were out of date. Its last loss of power came with the store down, which must now stop all effects. So the store is up for that,
-and goes down for a loss of power on each node in turn, after which a story must still run. And it read a job's token from River's table, where it is now sealed. It opens it as a worker does.
+Two parts of the check were out of date. It played a story after a loss of all power with the store down, which must now stop all effects.
+And it read a job's token from River's table, where it is now sealed. [The second reading](#a-second-reading-of-the-checks-own-changes) has what took their place.
 
 ### What it found
 
@@ -225,8 +225,8 @@ It now says `OUTCOME_UNKNOWN`.
 It sealed an empty batch at once, a moment before another group stopped its nodes, and the newest disks lacked that batch. A cleared group now waits its idle period first.
 I did not remove empty batches: they are what shows that a partition has forgotten permits.
 
-**That fault is narrowed, and not closed.** A group whose backup lacks no batch runs on if its nodes do, and its newer disks are then refused. This needs a backup that is about 5 s old or less,
-and it stops nodes rather than act wrongly. Keep that group's old disks, or restore. The scene had an idle service, which in the isolated layout would have demanded the opposite, so I took that out.
+That only narrowed the fault, and I took the idle service out of the scene, which hid the rest. An idle group now
+[holds its batches back](rollback-without-the-store.md#a-group-that-has-lost-nothing) until every group is cleared, and the service is in the scene again.
 
 My own wrong guess was a `Resume` by label without a request id, which is rightly refused.
 
@@ -249,7 +249,7 @@ On 20 cores that other work kept at a load average of 70 to 600, at 10,000 to 30
 
 With three at once, all the clusters stood still together for a minute. The check's own process carries their peers' traffic, and had grown to 9 GB on a starved machine,
 so I blame that, without proof. Two run at once again. With the race detector, 16 stories of agents used up the check's files, and 24 stories of clients needed over
-six minutes at a load of 230. So a rate below 9,600 now has fewer of the first, and one below 4,800 fewer of the second.
+six minutes at a load of 230. So such runs ask for fewer, with `-stories`.
 
 ### Fault tests that their code's authors had changed
 
@@ -268,7 +268,7 @@ Each was compared with its version at 6d30ab2. Three had lost something, which w
 | The simulator's `Round` makes one step in four wait | Stricter: it only adds delays, and draws no random number |
 | The simulator's clean stop says farewell, and may leave a backup | As strict. It draws other random numbers, so each seed is another history, with the same limits |
 | The simulator's restores, its store and its rolled-back disks | Stricter: eight losses a run where there was one, and state must equal rows. A restore may be refused only before the first point, or after the store has lost or garbled something. A batch may be replaced only by itself under another key |
-| The rollback scripts put the archive back with the newest disks | As strict as at 6d30ab2, which did so too. But it was put in after a script had failed, and it hides the open fault above |
+| The rollback scripts put the archive back with the newest disks | As strict as at 6d30ab2, which did so too. But it was put in after a script had failed, and hid the fault above. It went with the fix |
 | The upgrade test asks again after `OUTCOME_UNKNOWN`, or a permit that may not proceed yet | As strict in its final answers. Both are allowed after a change of leader |
 | The simulator's spy ignores a crashed process that is about to lead | As strict: nothing that such a process does leaves it |
 | The ledger's cache tests allow a quarter of the roots, not an eighth, and add 180 roots, not 80 | A root is now smaller. The limits in bytes stand |
@@ -280,11 +280,66 @@ Each was compared with its version at 6d30ab2. Three had lost something, which w
 | The tests of version 2's peers, of `feedpace` and of the forecast are gone | They left with their code. Version 2's data still opens in `test/upgrade`, and an upgrade from it is now tested with all nodes at once. The stragglers' and the quiet event's tests moved whole |
 | The drill's checker skips a proxied effect's digest and root | New traffic only. This check compares the proxy's digest |
 
+## A second reading of the check's own changes
+
+A model that had written neither the product nor the check read these. Each had lost something.
+
+| change | what was lost | now |
+|---|---|---|
+| The last loss of power came with the store up | No cluster that had been through faults met a start without its store. Only the rollback scene did, with five effects | The store is down again. A root must be cut, and for 8 s no effect, spawn or revoke may succeed. With the store back, all three must, with no vouch. The loss of power in turn follows |
+| The check opens River's sealed token | Any refusal was passed over, and so was a token in the clear beside the sealed one | Only a key that may be retired excuses a refusal, and the job's row must not have the token |
+| A low `-rate` played fewer stories | Every run below 9,600 calls a second had fewer races than before, without saying so | `-rate` means what it did. The race detector's run in CI, which is new, says `-stories 10`, as many as it had |
+| The rollback scene had no idle service | The fault that it had found | It is back. The scene passed at its first try in each of the three layouts |
+
+A build whose `Suspicion` always says nil fails the first of these: a spawn succeeds. The new rules for River's token have no planted fault.
+
+The first change also had a race. A node is ready before its groups have asked the store, and the store went down again as soon as all were ready.
+The check now waits until every group has uploaded.
+
+The other fault tests that changed after e5d2468 are as strict, or stricter:
+
+| change | verdict |
+|---|---|
+| The rollback scripts leave the archive alone, and four scripts are new | Stricter |
+| One of those loses an open permit, where it first lost a spawn | Stricter. A batch notes a spawn, so that script caught no mutant |
+| The simulator judges a restore that lists a missing batch | Stricter, since it skipped those. State may exceed the rows only where an export was refused for such a batch, and never after a run's end |
+| The restore tests expect an export of a lost live root to exit 3 | As the design says. The counts of rows stand |
+| The S3 test wants `UNAVAILABLE` before the vouch, and restarts each node after it | Stricter |
+| A ledger that was searched keeps its index of pending rows | The assertion is reversed with the rule. A follower must still keep none |
+| The mailbox's rig stops its real timer; the authority's rig answers `GetGauges` | No assertion has changed |
+
+### The runs that had failed
+
+| run | cause |
+|---|---|
+| The race detector's first, with 3,840 violations | All are check 27, which counts each call that is open when time runs out. The five that it printed say that a node fell silent. The machine was out of memory, and the same scene has passed since |
+| Three clusters with adapters at once | Stories were still being begun at the limit, so the rotation's restarts had not ended. Two at once needed 249 s of their 340 at a load of up to 377. The nodes' logs are gone, so the slow step is unknown |
+| Isolated adapters at a load of 500, and a run with 1,731 violations at a load of 350 | Unknown: no output of either was found. A time-out alone gives such a count, as above, but that is a guess |
+
+The check has a limit of its own. Agents do not wait for their answers, and each call has its own connection, so slow nodes make the check run out of files.
+That happened briefly in the first run below, at a limit of 20,000. The same process carries the peers' traffic, so a longer shortage could stall a cluster and fail check 27. It is not fixed.
+
+### The last runs
+
+With `-rate 200000 -adapters 2 -faults 0 -effects 0`, on 20 of 32 cores, which other work shared. Each has the two scenes, two clusters with adapters, and three without, one in each layout.
+The rate is a ceiling: the check skips calls when it is late, and does not measure what it reached.
+
+| commit | seed, duration | load average | faults | requests through adapters | effects | time | result |
+|---|---|--:|--:|--:|--:|--:|---|
+| 55f3266 | 1, 40 s | 70 to 377 | 717 | 415,613 | 19,306,488 | 713 s | no violation |
+
 ## What it does not cover
+
+Each of P1 to P7 has checks, and so has each of the six promises beside them. These parts have none here:
 
 - A rolling upgrade, which `test/integration/rolling` has. Identity providers, observe mode, Temporal and an S3 store.
 - Suspension, growth and restores under the adapters. A restore while the store has faults, and that it loses at most 10 s.
-- The words of a stop report, and `--older-point`.
+- The words of a stop report, the parser of selectors, and `--older-point`.
+- A restore after a rotation of keys, or from an older release's archive. The settings that it prints, the exit status of `ledger export`, and a point's age in `status`.
+- A store that loses objects for good, and the sweep that follows. The check always puts them back.
+- A rollback of the control group alone, or of any one group. A block while the store has not answered.
+- The headers that choose a permit's tenant, and an owner's job header.
+- More than three machines, so a second trio. That roots take turns, and any speed.
 - The Python and TypeScript guards, vouching, and replacing a node under adapters.
 - Narrowed tokens, the limits, large or streamed bodies, `SignIndex`, and the lists of roots and carriers.
 - MCP clients with sessions, and that a sibling or a new epoch sends the same `Idempotency-Key`. A retry is checked.
