@@ -36,6 +36,18 @@ type Record struct {
 	From *Origin `json:"from,omitzero"`
 }
 
+// namesAnother tells another cluster's id from a damaged copy of this one's, which must stop no node.
+// The record has no checksum, but two random ids never agree in three quarters of their digits.
+func (r *Record) namesAnother(own string) bool {
+	differing := 0
+	for i := range min(len(own), len(r.Cluster)) {
+		if own[i] != r.Cluster[i] {
+			differing++
+		}
+	}
+	return len(own) != len(r.Cluster) || differing > len(own)/4
+}
+
 // Origin says what a restored generation began from. Its groups do not go by it, since it is not signed.
 type Origin struct {
 	Generation uint32 `json:"generation"`

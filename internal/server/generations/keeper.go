@@ -78,13 +78,17 @@ func (k *Keeper) survey(m *topology.Map) {
 	go func() {
 		defer close(answered)
 		k.checkSuccessor()
-		if r, err := k.folder.record(); err == nil && r.Cluster != m.Proto.ClusterId {
-			k.stop(errTaken(r))
-		}
+		k.checkOwner(m)
 	}()
 	select {
 	case <-answered:
 	case <-time.After(startPatience):
+	}
+}
+
+func (k *Keeper) checkOwner(m *topology.Map) {
+	if r, err := k.folder.record(); err == nil && r.namesAnother(m.Proto.ClusterId) {
+		k.stop(errTaken(r))
 	}
 }
 
@@ -177,8 +181,10 @@ func (c claimed) checkClaim() error {
 		return fmt.Errorf("%s %w", c.keeper.folder.name(recordFile), errUnclaimed)
 	case err != nil:
 		return err
-	case r.Cluster != c.keeper.node.Map.Proto.ClusterId:
+	case r.namesAnother(c.keeper.node.Map.Proto.ClusterId):
 		return errTaken(r)
+	case r.Cluster != c.keeper.node.Map.Proto.ClusterId:
+		return fmt.Errorf("%s: %w", c.keeper.folder.name(recordFile), archive.ErrDamaged)
 	}
 	return nil
 }

@@ -39,3 +39,18 @@ func TestAWriteBesideAnUnmountedArchiveFails(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnotherClustersRecordStopsANode(t *testing.T) {
+	m := &topology.Map{Proto: &apiv1.ClusterMap{ClusterId: "365951ab059116d5"}}
+	for recorded, stops := range map[string]bool{"365953ab059116d5": false, "90c4e1f27b3a86d0": true} {
+		store := must.Get(objectstore.Open(t.Context(), t.TempDir()))
+		keeper := &Keeper{node: &config.Node{Map: m}, folder: folder{store, 1}, stopped: make(chan error, 1)}
+		must.Do(t, keeper.folder.claim(&Record{Version: recordVersion, Cluster: recorded}))
+		if keeper.checkOwner(m); (len(keeper.stopped) > 0) != stops {
+			t.Errorf("%s: stopping is %v", recorded, !stops)
+		}
+		if (claimed{store, keeper}).Put("pack", []byte("rows")) == nil {
+			t.Errorf("%s: the node has written to a folder that may not be its own", recorded)
+		}
+	}
+}
