@@ -67,6 +67,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The scheduler, against its rivals](scheduler.md)
 - [Six machines with default settings](six-machines.md)
 - [Version 3 on separate machines](machines-version-3.md)
+- [Version 4 on separate machines](machines-version-4.md)
 - [The most effects a second, against PostgreSQL](throughput.md)
 - [Rows stay in Pebble, and segment files lost](ledger-storage.md)
 - [A ledger costs what it keeps in memory](ledger-memory.md)
