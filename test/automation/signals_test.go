@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -155,18 +156,26 @@ func TestInDoubtASignalStopsMore(t *testing.T) {
 
 func TestASignalsReportNamesWhatStillActs(t *testing.T) {
 	p := newProvider(t)
-	carrier := p.root("run", "owner", "alice@example.com")
 	p.root("other")
-	request := &apiv1.RebindRequest{Carriers: []string{carrier.Id}, ToRoot: "other", ToEpoch: 1}
-	_, err := p.Client.Rebind(p.Ctx, request)
-	p.Must(err)
-	p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
-	got := p.audited("signal-revoked")
-	// On a slow machine the revoke may still be pending, and the report then only counts the carrier.
-	want := regexp.MustCompile(`alice@example.com": (1 of 1 .*other/1|0 of 1 .*1 shared carrier that may go on)`)
-	if t.Log(got); len(got) != 1 || !want.MatchString(got[0]) {
-		t.Errorf("the audit log has %q", got)
+	named := regexp.MustCompile(`alice@example.com": 1 of 1 .*other/1`)
+	// On a slow machine a revoke may still be pending. Its report then counts the carrier, and another is tried.
+	counted := regexp.MustCompile(`alice@example.com": 0 of 1 .*1 shared carrier that may go on`)
+	const tries = 20
+	for try := range tries {
+		carrier := p.root(fmt.Sprint("run-", try), "owner", "alice@example.com")
+		request := &apiv1.RebindRequest{Carriers: []string{carrier.Id}, ToRoot: "other", ToEpoch: 1}
+		_, err := p.Client.Rebind(p.Ctx, request)
+		p.Must(err)
+		p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
+		got := p.audited("signal-revoked")
+		if len(got) == try+1 && slices.ContainsFunc(got, named.MatchString) {
+			return
+		}
+		if len(got) != try+1 || slices.ContainsFunc(got, func(line string) bool { return !counted.MatchString(line) }) {
+			t.Fatalf("the audit log has %q", got)
+		}
 	}
+	t.Errorf("none of %d reports named the root that the carrier goes on under", tries)
 }
 
 func TestASignalThatIsNotActedOnIsShown(t *testing.T) {
