@@ -172,7 +172,7 @@ func TestRevokesRaceTrafficWhileSinksFail(t *testing.T) {
 		}
 	}
 	writtenAtAck := map[*guardtest.Root]int{}
-	for _, node := range []string{"files-0", "files-1", "files-2"} {
+	for _, node := range []string{"sink-0", "sink-1", "sink-2"} {
 		for _, fault := range [][2]func(string) error{{r.Pause, r.Resume}, {r.Kill, r.Restart}} {
 			root, next := r.root(t), new(atomic.Int64)
 			for range agentsPerRoot {

@@ -72,7 +72,11 @@ type gateway struct {
 
 // startGateway starts a gateway to the file server.
 func (r *rig) startGateway(t *testing.T) *gateway {
-	const watched = `echo $$ >"$0/pid"; env >"$0/env"; exec "$@" < <(tee -a "$0/input")`
+	// The server reads tee's copy from descriptor 3. With another input than the gateway's, it would count as a helper.
+	const readCopy = `import net from "node:net";` +
+		`Object.defineProperty(process, "stdin", {value: new net.Socket({fd: 3, writable: false})})`
+	const watched = `echo $$ >"$0/pid"; env >"$0/env"; ` +
+		`exec node --import 'data:text/javascript,` + readCopy + `' "$@" 3< <(tee -a "$0/input")`
 	dir, server := t.TempDir(), filepath.Join(guides.Root(t), "examples/mcp/node_modules/.bin/mcp-server-filesystem")
 	g := r.runGateway(t, "--", "bash", "-c", watched, dir, server, r.files)
 	g.dir = dir
