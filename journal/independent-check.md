@@ -306,6 +306,7 @@ The other fault tests that changed after e5d2468 are as strict, or stricter:
 | The restore tests expect an export of a lost live root to exit 3 | As the design says. The counts of rows stand |
 | The S3 test wants `UNAVAILABLE` before the vouch, and restarts each node after it | Stricter |
 | A ledger that was searched keeps its index of pending rows | The assertion is reversed with the rule. A follower must still keep none |
+| A scoped carrier's commit is sent again after `OUTCOME_UNKNOWN` | As strict: it must still end as `FORBIDDEN` |
 | The mailbox's rig stops its real timer; the authority's rig answers `GetGauges` | No assertion has changed |
 
 ### The runs that had failed
@@ -327,6 +328,12 @@ The rate is a ceiling: the check skips calls when it is late, and does not measu
 | commit | seed, duration | load average | faults | requests through adapters | effects | time | result |
 |---|---|--:|--:|--:|--:|--:|---|
 | 55f3266 | 1, 40 s | 70 to 377 | 717 | 415,613 | 19,306,488 | 713 s | no violation |
+| 639a4e2, adapters only | 5, 40 s | 23 to 164 | 331 | 195,724 | 39,793 | 113 s | no violation |
+
+The second shows that the adapters' time follows the machine's load: each cluster took 111 s, and the check's samples showed about 5,000 open files.
+
+**One changed bit in the archive stopped a starting node** (checks 27 and 51, on 46c719e with seed 1, `-rate 20000 -stories 60`). The first run above had missed it.
+The bit was in the cluster's id in `generation.json`, which has no checksum, so the node took the archive for another cluster's. Since 08f2c6e it starts, and writes nothing until the record is whole.
 
 ## What it does not cover
 
