@@ -29,6 +29,7 @@ func TestRollbackScripts(t *testing.T) {
 		{"every disk is rolled back", three, everyDiskIsRolledBack(false)},
 		{"every disk is rolled back while the store is down", three, everyDiskIsRolledBack(true)},
 		{"the store comes back, and garbles what it reads", three, newestBatchIsUnreadable},
+		{"old disks take cuts, and the store then garbles what it reads", three, cutsBeforeAnUnreadableBatch},
 		{"an operator vouches for old disks", three, wrongVouch},
 		{"an operator vouches for old disks that have taken a cut", three, wrongVouchAfterACut},
 		{"a partition is rolled back while the store is down", three, partitionIsRolledBack},
@@ -162,6 +163,32 @@ func newestBatchIsUnreadable(w *world) {
 		w.keepPaying(carrier)
 		w.storeIsDown(false)
 		w.sleep(time.Second)
+	})
+}
+
+// An idle group seals nothing anyway, so this one has news. Its cuts go past the history, and are lost with the disk.
+func cutsBeforeAnUnreadableBatch(w *world) {
+	lost := w.rootIn(0)
+	others := make([]*history.Root, 12)
+	for i := range others {
+		others[i] = w.rootIn(0)
+	}
+	old := w.restartAll(nodes(6), nil)
+	w.archive(lost)
+	w.sleep(time.Second)
+	w.storeIsDown(true)
+	w.onOldDisks(nodes(6), old, func() {
+		for i, root := range others {
+			if i == len(others)-2 {
+				w.objects.fault = "damaged"
+			}
+			w.sleep(6 * time.Second)
+			cut := &pb.Cut{Roots: [][]byte{[]byte(root.ID)}, Actor: "operator", Reason: "leak", WaitMs: 200}
+			// The node stops, rightly, if it can read a batch after all.
+			if answer, err := call(w, w.shard(root.ID), cut); err == nil && answer.Revocations[0].Acknowledged {
+				history.Violate(history.P5, "an old disk has acknowledged the revoke of %s", root)
+			}
+		}
 	})
 }
 
