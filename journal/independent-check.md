@@ -296,7 +296,7 @@ A build whose `Suspicion` always says nil fails the first of these: a spawn succ
 The first change also had a race. A node is ready before its groups have asked the store, and the store went down again as soon as all were ready.
 The check now waits until every group has uploaded.
 
-The other fault tests that changed after e5d2468 are as strict, or stricter:
+These other tests changed after e5d2468:
 
 | change | verdict |
 |---|---|
@@ -307,6 +307,9 @@ The other fault tests that changed after e5d2468 are as strict, or stricter:
 | The S3 test wants `UNAVAILABLE` before the vouch, and restarts each node after it | Stricter |
 | A ledger that was searched keeps its index of pending rows | The assertion is reversed with the rule. A follower must still keep none |
 | A scoped carrier's commit is sent again after `OUTCOME_UNKNOWN` | As strict: it must still end as `FORBIDDEN` |
+| A provider's report may only count a rebound carrier, while its revoke is pending | **Weaker** at first, since no report had to name it. Now one of 20 must. A build without the report's wait could still pass by luck |
+| The MCP rig's server reads its spy's copy from another descriptor | No assertion has changed. Behind a pipe, the server had counted as a helper, which adds an effect and hides none |
+| The mutant of a block's late check compiles again | It removes the same rule |
 | The mailbox's rig stops its real timer; the authority's rig answers `GetGauges` | No assertion has changed |
 
 ### The runs that had failed
