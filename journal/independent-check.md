@@ -332,8 +332,10 @@ The rate is a ceiling: the check skips calls when it is late, and does not measu
 |---|---|--:|--:|--:|--:|--:|---|
 | 55f3266 | 1, 40 s | 70 to 377 | 717 | 415,613 | 19,306,488 | 713 s | no violation |
 | 639a4e2, adapters only | 5, 40 s | 23 to 164 | 331 | 195,724 | 39,793 | 113 s | no violation |
+| 7883fa2, after the last fix | 2, 30 s | 29 to 141 | 540 | 297,269 | 14,746,277 | 405 s | no violation |
 
 The second shows that the adapters' time follows the machine's load: each cluster took 111 s, and the check's samples showed about 5,000 open files.
+The third's shorter duration was chosen before it began, since the first had needed 12 minutes.
 
 **One changed bit in the archive stopped a starting node** (checks 27 and 51, on 46c719e with seed 1, `-rate 20000 -stories 60`). The first run above had missed it.
 The bit was in the cluster's id in `generation.json`, which has no checksum, so the node took the archive for another cluster's. Since 08f2c6e it starts, and writes nothing until the record is whole.
