@@ -48,6 +48,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [One set of handlers, two protocols, and batches on the hot paths](api-transport.md)
 - [The client, the front and the generator under load](hot-path.md)
 - [Drawn fleets on shared sinks: partitions, silence and what still fails](drawn-fleets-on-shared-sinks.md)
+- [Version 4's figures, against version 3](version-4-figures.md)
 - [Runtime settings for nodes that share a machine](runtime-settings.md)
 - [Where the storm's time goes](storm-latency.md)
 - [A revoke in two commits](two-commits.md)
