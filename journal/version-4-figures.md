@@ -49,4 +49,15 @@ Seeds 79001 to 79005 ran in order, at full length. 6d30ab2 has not run them, and
 `whole-fleet` acknowledged all its roots in 1.9 s and certified them in 4.8 s, with no failed effect and no change of leader. Live effects' p99 was 416 ms.
 Version 3 published 10.8 s and 12.0 s, with 2,251 failed effects; it was not run again. `sink-paused` and `sink-cut-off` met their limits.
 
-We did not run `many-clients`, `one-service`, `one-service-external`, `flood-five`, `four-times`, `overload-spawns`, the other seven draws, or the storm against 8b56d60.
+These are single runs, cut to a third of their length, with 30 to 50 carriers a root. None failed an effect or broke a promise, and up to 1.4 cores waited for the host.
+
+| workload | CPU, µs | acknowledgement p99 | certificate net p99 | live p99 | also |
+|---|--:|--:|--:|--:|---|
+| `one-service` | 26 | 17 | 21 | 81 | the busiest leader was 28% busy |
+| `one-service-external` | 46 | 36 | 39 | 96 | 55% busy |
+| `flood-five` | 32 | 17 | 20 | 19 | others' p99 was 1.3 times calm |
+| `overload-spawns` | 96 | 844 | 854 | 76 | refusals' p99 was 792, and 76% of the best rate was confirmed |
+| `many-clients` | 93 | 719 | 1,170 | 1,370 | the generator took 83 µs an effect, and was 451 ms late |
+
+`four-times` carried 550,000 to 600,000 effects a second, but our time limit ended it during its audit, so it has no result.
+We did not run the other seven draws, or the storm against 8b56d60.
