@@ -245,7 +245,7 @@ On 20 cores that other work kept at a load average of 70 to 600, at 10,000 to 30
 | ab23a4a | sinks, shared and restored; isolated | 57 | 1,551,069 | no violation |
 | the same | adapters, colocated, race detector | 126 | 4,460 | no violation or race; alone it is too thin for one count |
 | e5d2468 | adapters, three at once | | | out of time, and not audited |
-| e5d2468, and d5ccb55 with fewer stories | sinks, shared and restored, race detector, as in CI | 27 | 93,575 | no violation or race, in 7.4 and 3.6 minutes with the build |
+| e5d2468, and 17711cd, before its rebase with fewer stories | sinks, shared and restored, race detector, as in CI | 27 | 93,575 | no violation or race, in 7.4 and 3.6 minutes with the build |
 
 With three at once, all the clusters stood still together for a minute. The check's own process carries their peers' traffic, and had grown to 9 GB on a starved machine,
 so I blame that, without proof. Two run at once again. With the race detector, 16 stories of agents used up the check's files, and 24 stories of clients needed over
