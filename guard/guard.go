@@ -78,7 +78,8 @@ type Effect struct {
 	Read bool
 	// Distinct says that other carriers' calls with the same key and payload are other effects. By default they
 	// share Attempt.UpstreamKey, and Do returns IN_PROGRESS while one of them has no answer.
-	// It is implied if the Upstream is Keyless.
+	// It is implied if the Upstream is Keyless. It is off since a sibling's repeat would then act twice.
+	// Turn it on where equal calls are separate work, as jobs are. See journal/caveats.md.
 	Distinct bool
 }
 

@@ -88,6 +88,8 @@ type ServiceDescription struct {
 	// Listener gives the service a port of its own on each of its nodes.
 	Listener bool `json:"listener,omitzero"`
 	// Isolated gives it processes and keys of its own. So does a count of Nodes, or code that the program lacks.
+	// It is off since the storm then takes 63 µs an effect, not 44. Turn it on if another service's crash or leaked
+	// keys must not reach this one. See journal/shared-sinks.md and journal/version-4-figures.md.
 	Isolated   bool `json:"isolated,omitzero"`
 	Nodes      int  `json:"nodes,omitzero"`
 	Partitions int  `json:"partitions,omitzero"`
