@@ -13,13 +13,14 @@ const (
 	SecondVersion
 	ThirdVersion
 	FourthVersion
+	FifthVersion
 )
 
 const (
 	// LowestVersion is the oldest that this program serves at. A group with older data rises to it before it serves.
 	LowestVersion = ThirdVersion
 	// HighestVersion is the newest that this program knows.
-	HighestVersion = FourthVersion
+	HighestVersion = FifthVersion
 )
 
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.
