@@ -434,7 +434,9 @@ type StreamState struct {
 	// The store has lost something from before the end of this batch.
 	LackedThrough uint64 `protobuf:"varint,14,opt,name=lacked_through,json=lackedThrough,proto3" json:"lacked_through,omitempty"`
 	// The size at which a batch is full, if it is not the default.
-	BatchBytes    uint64 `protobuf:"varint,15,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
+	BatchBytes uint64 `protobuf:"varint,15,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
+	// The batches that a restore reads have the notes that version 5 has added.
+	HasFifthNotes bool `protobuf:"varint,16,opt,name=has_fifth_notes,json=hasFifthNotes,proto3" json:"has_fifth_notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +576,13 @@ func (x *StreamState) GetBatchBytes() uint64 {
 	return 0
 }
 
+func (x *StreamState) GetHasFifthNotes() bool {
+	if x != nil {
+		return x.HasFifthNotes
+	}
+	return false
+}
+
 // An entry of a shard's or a partition's log. Any field may be unset.
 type ArchiveEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -608,7 +617,9 @@ type ArchiveEntry struct {
 	// The sweep that ends leaves no need for the batches before it.
 	Whole bool `protobuf:"varint,17,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Goes with start. See StreamState.
-	BatchBytes    uint64 `protobuf:"varint,18,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
+	BatchBytes uint64 `protobuf:"varint,18,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
+	// From version 5, in place of recalled: an encoded RecallPiece.
+	RecallPiece   []byte `protobuf:"bytes,19,opt,name=recall_piece,json=recallPiece,proto3" json:"recall_piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +778,13 @@ func (x *ArchiveEntry) GetBatchBytes() uint64 {
 		return x.BatchBytes
 	}
 	return 0
+}
+
+func (x *ArchiveEntry) GetRecallPiece() []byte {
+	if x != nil {
+		return x.RecallPiece
+	}
+	return nil
 }
 
 type CopiedRows struct {
@@ -1034,7 +1052,9 @@ type ArchivedRows struct {
 	FirstBatch uint64 `protobuf:"varint,3,opt,name=first_batch,json=firstBatch,proto3" json:"first_batch,omitempty"`
 	LastBatch  uint64 `protobuf:"varint,4,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
 	// Set by a restore: the partition had fenced the root and closed its permits, so it never had later rows.
-	Drained       bool `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained bool `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Set by a restore: a row for each permit that was open, oldest first.
+	OpenPermits   []byte `protobuf:"bytes,6,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1122,13 @@ func (x *ArchivedRows) GetDrained() bool {
 		return x.Drained
 	}
 	return false
+}
+
+func (x *ArchivedRows) GetOpenPermits() []byte {
+	if x != nil {
+		return x.OpenPermits
+	}
+	return nil
 }
 
 // Says that an epoch had not ended, as far as the archive knows, when its cluster was lost.
@@ -1204,7 +1231,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04info\x18\x04 \x01(\v2 .rootfence.internal.v1.BatchInfoR\x04info\x12!\n" +
 	"\fnotes_sha256\x18\x05 \x01(\fR\vnotesSha256\x12\x1f\n" +
 	"\vrows_sha256\x18\x06 \x01(\fR\n" +
-	"rowsSha256\"\xda\x03\n" +
+	"rowsSha256\"\x82\x04\n" +
 	"\vStreamState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1227,7 +1254,8 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"whole_from\x18\r \x01(\x04R\twholeFrom\x12%\n" +
 	"\x0elacked_through\x18\x0e \x01(\x04R\rlackedThrough\x12\x1f\n" +
 	"\vbatch_bytes\x18\x0f \x01(\x04R\n" +
-	"batchBytes\"\xcd\x04\n" +
+	"batchBytes\x12&\n" +
+	"\x0fhas_fifth_notes\x18\x10 \x01(\bR\rhasFifthNotes\"\xf0\x04\n" +
 	"\fArchiveEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x12\n" +
@@ -1250,7 +1278,8 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x06copies\x18\x10 \x03(\v2!.rootfence.internal.v1.CopiedRowsR\x06copies\x12\x14\n" +
 	"\x05whole\x18\x11 \x01(\bR\x05whole\x12\x1f\n" +
 	"\vbatch_bytes\x18\x12 \x01(\x04R\n" +
-	"batchBytes\"Y\n" +
+	"batchBytes\x12!\n" +
+	"\frecall_piece\x18\x13 \x01(\fR\vrecallPiece\"Y\n" +
 	"\n" +
 	"CopiedRows\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x127\n" +
@@ -1269,7 +1298,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\vExtentIndex\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12!\n" +
 	"\fbucket_bytes\x18\x02 \x03(\rR\vbucketBytes\x12%\n" +
-	"\x0ebucket_digests\x18\x03 \x03(\fR\rbucketDigests\"\xb9\x01\n" +
+	"\x0ebucket_digests\x18\x03 \x03(\fR\rbucketDigests\"\xdc\x01\n" +
 	"\fArchivedRows\x12\x16\n" +
 	"\x06packed\x18\x01 \x01(\bR\x06packed\x127\n" +
 	"\aextents\x18\x02 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12\x1f\n" +
@@ -1277,7 +1306,8 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"firstBatch\x12\x1d\n" +
 	"\n" +
 	"last_batch\x18\x04 \x01(\x04R\tlastBatch\x12\x18\n" +
-	"\adrained\x18\x05 \x01(\bR\adrained\"f\n" +
+	"\adrained\x18\x05 \x01(\bR\adrained\x12!\n" +
+	"\fopen_permits\x18\x06 \x01(\fR\vopenPermits\"f\n" +
 	"\x04Loss\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +

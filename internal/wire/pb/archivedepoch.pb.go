@@ -153,6 +153,85 @@ func (x *NamedChild) GetChild() *Child {
 	return nil
 }
 
+// A part of an epoch that a shard needs again. Since version 5.
+type RecallPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// Counts from 0, which begins the recall anew.
+	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The next bytes of an ArchivedEpoch that has neither children nor a detail.
+	Part          []byte        `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	Children      []*NamedChild `protobuf:"bytes,4,rep,name=children,proto3" json:"children,omitempty"`
+	Last          bool          `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallPiece) Reset() {
+	*x = RecallPiece{}
+	mi := &file_rootfence_internal_v1_archivedepoch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallPiece) ProtoMessage() {}
+
+func (x *RecallPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archivedepoch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallPiece.ProtoReflect.Descriptor instead.
+func (*RecallPiece) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archivedepoch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecallPiece) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *RecallPiece) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RecallPiece) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *RecallPiece) GetChildren() []*NamedChild {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *RecallPiece) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 var File_rootfence_internal_v1_archivedepoch_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_archivedepoch_proto_rawDesc = "" +
@@ -167,7 +246,13 @@ const file_rootfence_internal_v1_archivedepoch_proto_rawDesc = "" +
 	"\n" +
 	"NamedChild\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
-	"\x05child\x18\x02 \x01(\v2\x1c.rootfence.internal.v1.ChildR\x05childB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x05child\x18\x02 \x01(\v2\x1c.rootfence.internal.v1.ChildR\x05child\"\xa0\x01\n" +
+	"\vRecallPiece\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\fR\x04part\x12=\n" +
+	"\bchildren\x18\x04 \x03(\v2!.rootfence.internal.v1.NamedChildR\bchildren\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04lastB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_archivedepoch_proto_rawDescOnce sync.Once
@@ -181,24 +266,26 @@ func file_rootfence_internal_v1_archivedepoch_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_archivedepoch_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_archivedepoch_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_rootfence_internal_v1_archivedepoch_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_rootfence_internal_v1_archivedepoch_proto_goTypes = []any{
 	(*ArchivedEpoch)(nil), // 0: rootfence.internal.v1.ArchivedEpoch
 	(*NamedChild)(nil),    // 1: rootfence.internal.v1.NamedChild
-	(*RootRecord)(nil),    // 2: rootfence.internal.v1.RootRecord
-	(*RootDetail)(nil),    // 3: rootfence.internal.v1.RootDetail
-	(*Child)(nil),         // 4: rootfence.internal.v1.Child
+	(*RecallPiece)(nil),   // 2: rootfence.internal.v1.RecallPiece
+	(*RootRecord)(nil),    // 3: rootfence.internal.v1.RootRecord
+	(*RootDetail)(nil),    // 4: rootfence.internal.v1.RootDetail
+	(*Child)(nil),         // 5: rootfence.internal.v1.Child
 }
 var file_rootfence_internal_v1_archivedepoch_proto_depIdxs = []int32{
-	2, // 0: rootfence.internal.v1.ArchivedEpoch.record:type_name -> rootfence.internal.v1.RootRecord
+	3, // 0: rootfence.internal.v1.ArchivedEpoch.record:type_name -> rootfence.internal.v1.RootRecord
 	1, // 1: rootfence.internal.v1.ArchivedEpoch.children:type_name -> rootfence.internal.v1.NamedChild
-	3, // 2: rootfence.internal.v1.ArchivedEpoch.detail:type_name -> rootfence.internal.v1.RootDetail
-	4, // 3: rootfence.internal.v1.NamedChild.child:type_name -> rootfence.internal.v1.Child
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: rootfence.internal.v1.ArchivedEpoch.detail:type_name -> rootfence.internal.v1.RootDetail
+	5, // 3: rootfence.internal.v1.NamedChild.child:type_name -> rootfence.internal.v1.Child
+	1, // 4: rootfence.internal.v1.RecallPiece.children:type_name -> rootfence.internal.v1.NamedChild
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_archivedepoch_proto_init() }
@@ -214,7 +301,7 @@ func file_rootfence_internal_v1_archivedepoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_archivedepoch_proto_rawDesc), len(file_rootfence_internal_v1_archivedepoch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

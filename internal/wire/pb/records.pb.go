@@ -50,6 +50,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Batch
 	//	*ShardEntry_Archive
 	//	*ShardEntry_FileOlderRoots
+	//	*ShardEntry_Refile
 	//	*ShardEntry_NameHolders
 	//	*ShardEntry_RenewRoot
 	//	*ShardEntry_Expire
@@ -274,6 +275,15 @@ func (x *ShardEntry) GetFileOlderRoots() *Empty {
 	return nil
 }
 
+func (x *ShardEntry) GetRefile() *Refile {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Refile); ok {
+			return x.Refile
+		}
+	}
+	return nil
+}
+
 func (x *ShardEntry) GetNameHolders() *NameHolders {
 	if x != nil {
 		if x, ok := x.Command.(*ShardEntry_NameHolders); ok {
@@ -418,6 +428,10 @@ type ShardEntry_FileOlderRoots struct {
 	FileOlderRoots *Empty `protobuf:"bytes,85,opt,name=file_older_roots,json=fileOlderRoots,proto3,oneof"`
 }
 
+type ShardEntry_Refile struct {
+	Refile *Refile `protobuf:"bytes,56,opt,name=refile,proto3,oneof"`
+}
+
 type ShardEntry_NameHolders struct {
 	NameHolders *NameHolders `protobuf:"bytes,86,opt,name=name_holders,json=nameHolders,proto3,oneof"`
 }
@@ -483,6 +497,8 @@ func (*ShardEntry_Batch) isShardEntry_Command() {}
 func (*ShardEntry_Archive) isShardEntry_Command() {}
 
 func (*ShardEntry_FileOlderRoots) isShardEntry_Command() {}
+
+func (*ShardEntry_Refile) isShardEntry_Command() {}
 
 func (*ShardEntry_NameHolders) isShardEntry_Command() {}
 
@@ -1230,6 +1246,8 @@ type RootRecord struct {
 	// The manifest, while it is recalled.
 	RecalledManifest []byte `protobuf:"bytes,58,opt,name=recalled_manifest,json=recalledManifest,proto3" json:"recalled_manifest,omitempty"`
 	Loss             *Loss  `protobuf:"bytes,59,opt,name=loss,proto3" json:"loss,omitempty"`
+	// In a tombstone: how many pieces of a recall have come.
+	RecalledPieces uint32 `protobuf:"varint,60,opt,name=recalled_pieces,json=recalledPieces,proto3" json:"recalled_pieces,omitempty"`
 	// It finished or expired, and no key has revoked it since.
 	Unattended    bool `protobuf:"varint,102,opt,name=unattended,proto3" json:"unattended,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1474,6 +1492,13 @@ func (x *RootRecord) GetLoss() *Loss {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *RootRecord) GetRecalledPieces() uint32 {
+	if x != nil {
+		return x.RecalledPieces
+	}
+	return 0
 }
 
 func (x *RootRecord) GetUnattended() bool {
@@ -1804,6 +1829,112 @@ func (x *Filing) GetDone() bool {
 	return false
 }
 
+// Files the final roots that the index of an earlier version lacks. Since version 5.
+type Refile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each record has only its labels and issuers.
+	Roots         []*RefiledRoot `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	Progress      *Filing        `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refile) Reset() {
+	*x = Refile{}
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refile) ProtoMessage() {}
+
+func (x *Refile) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refile.ProtoReflect.Descriptor instead.
+func (*Refile) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Refile) GetRoots() []*RefiledRoot {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+func (x *Refile) GetProgress() *Filing {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+type RefiledRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Record        *RootRecord            `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefiledRoot) Reset() {
+	*x = RefiledRoot{}
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefiledRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefiledRoot) ProtoMessage() {}
+
+func (x *RefiledRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefiledRoot.ProtoReflect.Descriptor instead.
+func (*RefiledRoot) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RefiledRoot) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *RefiledRoot) GetRecord() *RootRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 type Counter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Value         uint64                 `protobuf:"varint,1,opt,name=value,proto3" json:"value,omitempty"`
@@ -1813,7 +1944,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1956,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1969,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Counter) GetValue() uint64 {
@@ -1872,7 +2003,7 @@ type SinkRoot struct {
 
 func (x *SinkRoot) Reset() {
 	*x = SinkRoot{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2015,7 @@ func (x *SinkRoot) String() string {
 func (*SinkRoot) ProtoMessage() {}
 
 func (x *SinkRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2028,7 @@ func (x *SinkRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRoot.ProtoReflect.Descriptor instead.
 func (*SinkRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SinkRoot) GetFenceIndex() uint64 {
@@ -1974,7 +2105,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2117,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2130,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Grants) GetRoots() [][]byte {
@@ -2025,14 +2156,16 @@ type PartitionRecord struct {
 	Attempts       uint64          `protobuf:"varint,3,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Permits        []*PermitRecord `protobuf:"bytes,4,rep,name=permits,proto3" json:"permits,omitempty"`
 	// For each shard, the disk space that its fences may need.
-	ReserveBytes  map[uint32]uint64 `protobuf:"bytes,20,rep,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ReserveBytes map[uint32]uint64 `protobuf:"bytes,20,rep,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The archive's stream has a note of each open permit up to this attempt.
+	NotedAttempts uint64 `protobuf:"varint,55,opt,name=noted_attempts,json=notedAttempts,proto3" json:"noted_attempts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2177,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2190,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PartitionRecord) GetApplied() map[uint32]uint64 {
@@ -2095,6 +2228,13 @@ func (x *PartitionRecord) GetReserveBytes() map[uint32]uint64 {
 	return nil
 }
 
+func (x *PartitionRecord) GetNotedAttempts() uint64 {
+	if x != nil {
+		return x.NotedAttempts
+	}
+	return 0
+}
+
 type PermitRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -2110,7 +2250,7 @@ type PermitRecord struct {
 
 func (x *PermitRecord) Reset() {
 	*x = PermitRecord{}
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2262,7 @@ func (x *PermitRecord) String() string {
 func (*PermitRecord) ProtoMessage() {}
 
 func (x *PermitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_records_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2275,7 @@ func (x *PermitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitRecord.ProtoReflect.Descriptor instead.
 func (*PermitRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PermitRecord) GetAttempt() uint64 {
@@ -2177,7 +2317,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xaf\r\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xe8\r\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -2201,7 +2341,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
 	"\aarchive\x187 \x01(\v2#.rootfence.internal.v1.ArchiveEntryH\x00R\aarchive\x12H\n" +
-	"\x10file_older_roots\x18U \x01(\v2\x1c.rootfence.internal.v1.EmptyH\x00R\x0efileOlderRoots\x12G\n" +
+	"\x10file_older_roots\x18U \x01(\v2\x1c.rootfence.internal.v1.EmptyH\x00R\x0efileOlderRoots\x127\n" +
+	"\x06refile\x188 \x01(\v2\x1d.rootfence.internal.v1.RefileH\x00R\x06refile\x12G\n" +
 	"\fname_holders\x18V \x01(\v2\".rootfence.internal.v1.NameHoldersH\x00R\vnameHolders\x12A\n" +
 	"\n" +
 	"renew_root\x18d \x01(\v2 .rootfence.internal.v1.RenewRootH\x00R\trenewRoot\x127\n" +
@@ -2266,7 +2407,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\x90\v\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xb9\v\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2305,7 +2446,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x12archived_revisions\x188 \x01(\rR\x11archivedRevisions\x12>\n" +
 	"\tresidence\x189 \x01(\x0e2 .rootfence.internal.v1.ResidenceR\tresidence\x12+\n" +
 	"\x11recalled_manifest\x18: \x01(\fR\x10recalledManifest\x12/\n" +
-	"\x04loss\x18; \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x12\x1e\n" +
+	"\x04loss\x18; \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x12'\n" +
+	"\x0frecalled_pieces\x18< \x01(\rR\x0erecalledPieces\x12\x1e\n" +
 	"\n" +
 	"unattended\x18f \x01(\bR\n" +
 	"unattended\x1a9\n" +
@@ -2340,7 +2482,13 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"2\n" +
 	"\x06Filing\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x12\n" +
-	"\x04done\x18\x02 \x01(\bR\x04done\"\x1f\n" +
+	"\x04done\x18\x02 \x01(\bR\x04done\"}\n" +
+	"\x06Refile\x128\n" +
+	"\x05roots\x18\x01 \x03(\v2\".rootfence.internal.v1.RefiledRootR\x05roots\x129\n" +
+	"\bprogress\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.FilingR\bprogress\"\\\n" +
+	"\vRefiledRoot\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x129\n" +
+	"\x06record\x18\x02 \x01(\v2!.rootfence.internal.v1.RootRecordR\x06record\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xcc\x03\n" +
 	"\bSinkRoot\x12\x1f\n" +
@@ -2360,13 +2508,14 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xc0\x03\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xe7\x03\n" +
 	"\x0fPartitionRecord\x12M\n" +
 	"\aapplied\x18\x01 \x03(\v23.rootfence.internal.v1.PartitionRecord.AppliedEntryR\aapplied\x12'\n" +
 	"\x0fgranting_shards\x18\x02 \x03(\rR\x0egrantingShards\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\x04R\battempts\x12=\n" +
 	"\apermits\x18\x04 \x03(\v2#.rootfence.internal.v1.PermitRecordR\apermits\x12]\n" +
-	"\rreserve_bytes\x18\x14 \x03(\v28.rootfence.internal.v1.PartitionRecord.ReserveBytesEntryR\freserveBytes\x1a:\n" +
+	"\rreserve_bytes\x18\x14 \x03(\v28.rootfence.internal.v1.PartitionRecord.ReserveBytesEntryR\freserveBytes\x12%\n" +
+	"\x0enoted_attempts\x187 \x01(\x04R\rnotedAttempts\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
@@ -2392,7 +2541,7 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
 	(*Batch)(nil),             // 1: rootfence.internal.v1.Batch
@@ -2412,115 +2561,121 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Feed)(nil),              // 15: rootfence.internal.v1.Feed
 	(*Reserve)(nil),           // 16: rootfence.internal.v1.Reserve
 	(*Filing)(nil),            // 17: rootfence.internal.v1.Filing
-	(*Counter)(nil),           // 18: rootfence.internal.v1.Counter
-	(*SinkRoot)(nil),          // 19: rootfence.internal.v1.SinkRoot
-	(*Grants)(nil),            // 20: rootfence.internal.v1.Grants
-	(*PartitionRecord)(nil),   // 21: rootfence.internal.v1.PartitionRecord
-	(*PermitRecord)(nil),      // 22: rootfence.internal.v1.PermitRecord
-	nil,                       // 23: rootfence.internal.v1.Child.LayoutsEntry
-	nil,                       // 24: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 25: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 26: rootfence.internal.v1.RootRecord.LayoutsEntry
-	nil,                       // 27: rootfence.internal.v1.Reserve.FenceBytesEntry
-	nil,                       // 28: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 29: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	nil,                       // 30: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	(*Authorize)(nil),         // 31: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 32: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 33: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 34: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 35: rootfence.internal.v1.Pin
-	(*OutboxCommand)(nil),     // 36: rootfence.internal.v1.OutboxCommand
-	(*SignalDone)(nil),        // 37: rootfence.internal.v1.SignalDone
-	(*ClaimSignal)(nil),       // 38: rootfence.internal.v1.ClaimSignal
-	(*MarkObserved)(nil),      // 39: rootfence.internal.v1.MarkObserved
-	(*StoreRevisions)(nil),    // 40: rootfence.internal.v1.StoreRevisions
-	(*ArchiveEntry)(nil),      // 41: rootfence.internal.v1.ArchiveEntry
-	(*Empty)(nil),             // 42: rootfence.internal.v1.Empty
-	(*RenewRoot)(nil),         // 43: rootfence.internal.v1.RenewRoot
-	(*Expire)(nil),            // 44: rootfence.internal.v1.Expire
-	(*Finish)(nil),            // 45: rootfence.internal.v1.Finish
-	(*SetBlock)(nil),          // 46: rootfence.internal.v1.SetBlock
-	(*BlockRecord)(nil),       // 47: rootfence.internal.v1.BlockRecord
-	(*Suspend)(nil),           // 48: rootfence.internal.v1.Suspend
-	(*Resume)(nil),            // 49: rootfence.internal.v1.Resume
-	(*apiv1.CarrierSpec)(nil), // 50: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 51: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 52: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 53: rootfence.internal.v1.Adoption
-	(*SuspensionRecord)(nil),  // 54: rootfence.internal.v1.SuspensionRecord
-	(*CutRecord)(nil),         // 55: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 56: rootfence.internal.v1.Location
-	(Residence)(0),            // 57: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 58: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 59: rootfence.v1.Survivor
-	(*Release)(nil),           // 60: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 61: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 62: rootfence.internal.v1.Extent
+	(*Refile)(nil),            // 18: rootfence.internal.v1.Refile
+	(*RefiledRoot)(nil),       // 19: rootfence.internal.v1.RefiledRoot
+	(*Counter)(nil),           // 20: rootfence.internal.v1.Counter
+	(*SinkRoot)(nil),          // 21: rootfence.internal.v1.SinkRoot
+	(*Grants)(nil),            // 22: rootfence.internal.v1.Grants
+	(*PartitionRecord)(nil),   // 23: rootfence.internal.v1.PartitionRecord
+	(*PermitRecord)(nil),      // 24: rootfence.internal.v1.PermitRecord
+	nil,                       // 25: rootfence.internal.v1.Child.LayoutsEntry
+	nil,                       // 26: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 27: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 28: rootfence.internal.v1.RootRecord.LayoutsEntry
+	nil,                       // 29: rootfence.internal.v1.Reserve.FenceBytesEntry
+	nil,                       // 30: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 31: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	nil,                       // 32: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	(*Authorize)(nil),         // 33: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 34: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 35: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 36: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 37: rootfence.internal.v1.Pin
+	(*OutboxCommand)(nil),     // 38: rootfence.internal.v1.OutboxCommand
+	(*SignalDone)(nil),        // 39: rootfence.internal.v1.SignalDone
+	(*ClaimSignal)(nil),       // 40: rootfence.internal.v1.ClaimSignal
+	(*MarkObserved)(nil),      // 41: rootfence.internal.v1.MarkObserved
+	(*StoreRevisions)(nil),    // 42: rootfence.internal.v1.StoreRevisions
+	(*ArchiveEntry)(nil),      // 43: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 44: rootfence.internal.v1.Empty
+	(*RenewRoot)(nil),         // 45: rootfence.internal.v1.RenewRoot
+	(*Expire)(nil),            // 46: rootfence.internal.v1.Expire
+	(*Finish)(nil),            // 47: rootfence.internal.v1.Finish
+	(*SetBlock)(nil),          // 48: rootfence.internal.v1.SetBlock
+	(*BlockRecord)(nil),       // 49: rootfence.internal.v1.BlockRecord
+	(*Suspend)(nil),           // 50: rootfence.internal.v1.Suspend
+	(*Resume)(nil),            // 51: rootfence.internal.v1.Resume
+	(*apiv1.CarrierSpec)(nil), // 52: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 53: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 54: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 55: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 56: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 57: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 58: rootfence.internal.v1.Location
+	(Residence)(0),            // 59: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 60: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 61: rootfence.v1.Survivor
+	(*Release)(nil),           // 62: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 63: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 64: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	31, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	33, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
 	4,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
 	6,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	32, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	34, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
 	8,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	33, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	34, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	35, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	36, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
 	10, // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	35, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	36, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
-	37, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
-	38, // 12: rootfence.internal.v1.ShardEntry.claim_signal:type_name -> rootfence.internal.v1.ClaimSignal
-	39, // 13: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
-	40, // 14: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	37, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	38, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
+	39, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
+	40, // 12: rootfence.internal.v1.ShardEntry.claim_signal:type_name -> rootfence.internal.v1.ClaimSignal
+	41, // 13: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
+	42, // 14: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
 	1,  // 15: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	41, // 16: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
-	42, // 17: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	9,  // 18: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	43, // 19: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
-	44, // 20: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
-	45, // 21: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
-	46, // 22: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
-	47, // 23: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
-	48, // 24: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
-	49, // 25: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
-	0,  // 26: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 27: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 28: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 29: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	50, // 30: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	23, // 31: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	51, // 32: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	52, // 33: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	24, // 34: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 35: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	25, // 36: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	53, // 37: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 38: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	26, // 39: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	54, // 40: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
-	55, // 41: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 42: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	56, // 43: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	57, // 44: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	58, // 45: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	59, // 46: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	52, // 47: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	60, // 48: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	61, // 49: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	27, // 50: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	28, // 51: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	62, // 52: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	29, // 53: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	22, // 54: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	30, // 55: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	20, // 56: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	43, // 16: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	44, // 17: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	18, // 18: rootfence.internal.v1.ShardEntry.refile:type_name -> rootfence.internal.v1.Refile
+	9,  // 19: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	45, // 20: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
+	46, // 21: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
+	47, // 22: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
+	48, // 23: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
+	49, // 24: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
+	50, // 25: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
+	51, // 26: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
+	0,  // 27: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 28: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 29: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 30: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	52, // 31: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	25, // 32: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	53, // 33: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	54, // 34: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	26, // 35: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 36: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	27, // 37: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	55, // 38: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 39: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	28, // 40: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	56, // 41: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	57, // 42: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 43: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	58, // 44: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	59, // 45: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	60, // 46: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	61, // 47: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	54, // 48: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	62, // 49: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	63, // 50: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	29, // 51: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	19, // 52: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	17, // 53: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	12, // 54: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	30, // 55: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	64, // 56: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	31, // 57: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	24, // 58: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	32, // 59: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	22, // 60: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2554,6 +2709,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Batch)(nil),
 		(*ShardEntry_Archive)(nil),
 		(*ShardEntry_FileOlderRoots)(nil),
+		(*ShardEntry_Refile)(nil),
 		(*ShardEntry_NameHolders)(nil),
 		(*ShardEntry_RenewRoot)(nil),
 		(*ShardEntry_Expire)(nil),
@@ -2569,7 +2725,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

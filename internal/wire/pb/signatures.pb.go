@@ -579,6 +579,88 @@ func (x *Unsigned) GetKeyId() string {
 	return ""
 }
 
+// Asks for a few final epochs with an outcome that is unknown, whose partitions may have amendments. Each is named
+// again and again, in turn, while it has one. It is no linearizable read. Reply: AmendablePage.
+type ListAmendable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAmendable) Reset() {
+	*x = ListAmendable{}
+	mi := &file_rootfence_internal_v1_signatures_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAmendable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAmendable) ProtoMessage() {}
+
+func (x *ListAmendable) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_signatures_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAmendable.ProtoReflect.Descriptor instead.
+func (*ListAmendable) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_signatures_proto_rawDescGZIP(), []int{10}
+}
+
+type AmendablePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roots         [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendablePage) Reset() {
+	*x = AmendablePage{}
+	mi := &file_rootfence_internal_v1_signatures_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendablePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendablePage) ProtoMessage() {}
+
+func (x *AmendablePage) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_signatures_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendablePage.ProtoReflect.Descriptor instead.
+func (*AmendablePage) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_signatures_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AmendablePage) GetRoots() [][]byte {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
 // A shard's one record about its unsigned certificates.
 type SigningRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -593,7 +675,7 @@ type SigningRecord struct {
 
 func (x *SigningRecord) Reset() {
 	*x = SigningRecord{}
-	mi := &file_rootfence_internal_v1_signatures_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_signatures_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +687,7 @@ func (x *SigningRecord) String() string {
 func (*SigningRecord) ProtoMessage() {}
 
 func (x *SigningRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signatures_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_signatures_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +700,7 @@ func (x *SigningRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningRecord.ProtoReflect.Descriptor instead.
 func (*SigningRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signatures_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_signatures_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SigningRecord) GetUnsigned() map[string]uint64 {
@@ -682,7 +764,10 @@ const file_rootfence_internal_v1_signatures_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"5\n" +
 	"\bUnsigned\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x15\n" +
-	"\x06key_id\x18\x02 \x01(\tR\x05keyId\"\xd5\x01\n" +
+	"\x06key_id\x18\x02 \x01(\tR\x05keyId\"\x0f\n" +
+	"\rListAmendable\"%\n" +
+	"\rAmendablePage\x12\x14\n" +
+	"\x05roots\x18\x01 \x03(\fR\x05roots\"\xd5\x01\n" +
 	"\rSigningRecord\x12N\n" +
 	"\bunsigned\x18\x01 \x03(\v22.rootfence.internal.v1.SigningRecord.UnsignedEntryR\bunsigned\x12\x1d\n" +
 	"\n" +
@@ -704,7 +789,7 @@ func file_rootfence_internal_v1_signatures_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_signatures_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_signatures_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_rootfence_internal_v1_signatures_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_rootfence_internal_v1_signatures_proto_goTypes = []any{
 	(*UnknownOutcomes)(nil),     // 0: rootfence.internal.v1.UnknownOutcomes
 	(*GetAmendments)(nil),       // 1: rootfence.internal.v1.GetAmendments
@@ -716,19 +801,21 @@ var file_rootfence_internal_v1_signatures_proto_goTypes = []any{
 	(*ListUnsigned)(nil),        // 7: rootfence.internal.v1.ListUnsigned
 	(*UnsignedPage)(nil),        // 8: rootfence.internal.v1.UnsignedPage
 	(*Unsigned)(nil),            // 9: rootfence.internal.v1.Unsigned
-	(*SigningRecord)(nil),       // 10: rootfence.internal.v1.SigningRecord
-	nil,                         // 11: rootfence.internal.v1.SigningRecord.UnsignedEntry
-	(*leafv1.SignedLeaf)(nil),   // 12: rootfence.leaf.v1.SignedLeaf
+	(*ListAmendable)(nil),       // 10: rootfence.internal.v1.ListAmendable
+	(*AmendablePage)(nil),       // 11: rootfence.internal.v1.AmendablePage
+	(*SigningRecord)(nil),       // 12: rootfence.internal.v1.SigningRecord
+	nil,                         // 13: rootfence.internal.v1.SigningRecord.UnsignedEntry
+	(*leafv1.SignedLeaf)(nil),   // 14: rootfence.leaf.v1.SignedLeaf
 }
 var file_rootfence_internal_v1_signatures_proto_depIdxs = []int32{
-	12, // 0: rootfence.internal.v1.PartitionAmendments.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	14, // 0: rootfence.internal.v1.PartitionAmendments.signed:type_name -> rootfence.leaf.v1.SignedLeaf
 	0,  // 1: rootfence.internal.v1.PartitionAmendments.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
 	2,  // 2: rootfence.internal.v1.Revision.amendments:type_name -> rootfence.internal.v1.PartitionAmendments
 	3,  // 3: rootfence.internal.v1.Revisions.revisions:type_name -> rootfence.internal.v1.Revision
 	6,  // 4: rootfence.internal.v1.StoreRevisions.revisions:type_name -> rootfence.internal.v1.RootRevision
 	3,  // 5: rootfence.internal.v1.RootRevision.revision:type_name -> rootfence.internal.v1.Revision
 	9,  // 6: rootfence.internal.v1.UnsignedPage.certificates:type_name -> rootfence.internal.v1.Unsigned
-	11, // 7: rootfence.internal.v1.SigningRecord.unsigned:type_name -> rootfence.internal.v1.SigningRecord.UnsignedEntry
+	13, // 7: rootfence.internal.v1.SigningRecord.unsigned:type_name -> rootfence.internal.v1.SigningRecord.UnsignedEntry
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -747,7 +834,7 @@ func file_rootfence_internal_v1_signatures_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_signatures_proto_rawDesc), len(file_rootfence_internal_v1_signatures_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
