@@ -119,7 +119,8 @@ func (c *call) verdict(err error) error {
 		return e
 	}
 	switch e.Reason {
-	case reason.Revoked, reason.KeyReused, reason.Pending, reason.Forced, reason.OutcomeUnknown, reason.InProgress:
+	case reason.Revoked, reason.KeyReused, reason.Pending, reason.Forced, reason.Overruled,
+		reason.OutcomeUnknown, reason.InProgress:
 		return e
 	}
 	if !c.uncertain {

@@ -37,6 +37,9 @@ const (
 	Pending Reason = "PENDING"
 	// Forced means fenced and certified, but an operator abandoned a permit, or a restore ended the epoch.
 	Forced Reason = "FORCED"
+	// Overruled means that a Suspend or a Resume has taken effect, and that another call
+	// keeps some of its epochs from the state that it asked for.
+	Overruled Reason = "OVERRULED"
 	// KeyReused means the same key with another payload.
 	KeyReused Reason = "KEY_REUSED"
 	// AnswerUnavailable comes from a guard or a proxy: the upstream answered, and that answer cannot be given.
@@ -69,7 +72,7 @@ func (r Reason) Errorf(format string, args ...any) *Error {
 type Error struct {
 	Reason  Reason
 	Message string
-	// Revocations has, with Pending and Forced, every epoch that the revoke covers.
+	// Revocations has, with Pending, Forced and Overruled, every epoch that the call covers.
 	Revocations []*commonv1.Revocation
 	// Rebound has the carriers that a failed Rebind did rebind.
 	Rebound []string

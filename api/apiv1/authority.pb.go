@@ -1918,7 +1918,9 @@ type ListRootsRequest struct {
 	// Only the roots of the shard with this name, so that one that is down hides no other's. From cluster version 3.
 	Shard string `protobuf:"bytes,45,opt,name=shard,proto3" json:"shard,omitempty"`
 	// In place of the roots that have the labels, those that nearly have them, as after a slip in typing.
-	Similar       bool `protobuf:"varint,260,opt,name=similar,proto3" json:"similar,omitempty"`
+	Similar bool `protobuf:"varint,260,opt,name=similar,proto3" json:"similar,omitempty"`
+	// Only the roots that this key may revoke, if it is limited to some issuers' roots and may read more.
+	Revocable     bool `protobuf:"varint,261,opt,name=revocable,proto3" json:"revocable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2016,10 +2018,20 @@ func (x *ListRootsRequest) GetSimilar() bool {
 	return false
 }
 
+func (x *ListRootsRequest) GetRevocable() bool {
+	if x != nil {
+		return x.Revocable
+	}
+	return false
+}
+
 type ListRootsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Roots         []*Root                `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// With revocable: how many matching roots this page leaves out because only the archive knows whose they are,
+	// and it cannot be read.
+	Undecided     uint32 `protobuf:"varint,3,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2066,6 +2078,13 @@ func (x *ListRootsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListRootsResponse) GetUndecided() uint32 {
+	if x != nil {
+		return x.Undecided
+	}
+	return 0
 }
 
 type Carrier struct {
@@ -2347,7 +2366,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"incidentId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x03\n" +
 	"\x10ListRootsRequest\x12B\n" +
 	"\x06labels\x18\x01 \x03(\v2*.rootfence.v1.ListRootsRequest.LabelsEntryR\x06labels\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1a\n" +
@@ -2359,13 +2378,15 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\vignore_case\x18\a \x01(\bR\n" +
 	"ignoreCase\x12\x14\n" +
 	"\x05shard\x18- \x01(\tR\x05shard\x12\x19\n" +
-	"\asimilar\x18\x84\x02 \x01(\bR\asimilar\x1a9\n" +
+	"\asimilar\x18\x84\x02 \x01(\bR\asimilar\x12\x1d\n" +
+	"\trevocable\x18\x85\x02 \x01(\bR\trevocable\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"e\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x01\n" +
 	"\x11ListRootsResponse\x12(\n" +
 	"\x05roots\x18\x01 \x03(\v2\x12.rootfence.v1.RootR\x05roots\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8d\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1c\n" +
+	"\tundecided\x18\x03 \x01(\rR\tundecided\"\x8d\x01\n" +
 	"\aCarrier\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -919,7 +919,9 @@ type SharedCarrier struct {
 	// The epochs that have not let go of it, oldest first. It acts while any of them is "live".
 	Holders []*Holder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
 	// The one of those under which it can do the most. It is absent if all are revoked.
-	Keeper        *Holder `protobuf:"bytes,5,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Keeper *Holder `protobuf:"bytes,5,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// An operator has abandoned one of its permits, under some root, so that call may still land.
+	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,12 +991,24 @@ func (x *SharedCarrier) GetKeeper() *Holder {
 	return nil
 }
 
+func (x *SharedCarrier) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in Revocation, or "suspended", or "unknown" if its shard did not answer.
-	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// Under one that is "cut", "fenced" or "unconfirmed", a call of the carrier may still land.
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// It is suspended, but that is not known to have taken hold, so a call of the carrier may still land.
+	Suspending bool `protobuf:"varint,4,opt,name=suspending,proto3" json:"suspending,omitempty"`
+	// What its revoke or suspension waits for. The permits of other carriers are left out.
+	WaitingOn     []*commonv1.Wait `protobuf:"bytes,5,rep,name=waiting_on,json=waitingOn,proto3" json:"waiting_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1062,20 @@ func (x *Holder) GetState() string {
 		return x.State
 	}
 	return ""
+}
+
+func (x *Holder) GetSuspending() bool {
+	if x != nil {
+		return x.Suspending
+	}
+	return false
+}
+
+func (x *Holder) GetWaitingOn() []*commonv1.Wait {
+	if x != nil {
+		return x.WaitingOn
+	}
+	return nil
 }
 
 // Something that an operator can do. Words in capitals are theirs to fill in.
@@ -1266,17 +1294,23 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\tR\asummary\x12\x1a\n" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12*\n" +
-	"\x04next\x18\x06 \x03(\v2\x16.rootfence.v1.NextStepR\x04next\"\xc7\x01\n" +
+	"\x04next\x18\x06 \x03(\v2\x16.rootfence.v1.NextStepR\x04next\"\xe5\x01\n" +
 	"\rSharedCarrier\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x124\n" +
 	"\tlisted_by\x18\x03 \x03(\v2\x17.rootfence.v1.RootEpochR\blistedBy\x12.\n" +
 	"\aholders\x18\x04 \x03(\v2\x14.rootfence.v1.HolderR\aholders\x12,\n" +
-	"\x06keeper\x18\x05 \x01(\v2\x14.rootfence.v1.HolderR\x06keeper\"H\n" +
+	"\x06keeper\x18\x05 \x01(\v2\x14.rootfence.v1.HolderR\x06keeper\x12\x1c\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\x9b\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\tR\x05state\"@\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1e\n" +
+	"\n" +
+	"suspending\x18\x04 \x01(\bR\n" +
+	"suspending\x121\n" +
+	"\n" +
+	"waiting_on\x18\x05 \x03(\v2\x12.rootfence.v1.WaitR\twaitingOn\"@\n" +
 	"\bNextStep\x12\x18\n" +
 	"\apurpose\x18\x01 \x01(\tR\apurpose\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\tR\bcommands\"(\n" +
@@ -1322,6 +1356,7 @@ var file_rootfence_v1_oversight_proto_goTypes = []any{
 	nil,                           // 17: rootfence.v1.ParseLabelsResponse.LabelsEntry
 	(*commonv1.Revocation)(nil),   // 18: rootfence.v1.Revocation
 	(*commonv1.RootEpoch)(nil),    // 19: rootfence.v1.RootEpoch
+	(*commonv1.Wait)(nil),         // 20: rootfence.v1.Wait
 }
 var file_rootfence_v1_oversight_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.Activity.carriers:type_name -> rootfence.v1.CarrierActivity
@@ -1338,12 +1373,13 @@ var file_rootfence_v1_oversight_proto_depIdxs = []int32{
 	19, // 11: rootfence.v1.SharedCarrier.listed_by:type_name -> rootfence.v1.RootEpoch
 	13, // 12: rootfence.v1.SharedCarrier.holders:type_name -> rootfence.v1.Holder
 	13, // 13: rootfence.v1.SharedCarrier.keeper:type_name -> rootfence.v1.Holder
-	17, // 14: rootfence.v1.ParseLabelsResponse.labels:type_name -> rootfence.v1.ParseLabelsResponse.LabelsEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 14: rootfence.v1.Holder.waiting_on:type_name -> rootfence.v1.Wait
+	17, // 15: rootfence.v1.ParseLabelsResponse.labels:type_name -> rootfence.v1.ParseLabelsResponse.LabelsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_oversight_proto_init() }

@@ -786,7 +786,9 @@ type SuspensionState struct {
 	// What the partitions must have applied. For a revoked epoch only the fence will do.
 	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	// None once its revoke is final. For an epoch that runs, only those that may not have heard so.
-	Partitions    []uint32 `protobuf:"varint,3,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions []uint32 `protobuf:"varint,3,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	// For a Resume: no resume has ended the suspension that it names, or there never was one.
+	NotResumed    bool `protobuf:"varint,4,opt,name=not_resumed,json=notResumed,proto3" json:"not_resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +842,13 @@ func (x *SuspensionState) GetPartitions() []uint32 {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *SuspensionState) GetNotResumed() bool {
+	if x != nil {
+		return x.NotResumed
+	}
+	return false
 }
 
 // A feed's item, and a question about one.
@@ -1143,7 +1152,7 @@ const file_rootfence_internal_v1_lifecycle_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"R\n" +
 	"\x10SuspensionStates\x12>\n" +
-	"\x06states\x18\x01 \x03(\v2&.rootfence.internal.v1.SuspensionStateR\x06states\"\x7f\n" +
+	"\x06states\x18\x01 \x03(\v2&.rootfence.internal.v1.SuspensionStateR\x06states\"\xa0\x01\n" +
 	"\x0fSuspensionState\x128\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\v2\x18.rootfence.v1.RevocationR\n" +
@@ -1151,7 +1160,9 @@ const file_rootfence_internal_v1_lifecycle_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\rR\n" +
-	"partitions\"8\n" +
+	"partitions\x12\x1f\n" +
+	"\vnot_resumed\x18\x04 \x01(\bR\n" +
+	"notResumed\"8\n" +
 	"\x0eSuspensionStep\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\"b\n" +

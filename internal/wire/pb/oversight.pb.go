@@ -407,8 +407,10 @@ type SharedList struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Carriers []*SharedEntry         `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
 	// It lacks some: the reply is full, or the epoch is archived and may have adopted carriers that go on.
-	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
-	Archived      bool `protobuf:"varint,3,opt,name=archived,proto3" json:"archived,omitempty"`
+	Partial  bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Archived bool `protobuf:"varint,3,opt,name=archived,proto3" json:"archived,omitempty"`
+	// The ordinals of the carriers that were born under the epoch, and have an abandoned permit under any root.
+	Abandoned     []uint32 `protobuf:"varint,4,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +464,13 @@ func (x *SharedList) GetArchived() bool {
 		return x.Archived
 	}
 	return false
+}
+
+func (x *SharedList) GetAbandoned() []uint32 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
 }
 
 type SharedEntry struct {
@@ -525,6 +534,151 @@ func (x *SharedEntry) GetHolders() [][]byte {
 	return nil
 }
 
+// A linearizable read of whose the epochs are, since version 5. It never reads the archive. Reply: Owners.
+type GetOwners struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Epoch 0 means the newest.
+	Roots         []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOwners) Reset() {
+	*x = GetOwners{}
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOwners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOwners) ProtoMessage() {}
+
+func (x *GetOwners) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOwners.ProtoReflect.Descriptor instead.
+func (*GetOwners) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_oversight_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetOwners) GetRoots() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+type Owners struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Owners        []*Owner `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owners) Reset() {
+	*x = Owners{}
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owners) ProtoMessage() {}
+
+func (x *Owners) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owners.ProtoReflect.Descriptor instead.
+func (*Owners) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_oversight_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Owners) GetOwners() []*Owner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+// A name is empty if only the archive has it.
+type Owner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys that created the epoch, and its root's first.
+	Issuer        string `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Creator       string `protobuf:"bytes,2,opt,name=creator,proto3" json:"creator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owner) Reset() {
+	*x = Owner{}
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owner) ProtoMessage() {}
+
+func (x *Owner) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_oversight_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owner.ProtoReflect.Descriptor instead.
+func (*Owner) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_oversight_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Owner) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Owner) GetCreator() string {
+	if x != nil {
+		return x.Creator
+	}
+	return ""
+}
+
 var File_rootfence_internal_v1_oversight_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
@@ -555,16 +709,24 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"ListShared\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\"F\n" +
 	"\vSharedLists\x127\n" +
-	"\x05lists\x18\x01 \x03(\v2!.rootfence.internal.v1.SharedListR\x05lists\"\x82\x01\n" +
+	"\x05lists\x18\x01 \x03(\v2!.rootfence.internal.v1.SharedListR\x05lists\"\xa0\x01\n" +
 	"\n" +
 	"SharedList\x12>\n" +
 	"\bcarriers\x18\x01 \x03(\v2\".rootfence.internal.v1.SharedEntryR\bcarriers\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x1a\n" +
-	"\barchived\x18\x03 \x01(\bR\barchived\"U\n" +
+	"\barchived\x18\x03 \x01(\bR\barchived\x12\x1c\n" +
+	"\tabandoned\x18\x04 \x03(\rR\tabandoned\"U\n" +
 	"\vSharedEntry\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\fR\aholdersB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\aholders\x18\x03 \x03(\fR\aholders\":\n" +
+	"\tGetOwners\x12-\n" +
+	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\">\n" +
+	"\x06Owners\x124\n" +
+	"\x06owners\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.OwnerR\x06owners\"9\n" +
+	"\x05Owner\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
+	"\acreator\x18\x02 \x01(\tR\acreatorB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_oversight_proto_rawDescOnce sync.Once
@@ -578,7 +740,7 @@ func file_rootfence_internal_v1_oversight_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_oversight_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_oversight_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_rootfence_internal_v1_oversight_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_rootfence_internal_v1_oversight_proto_goTypes = []any{
 	(*GetActivity)(nil),        // 0: rootfence.internal.v1.GetActivity
 	(*ListCuts)(nil),           // 1: rootfence.internal.v1.ListCuts
@@ -588,18 +750,23 @@ var file_rootfence_internal_v1_oversight_proto_goTypes = []any{
 	(*SharedLists)(nil),        // 5: rootfence.internal.v1.SharedLists
 	(*SharedList)(nil),         // 6: rootfence.internal.v1.SharedList
 	(*SharedEntry)(nil),        // 7: rootfence.internal.v1.SharedEntry
-	(*commonv1.RootEpoch)(nil), // 8: rootfence.v1.RootEpoch
+	(*GetOwners)(nil),          // 8: rootfence.internal.v1.GetOwners
+	(*Owners)(nil),             // 9: rootfence.internal.v1.Owners
+	(*Owner)(nil),              // 10: rootfence.internal.v1.Owner
+	(*commonv1.RootEpoch)(nil), // 11: rootfence.v1.RootEpoch
 }
 var file_rootfence_internal_v1_oversight_proto_depIdxs = []int32{
-	3, // 0: rootfence.internal.v1.CutRuns.runs:type_name -> rootfence.internal.v1.CutRun
-	8, // 1: rootfence.internal.v1.CutRun.epochs:type_name -> rootfence.v1.RootEpoch
-	6, // 2: rootfence.internal.v1.SharedLists.lists:type_name -> rootfence.internal.v1.SharedList
-	7, // 3: rootfence.internal.v1.SharedList.carriers:type_name -> rootfence.internal.v1.SharedEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3,  // 0: rootfence.internal.v1.CutRuns.runs:type_name -> rootfence.internal.v1.CutRun
+	11, // 1: rootfence.internal.v1.CutRun.epochs:type_name -> rootfence.v1.RootEpoch
+	6,  // 2: rootfence.internal.v1.SharedLists.lists:type_name -> rootfence.internal.v1.SharedList
+	7,  // 3: rootfence.internal.v1.SharedList.carriers:type_name -> rootfence.internal.v1.SharedEntry
+	11, // 4: rootfence.internal.v1.GetOwners.roots:type_name -> rootfence.v1.RootEpoch
+	10, // 5: rootfence.internal.v1.Owners.owners:type_name -> rootfence.internal.v1.Owner
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_oversight_proto_init() }
@@ -613,7 +780,7 @@ func file_rootfence_internal_v1_oversight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_oversight_proto_rawDesc), len(file_rootfence_internal_v1_oversight_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,7 @@ func (*Finish) ReplyType() *Revocations            { return nil }
 func (*SetBlock) ReplyType() *BlockRecord          { return nil }
 func (*BlockRecord) ReplyType() *BlockRecord       { return nil }
 func (*ListBlocks) ReplyType() *Blocks             { return nil }
+func (*GetOwners) ReplyType() *Owners              { return nil }
 func (*ListShared) ReplyType() *SharedLists        { return nil }
 func (*Suspend) ReplyType() *SuspensionStates      { return nil }
 func (*Resume) ReplyType() *SuspensionStates       { return nil }

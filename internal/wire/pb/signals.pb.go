@@ -209,7 +209,9 @@ func (x *SubjectPage) GetNext() []byte {
 type FindSignal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The SHA-256 of the provider's issuer, the event's id and, since version 4, its subject.
-	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The digest without the subject, by which version 3 remembered the event.
+	Token         []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (*FindSignal) Descriptor() ([]byte, []int) {
 func (x *FindSignal) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *FindSignal) GetToken() []byte {
+	if x != nil {
+		return x.Token
 	}
 	return nil
 }
@@ -411,10 +420,11 @@ const file_rootfence_internal_v1_signals_proto_rawDesc = "" +
 	"\x06unless\x18\x04 \x01(\tR\x06unless\"7\n" +
 	"\vSubjectPage\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"$\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\":\n" +
 	"\n" +
 	"FindSignal\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\"!\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"!\n" +
 	"\vSignalState\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\"$\n" +
 	"\n" +

@@ -28,6 +28,7 @@ var statusOf = map[reason.Reason]statuses{
 	reason.InProgress:      {codes.Aborted, http.StatusConflict},
 	reason.Pending:         {codes.DeadlineExceeded, http.StatusGatewayTimeout},
 	reason.Forced:          {codes.Aborted, http.StatusConflict},
+	reason.Overruled:       {codes.Aborted, http.StatusConflict},
 	reason.KeyReused:       {codes.AlreadyExists, http.StatusUnprocessableEntity},
 	reason.Invalid:         {codes.InvalidArgument, http.StatusBadRequest},
 	reason.TooLarge:        {codes.InvalidArgument, http.StatusRequestEntityTooLarge},

@@ -14,6 +14,7 @@ const final = [
   "UNAUTHENTICATED",
   "FORBIDDEN",
   "FORCED",
+  "OVERRULED",
   "ANSWER_UNAVAILABLE",
 ];
 

@@ -18,6 +18,7 @@ _FINAL = {
     "UNAUTHENTICATED",
     "FORBIDDEN",
     "FORCED",
+    "OVERRULED",
     "ANSWER_UNAVAILABLE",
 }
 
