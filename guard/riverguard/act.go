@@ -49,11 +49,7 @@ func (d *delivery) actUnderPermit(ctx context.Context, upstream guard.Upstream) 
 		return d.acted.err
 	}
 	d.try(ctx, upstream, d.permit.attempt)
-	kind := d.acted.result.AnswerKind()
-	if d.acted.err != nil {
-		kind = guard.KindOfError(d.acted.err)
-	}
-	if kind == guard.NotSent || kind == guard.SendAgain {
+	if d.permit.classify(*d.acted).SameKey == guard.RunsAgain {
 		d.acted.err = Finished(cmp.Or(d.acted.err, errSendAgain))
 	}
 	return d.acted.err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +24,9 @@ const (
 	digestSize = 12
 	// spawnTimeout bounds a spawn, during which River has a transaction open.
 	spawnTimeout = 10 * time.Second
+
+	jobKind      = "job"
+	callbackKind = "callback"
 )
 
 type parent struct{ token, key string }
@@ -109,10 +113,10 @@ func (m *Middleware) describe(
 		}
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q%s", job.Kind, job.EncodedArgs))
 		spec := &apiv1.CarrierSpec{
-			Name: fmt.Sprintf("%s#%x", key, digest[:digestSize]), Kind: "job", Services: []string{m.Service},
+			Name: fmt.Sprintf("%s#%x", key, digest[:digestSize]), Kind: jobKind, Services: []string{m.Service},
 		}
 		if job.State == rivertype.JobStateScheduled {
-			spec.Kind = "callback"
+			spec.Kind = callbackKind
 		}
 		if named[spec.Name] {
 			return nil, nil, reason.Invalid.Errorf(
@@ -132,11 +136,32 @@ func (m *Middleware) spawn(
 	ctx, cancel := context.WithTimeout(ctx, spawnTimeout)
 	defer cancel()
 	for chunk := range slices.Chunk(specs, limits.CarriersPerSpawn) {
-		spawned, err := m.Client.Spawn(ctx, &apiv1.SpawnRequest{Token: token, Carriers: chunk})
+		spawned, err := m.spawnAsFirstInserted(ctx, token, chunk)
 		if err != nil {
 			return nil, fmt.Errorf("no job was inserted: %w", err)
 		}
-		carriers = append(carriers, spawned.Carriers...)
+		carriers = append(carriers, spawned...)
 	}
 	return carriers, nil
+}
+
+// spawnAsFirstInserted gives a repeated insert its first carrier, which has the other kind if only one was scheduled.
+func (m *Middleware) spawnAsFirstInserted(
+	ctx context.Context, token string, specs []*apiv1.CarrierSpec,
+) ([]*apiv1.SpawnedCarrier, error) {
+	spawned, err := m.Client.Spawn(ctx, &apiv1.SpawnRequest{Token: token, Carriers: specs})
+	if !errors.Is(err, reason.KeyReused) {
+		return spawned.GetCarriers(), err
+	}
+	if len(specs) == 1 {
+		specs[0].Kind = map[string]string{jobKind: callbackKind, callbackKind: jobKind}[specs[0].Kind]
+		spawned, err = m.Client.Spawn(ctx, &apiv1.SpawnRequest{Token: token, Carriers: specs})
+		return spawned.GetCarriers(), err
+	}
+	first, err := m.spawnAsFirstInserted(ctx, token, specs[:len(specs)/2])
+	if err != nil {
+		return nil, err
+	}
+	second, err := m.spawnAsFirstInserted(ctx, token, specs[len(specs)/2:])
+	return append(first, second...), err
 }

@@ -116,6 +116,15 @@ func (k *keys) open(ctx context.Context) (*permit, ending) {
 	}
 }
 
+// classify returns what would become of the permit if it were settled with the answer.
+func (p *permit) classify(a answer) guard.Verdict {
+	seen := guard.Observation{Kind: a.result.AnswerKind(), Status: a.result.Status}
+	if a.err != nil {
+		seen = guard.Observation{Kind: guard.KindOfError(a.err)}
+	}
+	return guard.Classify(seen, p.attempt.Declarations)
+}
+
 func (p *permit) settle(a answer) ending {
 	p.answers <- a
 	return <-p.endings

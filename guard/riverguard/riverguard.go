@@ -40,7 +40,8 @@ const (
 	sealedVersion = 2
 )
 
-// Middleware goes last in river.Config.Middleware, of every client that inserts or works jobs.
+// Middleware goes in river.Config.Middleware, of every client that inserts or works jobs. A job's permit covers
+// the middleware that is listed after it. What is listed before it, or in Config.Plugins, must have no effects.
 type Middleware struct {
 	river.MiddlewareDefaults
 
@@ -53,7 +54,8 @@ type Middleware struct {
 	// Exempt lists the kinds of job that act for no agent, such as periodic housekeeping. They are not fenced.
 	Exempt []string
 	// OnlyAct lists the kinds whose workers have no effect outside Act. They hold a permit only in Act, where
-	// a resolver can decide it if the process stops or dies. Their other code is not fenced.
+	// a resolver can decide it if the process stops or dies. Their other code does not start once the job's root
+	// is revoked, but a revoke does not wait for it.
 	OnlyAct []string
 }
 

@@ -22,13 +22,15 @@ import (
 const snooze = time.Second
 
 var (
-	errPanicked  = errors.New("the job panicked")
-	errSendAgain = errors.New("the upstream asked for the job's request to be sent again")
+	errPanicked       = errors.New("the job panicked")
+	errSendAgain      = errors.New("the upstream asked for the job's request to be sent again")
+	errNoLongerFenced = errors.New("the job's carrier is live again")
 )
 
 // delivery is one time that River hands out a job.
 type delivery struct {
-	keys keys
+	keys  keys
+	steps steps
 	// permit is held while the worker runs, unless its kind only acts.
 	permit    *permit
 	calledAct bool
@@ -43,8 +45,18 @@ type deliveryKey struct{}
 // Finished has marked ends it. Any other error, or a panic, leaves it open: the worker may have given up on a call
 // that still runs. The job is then snoozed until that permit is settled.
 func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
+	work, isWrapped := wholeWorker(ctx, job, work)
 	if m.exempts(job.Kind) {
 		return work(ctx)
+	}
+	if !isWrapped {
+		if err := checkUnwrapped(ctx, job); err != nil {
+			return err
+		}
+	}
+	steps, err := stepsOf(ctx)
+	if err != nil {
+		return err
 	}
 	if m.Guard == nil {
 		return errors.New("riverguard.Middleware has no Guard; set it in a client that works jobs")
@@ -62,18 +74,36 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 		Token: c.Token, Payload: job.EncodedArgs, Distinct: true,
 		Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind,
 	}
-	d := &delivery{keys: keys{m.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}}
+	d := &delivery{keys: keys{m.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}, steps: steps}
 	defer func() {
 		if d.keys.used > usedKeys {
 			_ = river.MetadataSet(ctx, usedKeysKey, d.keys.used) // Without it, the next delivery asks the sink.
 		}
 	}()
-	if !slices.Contains(m.OnlyAct, job.Kind) {
-		if d.permit, d.end = d.keys.open(ctx); d.permit == nil {
-			return d.report(ctx, nil)
-		}
+	if d.begin(ctx, slices.Contains(m.OnlyAct, job.Kind)) {
+		return d.report(ctx, d.run(ctx, work))
 	}
-	return d.report(ctx, d.run(ctx, work))
+	if err = d.report(ctx, nil); err == nil {
+		steps.skipAll()
+	}
+	return err
+}
+
+// begin reports whether the worker may run. If not, d.end says why.
+func (d *delivery) begin(ctx context.Context, onlyActs bool) bool {
+	if !onlyActs {
+		d.permit, d.end = d.keys.open(ctx)
+		return d.permit != nil
+	}
+	err := d.keys.guard.CheckToken(ctx, d.keys.effect.Token)
+	d.end = ending{err: err}
+	if guard.IsFenced(err) {
+		// A job that has succeeded before still completes. One that was rebound meanwhile is snoozed.
+		d.end = d.keys.do(ctx, nil, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+			return guard.Result{}, guard.NotDone(errNoLongerFenced)
+		})
+	}
+	return err == nil
 }
 
 // run calls the worker, and settles its permit, also if it panics.
@@ -82,18 +112,28 @@ func (d *delivery) run(ctx context.Context, work func(context.Context) error) (w
 		defer func() { d.end = d.permit.settle(d.lastWord(workErr)) }()
 	}
 	workErr = errPanicked
-	return work(context.WithValue(ctx, deliveryKey{}, d))
+	return d.steps.verdict(work(context.WithValue(ctx, deliveryKey{}, d)))
+}
+
+// hasEnded reports whether what a worker returned proves that nothing of it is under way.
+func hasEnded(workErr error) bool {
+	return isFinished(workErr) || guard.KindOfError(workErr) != guard.NoAnswer
 }
 
 // lastWord returns what a whole run has proved. Act's upstream speaks only for its own call.
 func (d *delivery) lastWord(workErr error) answer {
-	ended := isFinished(workErr) || guard.KindOfError(workErr) != guard.NoAnswer
+	ended := hasEnded(workErr)
 	if d.acted != nil && !isFinished(d.acted.err) {
 		// The upstream may have acted, so the job must not go on to another key.
 		switch {
 		case !ended:
 			return answer{d.acted.result, errors.New("the worker may have left a call running")}
-		case d.acted.err == nil && d.acted.result.AnswerKind() == guard.Refusal:
+		case d.acted.err != nil:
+			return *d.acted
+		}
+		// The upstream's word is the run's only if the worker has succeeded too, or if it leaves the permit open.
+		outcome := d.permit.classify(*d.acted).Outcome
+		if outcome == ident.Refused || outcome == ident.Committed && workErr != nil {
 			return answer{result: guard.Result{Kind: guard.FinalFailure, ExternalRef: d.acted.result.ExternalRef}}
 		}
 		return *d.acted
@@ -142,7 +182,12 @@ func (d *delivery) reportReceipt(ctx context.Context, workErr, actErr error) err
 	if isWorkerFailure(receipt) {
 		return cmp.Or(workErr, actErr)
 	}
-	if err := d.end.unlessDone(); err != nil || actErr != nil {
+	err := d.end.unlessDone()
+	if receipt.Outcome == ident.Unknown.String() && workErr != nil {
+		// The worker's error is given as text, since River would obey a snooze in it.
+		return fmt.Errorf("%w; its worker said: %s", err, workErr.Error())
+	}
+	if err != nil || actErr != nil {
 		// If the effect reported an error and is done, a resolver has found it.
 		return err
 	}

@@ -81,8 +81,15 @@ func startWorking(
 	t testing.TB, pool *pgxpool.Pool, timeout time.Duration,
 	work func(context.Context, *river.Job[invoice]) error, middleware ...rivertype.Middleware,
 ) queue {
+	return startWorker(t, pool, timeout, river.WorkFunc(work), middleware...)
+}
+
+func startWorker(
+	t testing.TB, pool *pgxpool.Pool, timeout time.Duration,
+	worker river.Worker[invoice], middleware ...rivertype.Middleware,
+) queue {
 	workers := river.NewWorkers()
-	river.AddWorker(workers, river.WorkFunc(work))
+	river.AddWorker(workers, worker)
 	q, err := river.NewClient(riverpgxv5.New(pool), &river.Config{
 		Middleware:        middleware,
 		Workers:           workers,

@@ -164,8 +164,11 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 			return guard.NotDone(
 				errors.Join(riverguard.Act(ctx, answer(guard.Result{ExternalRef: "sent"}, nil)), errBroke),
 			)
-		}, "state = 'completed' AND attempt = 2 AND metadata #>> '{rootfence_receipt,externalRef}' = 'sent'",
-			1, certificate.AcceptedBeforeCut, 1},
+		}, "state = 'cancelled' AND metadata #>> '{rootfence_receipt,externalRef}' = 'sent'",
+			1, certificate.Indeterminate, 0},
+		"a lost result after the effect": {func(ctx context.Context) error {
+			return guard.ResultLost(errors.Join(riverguard.Act(ctx, answer(guard.Result{}, nil)), errBroke))
+		}, "state = 'cancelled' AND errors::text LIKE '%it broke%'", 1, certificate.Indeterminate, 0},
 		"a refusal": {answers(guard.Result{Kind: guard.Refusal, Status: 404}, nil),
 			"state = 'cancelled' AND errors::text LIKE '%may have acted%'", 1, certificate.Indeterminate, 0},
 		"send again": {answers(guard.Result{Kind: guard.SendAgain, Status: 429}, nil),
@@ -178,7 +181,7 @@ func TestAWorkersAnswerDecidesTheJobAndThePermit(t *testing.T) {
 		"two effects": {func(ctx context.Context) error {
 			return riverguard.Finished(
 				errors.Join(riverguard.Act(ctx, answer(guard.Result{}, nil)), riverguard.Act(ctx, nil)))
-		}, "state = 'completed' AND errors::text LIKE '%called twice%'", 1, certificate.AcceptedBeforeCut, 1},
+		}, "state = 'cancelled' AND errors::text LIKE '%called twice%'", 1, certificate.Indeterminate, 0},
 	})
 }
 

@@ -1,0 +1,71 @@
+package riverguard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/riverqueue/river"
+	"github.com/riverqueue/river/rivertype"
+)
+
+var errNoMiddleware = errors.New("this worker was wrapped with riverguard.Worker, " +
+	"so its client needs riverguard.Middleware")
+
+// Worker wraps a worker that has middleware of its own, which then runs under the job's permit, inside the
+// client's. River alone would run it outside. Middleware refuses to work such a worker's jobs without this.
+//
+//	river.AddWorker(workers, riverguard.Worker(&invoicer{}))
+func Worker[T river.JobArgs](worker river.Worker[T]) river.Worker[T] { return wrapped[T]{worker} }
+
+type wrapped[T river.JobArgs] struct{ river.Worker[T] }
+
+// handover takes a worker's own middleware from where River calls it to Middleware.
+type handover struct {
+	middleware []rivertype.WorkerMiddleware
+	taken      bool
+}
+
+type handoverKey struct{}
+
+func (w wrapped[T]) Middleware(job *rivertype.JobRow) []rivertype.WorkerMiddleware {
+	h := &handover{middleware: w.Worker.Middleware(job)}
+	return []rivertype.WorkerMiddleware{river.WorkerMiddlewareFunc(
+		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
+			return work(context.WithValue(ctx, handoverKey{}, h))
+		})}
+}
+
+func (w wrapped[T]) Work(ctx context.Context, job *river.Job[T]) error {
+	if h, ok := ctx.Value(handoverKey{}).(*handover); ok && !h.taken {
+		return errNoMiddleware
+	}
+	return w.Worker.Work(ctx, job)
+}
+
+// wholeWorker returns work inside the middleware that Worker has handed over, and whether the worker is wrapped.
+func wholeWorker(
+	ctx context.Context, job *rivertype.JobRow, work func(context.Context) error,
+) (whole func(context.Context) error, isWrapped bool) {
+	h, isWrapped := ctx.Value(handoverKey{}).(*handover)
+	if !isWrapped || h.taken {
+		return work, isWrapped
+	}
+	h.taken = true
+	for _, middleware := range slices.Backward(h.middleware) {
+		inner := work
+		work = func(ctx context.Context) error { return middleware.Work(ctx, job, inner) }
+	}
+	return work, true
+}
+
+// checkUnwrapped refuses a worker of which a part runs outside the permit.
+func checkUnwrapped(ctx context.Context, job *rivertype.JobRow) error {
+	has, err := hasOwnMiddleware(ctx, job)
+	if has {
+		return fmt.Errorf("the worker of kind %q has middleware of its own, which River runs outside the fence; "+
+			"add it as river.AddWorker(workers, riverguard.Worker(worker))", job.Kind)
+	}
+	return err
+}

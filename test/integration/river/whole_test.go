@@ -1,0 +1,165 @@
+//go:build integration
+
+package river
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/riverqueue/river"
+	"github.com/riverqueue/river/rivertype"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/riverguard"
+	"github.com/rootfence/rootfence/test/fleet"
+)
+
+// inSteps is a worker whose second step ends with the error.
+func inSteps(stepErr, workErr error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		river.ResumableStep(ctx, "pay", nil, func(context.Context) error { return nil })
+		river.ResumableStep(ctx, "ship", nil, func(context.Context) error { return stepErr })
+		return workErr
+	}
+}
+
+func TestAStepThatGaveUpOnACallHoldsTheRevoke(t *testing.T) {
+	r := start(t)
+	ends := map[string]func(context.Context) error{
+		"nil-after-it":      inSteps(errBroke, nil),
+		"not-done-after-it": inSteps(errBroke, guard.NotDone(errBroke)),
+	}
+	jobs := map[string]int64{}
+	for name := range ends {
+		jobs[name] = r.enqueue(r.agent(name), name, &river.InsertOpts{MaxAttempts: 1})
+	}
+	r.plainWorker(func(ctx context.Context, job *river.Job[invoice]) error { return ends[job.Args.Customer](ctx) })
+	for name, job := range jobs {
+		r.reaches(job, "state = 'discarded'")
+		r.Pending(fleet.Revocation(name))
+	}
+}
+
+func TestAJobResumesAtItsFailedStepAndThenNeverRunsAgain(t *testing.T) {
+	r := start(t)
+	job := r.enqueue(r.agent("run"), "acme", nil)
+	var paid, shipped atomic.Int64
+	q := r.plainWorker(func(ctx context.Context, job *river.Job[invoice]) error {
+		river.ResumableStep(ctx, "pay", nil, func(context.Context) error { paid.Add(1); return nil })
+		river.ResumableStep(ctx, "ship", nil, func(context.Context) error {
+			if job.Attempt == 1 {
+				return guard.NotDone(errBroke)
+			}
+			shipped.Add(1)
+			return nil
+		})
+		return nil
+	})
+	r.reaches(job, "state = 'completed' AND attempt = 2")
+	_, err := q.JobRetry(r.Ctx, job)
+	r.Must(err)
+	r.reaches(job, "state = 'completed' AND attempt = 3")
+	if paid.Load() != 1 || shipped.Load() != 1 {
+		t.Errorf("it paid %d times, and shipped %d times", paid.Load(), shipped.Load())
+	}
+	r.Acknowledge("run")
+	r.Certified("run", r.carrier(job), certificate.Indeterminate, 1)
+}
+
+// layered is a worker with middleware of its own.
+type layered struct {
+	river.Worker[invoice]
+	around river.WorkerMiddlewareFunc
+}
+
+func (w layered) Middleware(*rivertype.JobRow) []rivertype.WorkerMiddleware {
+	return []rivertype.WorkerMiddleware{w.around}
+}
+
+func (r *rig) startFenced(worker river.Worker[invoice]) {
+	startWorker(r.T, r.pg.Pool, 0, worker, &riverguard.Middleware{Service: service, Guard: r.openDB().Guard()})
+}
+
+func TestAWorkersOwnMiddlewareRunsUnderThePermit(t *testing.T) {
+	r := start(t)
+	queued, running := r.enqueue(r.agent("queued"), "acme", nil), r.enqueue(r.agent("running"), "globex", nil)
+	r.Acknowledge("queued")
+	committing, commit := context.WithCancel(t.Context())
+	r.startFenced(riverguard.Worker(layered{
+		river.WorkFunc(succeed),
+		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
+			err := work(ctx)
+			r.runs.Add(1)
+			<-committing.Done()
+			return err
+		},
+	}))
+	r.reaches(queued, cancelledAsRevoked)
+	r.Until("the work is done", func() bool { return r.runs.Load() > 0 })
+	r.Pending(fleet.Revocation("running"))
+	commit()
+	r.Acknowledge("running")
+	r.ran(1)
+	r.Certified("running", r.carrier(running), certificate.AcceptedBeforeCut, 1)
+}
+
+func TestAWorkerWhoseMiddlewareIsOutsideTheFenceIsRefused(t *testing.T) {
+	r := start(t)
+	job := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1})
+	r.startFenced(layered{
+		river.WorkFunc(func(context.Context, *river.Job[invoice]) error { r.runs.Add(1); return nil }),
+		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error { return work(ctx) },
+	})
+	r.reaches(job, "state = 'discarded' AND errors::text LIKE '%riverguard.Worker%'")
+	r.ran(0)
+}
+
+func TestAKindThatOnlyActsDoesNotStartAfterTheRevoke(t *testing.T) {
+	r := start(t)
+	db, agent := r.openDB(), r.agent("run")
+	done := r.enqueue(agent, "acme", nil)
+	later := r.enqueue(agent, "globex", &river.InsertOpts{ScheduledAt: time.Now().Add(time.Hour)})
+	q := r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard(), OnlyAct: []string{"invoice"}}, issue(db))
+	r.reaches(done, "state = 'completed'")
+	r.Acknowledge("run")
+	for _, job := range []int64{done, later} {
+		_, err := q.JobRetry(r.Ctx, job)
+		r.Must(err)
+	}
+	r.reaches(done, "state = 'completed' AND attempt = 2")
+	r.reaches(later, cancelledAsRevoked)
+	r.ran(1)
+}
+
+func TestADeclaredStatusDoesNotUndoWhatTheRestOfAWorkerDid(t *testing.T) {
+	r := start(t)
+	_, err := r.Client.Cluster(client.Options{}).Declare(r.Ctx, &apiv1.DeclareRequest{
+		Service: service, Declarations: &apiv1.Declarations{NotProcessedStatuses: []int32{503}},
+	})
+	r.Must(err)
+	job := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1})
+	r.plainWorker(func(ctx context.Context, _ *river.Job[invoice]) error {
+		// Here the worker has sent mail.
+		return riverguard.Act(ctx, answer(guard.Result{Status: 503}, nil))
+	})
+	r.reaches(job, "state = 'discarded'")
+	r.Acknowledge("run")
+	r.Certified("run", r.carrier(job), certificate.Indeterminate, 0)
+}
+
+func TestARepeatedInsertIsATwinWheneverItIsScheduledFor(t *testing.T) {
+	r := start(t)
+	agent := r.agent("run")
+	first := r.enqueue(agent, "acme", &river.InsertOpts{ScheduledAt: time.Now().Add(time.Hour)})
+	again, err := r.inserter.InsertMany(riverguard.WithParent(r.Ctx, agent.Token, "order"),
+		[]river.InsertManyParams{{Args: invoice{"globex"}}, {Args: invoice{"acme"}}, {Args: invoice{"initech"}}})
+	r.Must(err)
+	if got, want := r.carrier(again[1].Job.ID).Id, r.carrier(first).Id; got != want {
+		t.Errorf("the twins have the carriers %s and %s", want, got)
+	}
+}
