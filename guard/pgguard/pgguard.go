@@ -8,7 +8,7 @@
 // runs no message before it has all of it. So a process that stops, wherever it
 // stops, holds no lock that a resolver needs, and nobody's session is ever ended.
 //
-// An attempt is admitted for one database on one timeline, and can neither commit nor be voided
+// An attempt is admitted for one database on one server, and can neither commit nor be voided
 // in another. So a resolver on a promoted standby never speaks for a holder on the old primary.
 package pgguard
 
@@ -58,11 +58,12 @@ type DB struct {
 	pool *pgxpool.Pool
 	// reserved is for resolving: every connection of pool may be waiting for a stopped process's locks.
 	reserved *pgxpool.Pool
+	others   otherServers
 	guard    *guard.Guard
 	sink     guard.Sink
 	// service is "CLUSTER/SERVICE", since several of each may share a database.
 	service string
-	// scope is the value of currentScope that was last seen.
+	// scope is that of the server that was last seen.
 	scope atomic.Pointer[string]
 	// limitsIdleTime says that each effect begins with limitIdleTime.
 	limitsIdleTime bool
@@ -96,6 +97,7 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, service str
 		return nil, err
 	}
 	db.reserved, db.guard, db.stop = reserved, c.Guard(service), stop
+	db.others.config, db.others.byScope = reserved.Config, map[string]*otherServer{}
 	db.background.Go(func() { db.guard.RunResolver(life, permitResolver{db}) })
 	db.background.Go(func() { db.keepPruning(life) })
 	return db, nil
@@ -136,5 +138,6 @@ func (db *DB) Close(ctx context.Context) error {
 	db.stop()
 	db.background.Wait()
 	db.reserved.Close()
+	db.others.close()
 	return db.guard.Close(ctx)
 }

@@ -4,18 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/adapters"
 	"github.com/rootfence/rootfence/ident"
 )
 
 // voidUnlessFound is one message too, since a resolver's process can stop like any other.
 // It returns no data, which the server might wait to send while it holds the row.
-// Its arguments are the attempt's id, the service and the attempt's scope.
+// Its arguments are the attempt's id, the service, and the condition that this is the attempt's server.
 //
 // It writes a void row only in the attempt's own database, since anywhere else that would not stop the holder.
 // A row that it finds is written again: the commit of that write then waits until
@@ -24,9 +24,11 @@ import (
 const voidUnlessFound = `BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE;
 SET LOCAL lock_timeout = '500ms';` + durably + `
 INSERT INTO rootfence.attempts_v1 AS attempt (id, service, committed) SELECT %[1]s, %[2]s, false
-	WHERE %[3]s = ` + currentScope + ` OR EXISTS (SELECT FROM rootfence.attempts_v1 WHERE id = %[1]s)
+	WHERE %[3]s OR EXISTS (SELECT FROM rootfence.attempts_v1 WHERE id = %[1]s)
 	ON CONFLICT (id) DO UPDATE SET committed = attempt.committed;
 COMMIT`
+
+var errAdmittedElsewhere = errors.New("has no row here, and was admitted for another database")
 
 const readAttempt = "SELECT committed, external_ref, result FROM rootfence.attempts_v1 WHERE id = $1"
 
@@ -45,36 +47,43 @@ func (r permitResolver) Resolve(ctx context.Context, attempt guard.Attempt) (gua
 	return r.db.resolve(ctx, attempt.ID, attempt.VoidScope)
 }
 
-func (db *DB) resolve(ctx context.Context, id, scope string) (guard.Resolution, error) {
+// Resolves takes the permits with no scope too, since it may find the row of a transaction that a caller has wrapped.
+func (r permitResolver) Resolves(voidScope string) bool {
+	return voidScope == "" || r.db.Resolves(voidScope)
+}
+
+// Resolves implements guard.Selective.
+func (*DB) Resolves(voidScope string) bool { return adapters.Of(voidScope) == adapters.Postgres }
+
+func (db *DB) resolve(ctx context.Context, id, scope string) (found guard.Resolution, err error) {
+	decide := func(conn *pgxpool.Conn) (err error) {
+		found, err = db.decide(ctx, conn, id, scope)
+		return err
+	}
 	conn, err := db.reserved.Acquire(ctx)
 	if err != nil {
-		return guard.Resolution{}, fmt.Errorf("connecting to resolve attempt %s: %w", id, err)
+		return found, fmt.Errorf("connecting to resolve attempt %s: %w", id, err)
 	}
-	defer conn.Release()
-	found, err := db.decide(ctx, conn, id, scope)
-	if err == nil || hasCode(err, lockNotAvailable) || !strings.HasPrefix(scope, scopePrefix) {
+	err = decide(conn)
+	if err != nil && !hasCode(err, lockNotAvailable) && !errors.Is(err, errAdmittedElsewhere) {
+		// It may lead to a server that has become a standby.
+		_ = conn.Conn().Close(ctx)
+	}
+	// Other attempts need the connection, while the search may wait for a silent host.
+	conn.Release()
+	if err == nil || hasCode(err, lockNotAvailable) || !db.Resolves(scope) {
 		return found, err
 	}
-	// An old primary may keep a connection open for good, and may be the only server that can void the attempt.
-	_ = conn.Conn().Close(ctx)
-	servers, seekErr := db.serversOf(ctx, scope)
-	if seekErr == nil {
-		defer servers.Close()
-		seekErr = servers.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
-			found, err = db.decide(ctx, conn, id, scope)
-			return err
-		})
-	}
-	if seekErr != nil {
-		return found, errors.Join(err, seekErr)
+	if seekErr := db.others.use(ctx, scope, decide); seekErr != nil {
+		return guard.Resolution{}, errors.Join(err, seekErr)
 	}
 	return found, nil
 }
 
 // decide uses one connection, since two might reach two servers.
 func (db *DB) decide(ctx context.Context, conn *pgxpool.Conn, id, scope string) (guard.Resolution, error) {
-	void := fmt.Sprintf(voidUnlessFound, textLiteral(id), textLiteral(db.service), textLiteral(scope))
-	if _, err := conn.Exec(ctx, void); err != nil {
+	void := fmt.Sprintf(voidUnlessFound, textLiteral(id), textLiteral(db.service), isAt(scope))
+	if err := commitDurably(ctx, conn.Conn().PgConn(), void); err != nil {
 		return guard.Resolution{}, fmt.Errorf("voiding attempt %s: %w", id, err)
 	}
 	var committed bool
@@ -82,13 +91,9 @@ func (db *DB) decide(ctx context.Context, conn *pgxpool.Conn, id, scope string) 
 	err := conn.QueryRow(ctx, readAttempt, id).Scan(&committed, &externalRef, &body)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return guard.Resolution{}, fmt.Errorf(
-			"attempt %s has no row here, and was admitted for another database (%q), "+
-				"where it may have committed or may yet; after a failover, stop the old primary for good, "+
-				"and then run rootfence permit settle",
-			id,
-			scope,
-		)
+		return guard.Resolution{}, fmt.Errorf("attempt %s %w (%q), where it may have committed or may yet; "+
+			"after a failover, stop the old primary for good, and then run rootfence permit settle",
+			id, errAdmittedElsewhere, scope)
 	case err != nil:
 		return guard.Resolution{}, fmt.Errorf("reading attempt %s: %w", id, err)
 	case !committed:

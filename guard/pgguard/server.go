@@ -2,27 +2,78 @@ package pgguard
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/rootfence/rootfence/guard"
 )
 
-// currentScope is an SQL expression that names a session's database: "postgres/SYSTEM/TIMELINE/DATABASE".
-// It survives a restart. A promoted standby and a recovered backup have a new timeline, and a logical replica
-// has another system identifier. On a standby the expression fails.
+// A scope names one database on one server: "postgres/SYSTEM/TIMELINE/DATABASE", and after a promotion "/RANDOM".
+// It survives a restart. A logical replica has another system identifier, and a promoted standby or a recovered
+// backup has a new timeline. Two of those can pick the same number, so the first process to see a timeline
+// writes a void row whose id is the whole scope. A server that has that row has followed the one that wrote it,
+// and so has a later timeline.
+
+// currentTimeline is an SQL expression for a scope without its random part. On a standby it fails.
 // While fsync is off it is null, so nothing commits or is voided that a loss of power could undo.
 //
 // The timeline is that of the write-ahead log, since the control file keeps the old one for a while after a promotion.
-const currentScope = `(SELECT '` + scopePrefix + `' || system_identifier
+const currentTimeline = `(SELECT '` + scopePrefix + `' || system_identifier
 		|| '/' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()), 8)
 		|| '/' || (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())
 	FROM pg_catalog.pg_control_system() WHERE pg_catalog.current_setting('fsync') = 'on')`
 
-const scopePrefix = "postgres/"
+const (
+	scopePrefix = "postgres/"
+	// firstTimeline is one that no promotion gives.
+	firstTimeline = "/00000001/"
+	// timelineParts is how many parts a scope has before its random one.
+	timelineParts = 4
+)
+
+// nameTimeline returns the scope of the session's server, and writes its row if there is none. If processes race,
+// the server has several, which are all its own. No standby needs the row, so the commit waits for none.
+const nameTimeline = `BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE;
+SET LOCAL synchronous_commit = local;
+INSERT INTO rootfence.attempts_v1 (id, service, committed) SELECT timeline || '/' || %s, '', false
+	FROM ` + currentTimeline + ` AS this (timeline) WHERE NOT EXISTS (` + scopeOfTimeline + `);
+SELECT (` + scopeOfTimeline + `) FROM ` + currentTimeline + ` AS this (timeline);
+COMMIT`
+
+const scopeOfTimeline = `SELECT id FROM rootfence.attempts_v1
+	WHERE id > timeline || '/' AND id < timeline || '0' ORDER BY id LIMIT 1`
+
+// timelineOf returns a scope without its random part.
+func timelineOf(scope string) string {
+	parts := strings.Split(scope, "/")
+	return strings.Join(parts[:min(len(parts), timelineParts)], "/")
+}
+
+// hasRowOf returns an SQL condition: the session's server has the scope's row, if the scope has a random part.
+func hasRowOf(scope string) string {
+	if timelineOf(scope) == scope {
+		return "true"
+	}
+	return "EXISTS (SELECT FROM rootfence.attempts_v1 WHERE id = " + textLiteral(scope) + ")"
+}
+
+// isAt returns an SQL condition: the session's server is the one that the scope names.
+func isAt(scope string) string {
+	return textLiteral(timelineOf(scope)) + " = " + currentTimeline + " AND " + hasRowOf(scope)
+}
+
+// requireRowOf returns statements that fail with divisionByZero unless hasRowOf holds. They go before an effect's
+// BEGIN, in its message. Inside a serializable effect, the read would conflict with every other effect's row.
+func requireRowOf(scope string) string {
+	if timelineOf(scope) == scope {
+		return ""
+	}
+	return "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1 / (" + hasRowOf(scope) + ")::int; COMMIT;"
+}
 
 // limitIdleTime has the server end the transaction of a process that has stopped.
 // Behind a pooler such transactions can hold every connection to the server, and then no resolver gets through.
@@ -37,15 +88,25 @@ var (
 // learnScope asks which database the next attempts will be admitted for.
 func (db *DB) learnScope(ctx context.Context) error {
 	var scope *string
-	if err := db.pool.QueryRow(ctx, "SELECT "+currentScope).Scan(&scope); err != nil {
+	if err := db.pool.QueryRow(ctx, "SELECT "+currentTimeline).Scan(&scope); err != nil {
 		return fmt.Errorf("cannot read the server's identity; connect to the primary, and let this role "+
 			"call pg_control_system, pg_current_wal_insert_lsn and pg_walfile_name: %w", err)
 	}
 	if scope == nil {
 		return errNoFsync
 	}
-	db.scope.Store(scope)
-	return nil
+	if strings.Contains(*scope, firstTimeline) {
+		db.scope.Store(scope)
+		return nil
+	}
+	return db.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		results, err := conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(nameTimeline, textLiteral(rand.Text()))).ReadAll()
+		if err != nil {
+			return fmt.Errorf("recording the promoted server's identity in rootfence.attempts_v1: %w", err)
+		}
+		db.scope.Store(new(string(results[len(results)-2].Rows[0][0])))
+		return nil
+	})
 }
 
 // needsIdleLimit reports whether a pooler, such as PgBouncer, stands before the server, and the role has no
@@ -57,20 +118,6 @@ func needsIdleLimit(ctx context.Context, pool *pgxpool.Pool) (needs bool, err er
 			conn.Conn().PgConn().PID()).Scan(&needs)
 	})
 	return needs, err
-}
-
-// serversOf returns a pool that connects to whichever of the caller's hosts has the scope, even if it is read-only.
-func (db *DB) serversOf(ctx context.Context, scope string) (*pgxpool.Pool, error) {
-	config := db.reserved.Config()
-	config.MinConns = 0
-	config.ConnConfig.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		results, err := conn.Exec(ctx, "SELECT WHERE "+currentScope+" = "+textLiteral(scope)).ReadAll()
-		if err == nil && results[0].CommandTag.RowsAffected() == 0 {
-			return errors.New("the attempt was not admitted for this server")
-		}
-		return err
-	}
-	return pgxpool.NewWithConfig(ctx, config)
 }
 
 // scopeOf returns the one database in which the attempt may commit, and so the one in which it can be voided.

@@ -18,20 +18,17 @@ import (
 // context, so that an agent that hangs up leaves no permit open.
 const finishTimeout = 10 * time.Second
 
-// durably keeps a crash or a failover from undoing what the sink is about to be told.
-const durably = `SELECT set_config('synchronous_commit', 'on', true)
-	WHERE current_setting('synchronous_commit') <> 'remote_apply';`
-
 // recordAndCommit must travel as one message. Deferred constraints go first,
 // because they can wait for the locks of another process that is stopped.
-// Outside the attempt's scope the column committed is null, which the table refuses.
+// Outside the attempt's timeline the column committed is null, which the table refuses.
 const recordAndCommit = `SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
 INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES
-	(%s, %s, CASE WHEN %s = ` + currentScope + ` THEN true END, %s, %s);
+	(%s, %s, CASE WHEN %s = ` + currentTimeline + ` THEN true END, %s, %s);
 COMMIT`
 
 // SQLSTATEs.
 const (
+	divisionByZero   = "22012"
 	notNullViolation = "23502"
 	lockNotAvailable = "55P03"
 )
@@ -89,7 +86,13 @@ func (db *DB) transact(
 	if db.limitsIdleTime {
 		options.BeginQuery = cmp.Or(options.BeginQuery, beginQuery(options)) + "\n" + limitIdleTime
 	}
+	if check := requireRowOf(attempt.VoidScope); check != "" {
+		options.BeginQuery = check + cmp.Or(options.BeginQuery, beginQuery(options))
+	}
 	tx, err := db.pool.BeginTx(ctx, options)
+	if hasCode(err, divisionByZero) {
+		err = cmp.Or(finish(ctx, db.learnScope), errOtherServer)
+	}
 	if err != nil {
 		return result, nil, guard.NotDone(err)
 	}
@@ -103,16 +106,13 @@ func (db *DB) transact(
 		return result, nil, guard.NotDone(cmp.Or(err, errSwallowed))
 	}
 	return result, finish(ctx, func(ctx context.Context) error {
-		_, err := tx.Exec(ctx, fmt.Sprintf(recordAndCommit, textLiteral(attempt.ID), textLiteral(db.service),
-			textLiteral(attempt.VoidScope), bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body)))
-		if err != nil {
-			return err
-		}
-		// A COMMIT that is cancelled while it waits for a standby still reports success.
-		if ctx.Err() == nil {
+		err := commitDurably(ctx, tx.Conn().PgConn(), fmt.Sprintf(recordAndCommit,
+			textLiteral(attempt.ID), textLiteral(db.service), textLiteral(timelineOf(attempt.VoidScope)),
+			bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body)))
+		if err == nil {
 			_ = tx.Commit(ctx)
 		}
-		return ctx.Err()
+		return err
 	}), nil
 }
 

@@ -33,7 +33,7 @@ func TestAPromotedStandbyDoesNotVoidAHolderOnTheOldPrimary(t *testing.T) {
 	r.Pending(fleet.Revocation("run"))
 	peer.Printed("was admitted for another database")
 	r.Pending(fleet.Revocation("run"))
-	standby.Want("0", "SELECT count(*) FROM rootfence.attempts_v1")
+	standby.Want("0", "SELECT count(*) FROM rootfence.attempts_v1 WHERE service <> ''") // One row is its identity.
 
 	// The holder races its own process's resolver, whose void on the old primary does stop it.
 	holder.Resume()

@@ -113,7 +113,9 @@ func TestAWorkerWhoseMiddlewareIsOutsideTheFenceIsRefused(t *testing.T) {
 	job := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1})
 	r.startFenced(layered{
 		river.WorkFunc(func(context.Context, *river.Job[invoice]) error { r.runs.Add(1); return nil }),
-		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error { return work(ctx) },
+		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
+			return work(ctx)
+		},
 	})
 	r.reaches(job, "state = 'discarded' AND errors::text LIKE '%riverguard.Worker%'")
 	r.ran(0)
