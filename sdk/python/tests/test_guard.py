@@ -124,6 +124,26 @@ class GuardTest(unittest.TestCase):
 
 
 class TestVoidable(unittest.TestCase):
+    def test_a_resolver_is_given_no_adapters_permit(self) -> None:
+        scopes = vectors("scopes.json")
+        permit = {"permit": "p", "carrier": "run-7/1/3", "key": "k", "voidable": True}
+        permits = [{**permit, "attemptId": scope, "voidScope": scope} for scope in scopes["adapters"] + scopes["own"]]
+        given: queue.Queue[str] = queue.Queue()
+        stop = threading.Event()
+
+        def sink(_: str, __: dict[str, Any]) -> dict[str, Any]:
+            stop.set()
+            return {"permits": permits}
+
+        def resolve(attempt: Attempt) -> Resolution:
+            given.put(attempt.void_scope)
+            return Resolution("open")
+
+        with Guard("mail", sink) as guard:
+            guard.run_resolver(resolve, stop)
+        self.assertCountEqual([given.get(timeout=60) for _ in scopes["own"]], scopes["own"])
+        self.assertTrue(given.empty())
+
     def test_the_default_is_true_only_at_a_guard_that_has_a_resolver(self) -> None:
         sent: list[bool] = []
 

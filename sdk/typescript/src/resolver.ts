@@ -11,6 +11,11 @@ const resolveTimeoutMs = 5000;
 const maxRunning = 256;
 const maxListed = 1 << 16;
 const decided = ["committed", "refused", "failed", "unknown"];
+// The void scopes of pgguard, the proxy and the gateway. Only their own resolvers can stop such attempts.
+const adaptersScopes = [
+  /^postgres\/-?\d+\/[0-9A-F]{8}\/\d+(\/[A-Z2-7]+)?$/,
+  /^(no key|job only|mcp\/check|mcp\/helpers)?(~moved)?(@[0-9a-f]{16})?$/,
+];
 
 /**
  * Either finds the attempt's effect or voids the attempt, in one atomic step at the upstream, so that a holder that
@@ -80,7 +85,7 @@ export class Resolver {
         };
         const page = await this.#sink("ListPermits", request);
         for (const permit of (page.permits ?? []) as Permit[]) {
-          if (permit.voidable === true) due.set(permit.attemptId, permit);
+          if (isOurs(permit)) due.set(permit.attemptId, permit);
         }
         pageToken = page.nextPageToken;
       } while (pageToken && due.size < maxListed);
@@ -126,6 +131,11 @@ export class Resolver {
     this.#setbacks.set(id, { failures, until: performance.now() + backoff(failures) });
     return failures;
   }
+}
+
+function isOurs({ voidable, voidScope = "" }: Permit): boolean {
+  const [shown = ""] = voidScope.split(" private:");
+  return voidable === true && (voidScope === "" || !adaptersScopes.some((pattern) => pattern.test(shown)));
 }
 
 function attemptOf(service: string, permit: Permit): Attempt {

@@ -80,6 +80,23 @@ test("the resolver reads every page and settles only what is decided", async () 
   ]);
 });
 
+test("a resolver is given no adapter's permit", async () => {
+  const { adapters, own } = vectors("scopes.json");
+  const permit = { permit: "p", carrier: "run-7/1/3", key: "k", voidable: true };
+  const stop = new AbortController();
+  const sink: Sink = async () => {
+    stop.abort();
+    return { permits: [...adapters, ...own].map((voidScope) => ({ ...permit, attemptId: voidScope, voidScope })) };
+  };
+  const given: string[] = [];
+  const resolve: Resolve = ({ voidScope }) => {
+    given.push(voidScope);
+    return { outcome: "open" };
+  };
+  await new Guard("mail", sink).runResolver(resolve, stop.signal);
+  assert.deepEqual(given, own);
+});
+
 test("an attempt is voidable by default only at a guard that has a resolver", async () => {
   const voidable: unknown[] = [];
   const sink: Sink = async (_, request) => {

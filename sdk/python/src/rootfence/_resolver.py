@@ -1,6 +1,7 @@
 """Settles the permits whose holder has fallen silent, and those that a revoke waits for."""
 
 import base64
+import re
 import threading
 import time
 from collections.abc import Callable
@@ -17,6 +18,11 @@ _SETTLE_FOR = 5.0
 _MAX_RUNNING = 256
 _MAX_LISTED = 1 << 16
 _DECIDED = ("committed", "refused", "failed", "unknown")
+# The void scopes of pgguard, the proxy and the gateway. Only their own resolvers can stop such attempts.
+_ADAPTERS_SCOPE = re.compile(
+    r"postgres/-?[0-9]+/[0-9A-F]{8}/[0-9]+(/[A-Z2-7]+)?"
+    r"|(no key|job only|mcp/check|mcp/helpers)?(~moved)?(@[0-9a-f]{16})?"
+)
 
 
 class Resolver:
@@ -63,7 +69,7 @@ class Resolver:
 
     def _take(self, permits: list[Json]) -> list[Json]:
         """Those that have failed least go first, and among them the ones that a revoke waits for."""
-        due = {permit["attemptId"]: permit for permit in permits if permit.get("voidable") is True}
+        due = {permit["attemptId"]: permit for permit in permits if _is_ours(permit)}
         now = time.monotonic()
         with self._lock:
             setbacks = self._setbacks = {name: self._setbacks.get(name, (0, now)) for name in due}
@@ -98,6 +104,12 @@ class Resolver:
             failures = self._setbacks.get(attempt_id, (0, 0.0))[0] + 1
             self._setbacks[attempt_id] = (failures, time.monotonic() + backoff(failures))
         return failures
+
+
+def _is_ours(permit: Json) -> bool:
+    scope = permit.get("voidScope", "")
+    is_an_adapters = scope and _ADAPTERS_SCOPE.fullmatch(scope.partition(" private:")[0])
+    return permit.get("voidable") is True and not is_an_adapters
 
 
 def _attempt_of(service: str, permit: Json) -> Attempt:
