@@ -39,6 +39,8 @@ type Service struct {
 
 	// Settings returns what `rootfence service set` has set, or nil.
 	Settings func() *apiv1.ProxySettings
+	// Current reports that Settings has every change so far. It may wait a second to find out.
+	Current func() bool
 	// Edited reports that Upstream is not the one that the service's declarations were made for.
 	Edited func() bool
 	// Peers sends a note to Implementation.Hear on the service's other nodes.
@@ -112,6 +114,7 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 				}
 				return nil, false
 			},
+			Current: func() bool { return cache.Load() != nil && cache.Load().AwaitLeased() },
 			Settings: func() *apiv1.ProxySettings {
 				if running := cache.Load(); running != nil {
 					return control.FindSettings(running.State(), listed.Name)

@@ -90,6 +90,9 @@ func (h *handler) newBody(r *http.Request, c *call) *spool.Body {
 
 // prepare makes the target and the headers for the upstream, or says why the request cannot pass.
 func (h *handler) prepare(r *http.Request, c *call) (err error) {
+	if h.stale {
+		return errStale
+	}
 	if err := h.parameters.checkQuery(r.URL.RawQuery); err != nil {
 		return err
 	}

@@ -73,6 +73,9 @@ func (l *liveRules) IsResting() bool {
 
 // Resolve implements guard.Resolver.
 func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
+	if !l.config.Current() {
+		return guard.Resolution{}, errStale
+	}
 	scope, place, _ := declared.CutPlace(attempt.VoidScope)
 	if place == declared.Edited {
 		place = ""

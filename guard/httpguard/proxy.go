@@ -40,6 +40,8 @@ type Config struct {
 	// Settings, if set, returns what an operator has set on top of this configuration, or nil. It is called for
 	// each request, so it must be quick, and return the same unchanged message for as long as it can.
 	Settings func() *apiv1.ProxySettings
+	// Current, if set, reports that Settings has every change so far. No request is sent otherwise.
+	Current func() bool
 	// Edited, if set, reports that the service's declarations are about an earlier Upstream, so that none applies.
 	Edited func() bool
 	// Peers, if set, sends a secret note to Hear at the service's other proxies, and returns their answers, and
@@ -85,6 +87,9 @@ type Proxy struct {
 // New checks the configuration and reads the credential. It connects to nothing.
 func New(config Config) (*Proxy, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.Current == nil {
+		config.Current = func() bool { return true }
+	}
 	if config.Edited == nil {
 		config.Edited = func() bool { return false }
 	}
@@ -117,9 +122,11 @@ func (p *Proxy) Handler(g *guard.Guard) http.Handler {
 	// An exchange bounds its own time, which depends on its size.
 	effects := gate.New(g, 0)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// This is asked first, since it speaks only for the settings that are read afterwards.
+		stale := !p.live.config.Current()
 		current, err := p.live.current()
 		if err == nil {
-			err = (&handler{Proxy: p, rules: current, guard: g, effects: effects}).serve(w, r)
+			err = (&handler{Proxy: p, rules: current, guard: g, effects: effects, stale: stale}).serve(w, r)
 		}
 		if err != nil {
 			p.logRefusal(r, err)

@@ -51,6 +51,13 @@ type rig struct {
 
 // newRig protects /v1 of the handler, and uses its /resolve if asked to.
 func newRig(t testing.TB, handler http.Handler, resolves bool, changes ...func(*local.Service)) *rig {
+	return newRigOn(t, local.Spec{}, handler, resolves, changes...)
+}
+
+// newRigOn is newRig on a cluster with other settings.
+func newRigOn(
+	t testing.TB, spec local.Spec, handler http.Handler, resolves bool, changes ...func(*local.Service),
+) *rig {
 	r := &rig{upstream: httptest.NewServer(handler)}
 	t.Cleanup(r.upstream.Close)
 	protected := local.Protected(service, r.upstream.URL+"/v1")
@@ -63,7 +70,8 @@ func newRig(t testing.TB, handler http.Handler, resolves bool, changes ...func(*
 	if resolves {
 		protected.Resolver = r.upstream.URL + "/resolve"
 	}
-	r.Cluster = localtest.Start(t, local.Spec{Services: []local.Service{protected}, Shards: 1})
+	spec.Services, spec.Shards = []local.Service{protected}, 1
+	r.Cluster = localtest.Start(t, spec)
 	for _, node := range r.File.Nodes {
 		if node.ProxyURL != "" {
 			r.nodes, r.proxies = append(r.nodes, node.Name), append(r.proxies, node.ProxyURL)

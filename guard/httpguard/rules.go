@@ -34,6 +34,8 @@ var (
 		"give the new one to `rootfence service set --upstream`, and declare again what is true of it")
 	errUnusable = reason.Unavailable.Errorf("this node cannot use the settings that the service's owner has made; " +
 		"its log says why")
+	errStale = reason.StaleView.Errorf("this proxy cannot tell whether its settings have changed; " +
+		"try again, or try another node")
 )
 
 // rules is all of a proxy that settings can change. A request keeps the rules that it arrived under.

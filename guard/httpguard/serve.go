@@ -28,6 +28,8 @@ type handler struct {
 	*rules
 	guard   *guard.Guard
 	effects *gate.Gate
+	// stale says that the rules may have been out of date even then.
+	stale bool
 }
 
 func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
@@ -145,6 +147,8 @@ func (x *exchange) explain(err error, done *apiv1.CommitResponse) error {
 	switch outcome := ident.ParseOutcome(done.GetReceipt().GetOutcome()); {
 	case x.call.refusal != nil && x.attempt != "":
 		return x.call.refusal
+	case errors.Is(err, reason.KeyReused) && x.stale:
+		return errStale // The settings say which headers a key stands for.
 	case errors.Is(err, reason.KeyReused):
 		return errKeyReused
 	case outcome == ident.Read && x.call.keyless:

@@ -51,6 +51,9 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 		return errNoToken
 	}
 	return h.effects.Pass(r.Context(), errNoToken, 0, func(context.Context, guard.Attempt) (failure error) {
+		if h.stale {
+			return errStale
+		}
 		h.unfenced.logging.Do(func() {
 			h.log.Info("a request without a token passes", "from", r.RemoteAddr, "agent", r.UserAgent(),
 				"method", r.Method, "path", r.URL.EscapedPath())

@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 )
@@ -111,6 +112,17 @@ func callNode[Request, Reply any](
 		return nil, err
 	}
 	return method(c.Cluster(client.Options{Node: node, Timeout: callTimeout}), ctx, request)
+}
+
+// changeService is callCluster for a change that may have to wait out the lease of a silent node.
+func changeService[Request, Reply any](
+	ctx context.Context, f *clusterFlags, method clusterMethod[Request, Reply], request *Request,
+) (*Reply, error) {
+	c, err := f.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return method(c.Cluster(client.Options{Timeout: callTimeout + control.KeyLease}), ctx, request)
 }
 
 // call makes one call of the client, such as (*client.Client).CreateRoot.

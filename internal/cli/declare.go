@@ -144,7 +144,7 @@ not processed for an upstream that writes.`,
 		ValidArgsFunction: cluster.completeServiceFirst,
 		RunE: func(command *cobra.Command, args []string) error {
 			request := &apiv1.DeclareRequest{Service: args[0], Declarations: declarations.Proto(), Add: !replace}
-			change, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.Declare, request)
+			change, err := changeService(command.Context(), cluster, apiv1.ClusterClient.Declare, request)
 			if err != nil {
 				return err
 			}

@@ -47,7 +47,7 @@ A new upstream inherits no resolver and no declaration. --allow is for any exter
 					return err
 				}
 			}
-			reply, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.SetService, request)
+			reply, err := changeService(command.Context(), cluster, apiv1.ClusterClient.SetService, request)
 			if err != nil {
 				return err
 			}
@@ -64,7 +64,8 @@ A new upstream inherits no resolver and no declaration. --allow is for any exter
 						"`rootfence service declare %s` shows this one's.", request.Service)
 				}
 				if len(reply.Unconfirmed) > 0 {
-					say(w, "No answer from %s. Each learns it when it is back.", strings.Join(reply.Unconfirmed, ", "))
+					say(w, "No answer from %s. Each admits no new call until it has learnt this.",
+						strings.Join(reply.Unconfirmed, ", "))
 				}
 				return nil
 			})

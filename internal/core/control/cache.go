@@ -29,6 +29,9 @@ const renewalWait = time.Second
 
 // Cache is one node's copy of the control state. It is safe for concurrent use.
 type Cache struct {
+	// Self is the node. Set it before the cache is used.
+	Self topology.NodeID
+
 	path     string
 	snapshot atomic.Pointer[snapshot]
 	lease    atomic.Pointer[lease]
@@ -48,6 +51,9 @@ type snapshot struct {
 	state    *pb.ControlState
 	topology *topology.Map
 	keys     access.Keys
+	// since is when this node learnt it, and removed when it learnt of each node's removal.
+	since   time.Time
+	removed map[string]time.Time
 }
 
 func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
@@ -70,7 +76,11 @@ func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the cluster map is invalid: %w", err)
 	}
-	return &snapshot{state: state, topology: m, keys: access.Index(state.Keys)}, nil
+	now := time.Now()
+	return &snapshot{
+		state: state, topology: m, keys: access.Index(state.Keys),
+		since: now, removed: removals(state, c.snapshot.Load(), now),
+	}, nil
 }
 
 // lease is the outcome of the polls so far. It never changes.

@@ -27,8 +27,7 @@ func FindObservation(state *pb.ControlState, service string) *pb.Observation {
 
 // Observes reports whether the service's requests without a token may pass now.
 func (c *Cache) Observes(service string) (bool, error) {
-	// The lease is read first: the state that it covers was stored before it.
-	current := c.Current()
+	_, current := c.Leased()
 	on := FindObservation(c.State(), service).GetPhase() == ObserveOn
 	if on && !current {
 		return false, reason.StaleView.Errorf("this node has not heard from the control group lately, " +

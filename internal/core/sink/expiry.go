@@ -33,6 +33,9 @@ type expiry struct {
 }
 
 func (r *role) declarations() *apiv1.Declarations {
+	if r.leasedDeclarations != nil {
+		return r.leasedDeclarations(r.names.Group.Service)
+	}
 	return r.leader.Map().Declarations(r.names.Group.Service)
 }
 
@@ -99,7 +102,8 @@ func (p *permit) timeLeft(owner *apiv1.Declarations, now replica.Instant) time.D
 // prospect returns, for a permit whose holder has stopped, the declaration that would end it,
 // and how much of the declared time is left.
 func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
-	owner, now := declared.At(r.declarations(), codec.View(p.admit().VoidScope)), r.leader.Now()
+	all := r.declarations()
+	owner, now := declared.At(all, codec.View(p.admit().VoidScope)), r.leader.Now()
 	if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
 		return "", uint64(expiryInterval.Milliseconds())
 	}
@@ -107,7 +111,7 @@ func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
 		endsInMs = uint64(p.timeLeft(owner, now).Milliseconds()) + 1
 	}
 	switch {
-	case owner != r.declarations(): // A new declaration would be about another upstream.
+	case owner != all: // A new declaration would be about another upstream.
 	case p.admit().Read:
 		wouldEnd = declared.Reads
 	case p.isJob(): // Its 202 is known not to be final.

@@ -70,6 +70,8 @@ type Op struct {
 	Exclusive bool
 	// Forbidden lets an Admit have only its key's earlier answer. From version 4.
 	Forbidden bool
+	// Unleased says that it is Forbidden only since its node may have missed a change. It never leaves that node.
+	Unleased bool
 
 	// fresh is freshKey. Append leaves it out.
 	fresh bool

@@ -25,6 +25,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -156,6 +157,21 @@ func (s *Server) commit(
 		return nil, nil, err
 	}
 	return state, behind(state, s.survey(ctx, state)), nil
+}
+
+// withJustRemoved adds to some nodes those that no survey reaches any more, and that may still have a lease.
+func (s *Server) withJustRemoved(unconfirmed []string) []string {
+	return append(unconfirmed, s.config.Cache.JustRemoved()...)
+}
+
+// outlastLeases follows a change of a service. It returns once no node admits a call by an older state.
+func (s *Server) outlastLeases(ctx context.Context, unconfirmed []string) error {
+	left := time.Until(s.config.Cache.OlderLeasesEnd())
+	if len(s.withJustRemoved(unconfirmed)) > 0 && left > 0 && !pause.For(ctx, left) {
+		return reason.OutcomeUnknown.Errorf("the change is made, but a node that did not answer may not follow it "+
+			"for %v; send it again to wait for that", control.KeyLease)
+	}
+	return nil
 }
 
 // behind returns the nodes that have not said that they know the state.

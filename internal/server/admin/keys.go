@@ -42,6 +42,7 @@ func (s *Server) changeKey(ctx context.Context, name string, change *pb.ChangeCo
 	if err != nil {
 		return nil, err
 	}
+	unconfirmed = s.withJustRemoved(unconfirmed)
 	return &apiv1.KeyChange{Key: control.FindKey(state, name).GetKey(), Unconfirmed: unconfirmed}, nil
 }
 

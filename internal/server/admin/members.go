@@ -42,11 +42,6 @@ func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceReques
 	})
 }
 
-// Declare implements apiv1.ClusterServer.
-func (s *Server) Declare(ctx context.Context, request *apiv1.DeclareRequest) (*apiv1.MapChange, error) {
-	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_Declare{Declare: request}}, nil)
-}
-
 // MoveReplica implements apiv1.ClusterServer.
 func (s *Server) MoveReplica(ctx context.Context, request *apiv1.MoveReplicaRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_MoveReplica{MoveReplica: request}}

@@ -43,7 +43,7 @@ func (s *Server) Observe(ctx context.Context, request *apiv1.ObserveRequest) (*a
 	answers := s.survey(ctx, state)
 	reply := &apiv1.ObserveResponse{
 		State:       phaseNames[control.FindObservation(state, request.Service).GetPhase()],
-		Unconfirmed: behind(state, answers),
+		Unconfirmed: s.withJustRemoved(behind(state, answers)),
 	}
 	for _, answer := range answers {
 		reply.Requests += answer.GetStatus().GetUnfencedRequests()[request.Service]
@@ -80,7 +80,7 @@ func (s *Server) advanceObservations(ctx context.Context) {
 // root that began afterwards could be called fully fenced.
 func (s *Server) advance(ctx context.Context, state *pb.ControlState, o *pb.Observation) error {
 	ending := o.Phase == control.ObserveEnding
-	if ending && len(behind(state, s.survey(ctx, state))) > 0 {
+	if ending && len(s.withJustRemoved(behind(state, s.survey(ctx, state)))) > 0 {
 		return nil
 	}
 	shards, mark := s.config.Cache.Map().Shards, &pb.MarkObserved{Service: o.Service, Period: o.Period, Ended: ending}

@@ -31,11 +31,27 @@ func (s *Server) SetService(ctx context.Context, request *apiv1.SetServiceReques
 	}
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}}
 	state, unconfirmed, err := s.commit(ctx, change)
+	if onlyLooks := proto.Size(request.Settings) == 0 && !request.Replace; err == nil && !onlyLooks {
+		err = s.outlastLeases(ctx, unconfirmed)
+	}
 	if err != nil {
 		return nil, err
 	}
 	settings := control.FindSettings(state, request.Service)
 	return &apiv1.SetServiceResponse{Settings: settings, Unconfirmed: unconfirmed}, nil
+}
+
+// Declare implements apiv1.ClusterServer.
+func (s *Server) Declare(ctx context.Context, request *apiv1.DeclareRequest) (*apiv1.MapChange, error) {
+	change, err := s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_Declare{Declare: request}}, nil)
+	// A node that has missed an addition relies on nothing that was withdrawn.
+	if err == nil && !request.Add {
+		err = s.outlastLeases(ctx, change.Unconfirmed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return change, nil
 }
 
 // trySettings refuses a credential file that some node cannot use, before any request depends on it.

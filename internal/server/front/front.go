@@ -51,6 +51,8 @@ type Config struct {
 	Upstreams map[string]guard.Upstream
 	// Observes says whether a service's requests without a token may pass. It may be nil.
 	Observes func(service string) (bool, error)
+	// Leased is as in sinkapi.Config.
+	Leased func() (*topology.Map, bool)
 	// Lock is the one that their guards run under, or nil.
 	Lock *guard.Lock
 
@@ -83,7 +85,7 @@ func New(config Config) *Front {
 	f.sinks = sinkapi.New(sinkapi.Config{
 		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
 		Workers:  workers,
-		Observes: config.Observes,
+		Observes: config.Observes, Leased: config.Leased,
 		Services: config.Services, Upstreams: config.Upstreams, Lock: config.Lock, Log: log,
 	})
 	f.authority = authorityapi.New(authorityapi.Config{

@@ -25,7 +25,9 @@ func (n *node) startAutomation() {
 	})
 	n.automation = []automaton{
 		n.providers,
-		webhooks.New(webhooks.Config{Caller: n.host, Self: c.ID, State: n.cache.State, Dir: c.Dir, Log: n.log}),
+		webhooks.New(webhooks.Config{
+			Caller: n.host, Self: c.ID, State: n.cache.State, Current: n.cache.Current, Dir: c.Dir, Log: n.log,
+		}),
 	}
 }
 

@@ -91,6 +91,7 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	if n.cache, err = control.NewCache(c.State, c.DataDir, c.HighestVersion); err != nil {
 		return err
 	}
+	n.cache.Self = c.ID
 	if services.Watch != nil {
 		services.Watch(n.cache)
 	}
@@ -175,6 +176,7 @@ func (n *node) startHost(services Services) (err error) {
 				LedgerMemory: n.shareOf(topology.KindSink, int64(c.LedgerMemoryMiB)<<20, ledgersPart),
 				CacheBytes:   n.shareOf(topology.KindSink, sink.DefaultCacheBytes, statesPart),
 				Archive:      n.keeper.Groups(),
+				Declarations: n.cache.Declarations,
 			}),
 		},
 	})
@@ -234,6 +236,7 @@ func (n *node) startFront(services Services) error {
 	n.lock = n.holderLock(services)
 	n.front = front.New(front.Config{
 		Caller: n.host, Self: c.ID, Keyring: keyring, Access: n.cache, Observes: n.cache.Observes,
+		Leased:     n.cache.Leased,
 		Processors: processorsFor(c), Authority: c.Authority, Signers: signers, ActiveSigner: active,
 		Services: c.ServiceNames(), Upstreams: services.Upstreams, Lock: n.lock, Cluster: n.admin, Log: n.log,
 	})

@@ -139,11 +139,11 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
 	op.Exclusive = r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
-	h.applyPatterns(r, op)
 	return cmp.Or(
 		limits.Text("holder", r.Holder, limits.Holder),
 		limits.OptionalText("operation", r.Operation, limits.Operation),
-		limits.OptionalText("voidScope", r.VoidScope, limits.VoidScope))
+		limits.OptionalText("voidScope", r.VoidScope, limits.VoidScope),
+		h.applyPatterns(r, op))
 }
 
 func (h *hosted) prepareTokenCheck(r *apiv1.CheckPermitRequest, op *sink.Op) error {
@@ -180,7 +180,8 @@ func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
 	}
 	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), codec.BytesOf(r.ExternalRef), r.Result
 	op.Declaration = codec.BytesOf(r.Declaration)
-	if r.Declaration != "" && !declared.Has(h.server.config.Caller.Map().Declarations(h.name), r.Declaration) {
+	// This needs no lease, since the holder was given the declaration under one.
+	if m, _ := h.server.config.Leased(); r.Declaration != "" && !declared.Has(m.Declarations(h.name), r.Declaration) {
 		// The service's owner never made this declaration, or has withdrawn it.
 		// If only this map is behind, the partition ends the permit.
 		op.Outcome = ident.Open

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
@@ -83,11 +84,13 @@ type sentOp struct {
 	// at is its place in the request's data.
 	at       uint32
 	answered bool
+	// unleased is the operation's Unleased.
+	unleased bool
 }
 
 func (r *request) add(id uint64, op *sink.Op) {
 	d := r.draft
-	d.ops = append(d.ops, sentOp{id: id, at: uint32(len(d.data))})
+	d.ops = append(d.ops, sentOp{id: id, at: uint32(len(d.data)), unleased: op.Unleased})
 	if d.data = op.Append(d.data); op.Kind == sink.Commit {
 		digest := sha256.Sum256(op.Payload)
 		d.digests = append(d.digests, digest[:]...)
@@ -175,6 +178,9 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 	if err == nil {
 		err = result.Err()
 	}
+	if r.ops[position].unleased && reason.Of(err) == reason.Forbidden {
+		err = control.ErrUnleased
+	}
 	if result.Status == sink.RootFull || result.Status == sink.PartitionFull {
 		r.server.hosted[r.partition.Service].excess.note(result.Status, r.sent(position).Carrier.Birth, r.partition)
 	}
@@ -198,7 +204,9 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 		}
 		answer.Permit, answer.AttemptId = permit.String(), r.names().AttemptID(permit.Attempt)
 		answer.Proceed = result.Proceed
-		answer.Declarations = r.server.config.Caller.Map().Declarations(r.partition.Service)
+		if m, leased := r.server.config.Leased(); leased {
+			answer.Declarations = m.Declarations(r.partition.Service)
+		}
 	}
 	return answer
 }

@@ -35,6 +35,8 @@ type Config struct {
 	Upstreams map[string]guard.Upstream
 	// Observes says whether a service's requests without a token may pass. If it is nil, none may.
 	Observes func(service string) (bool, error)
+	// Leased returns the newest map, and whether it is known to be current. If it is nil, the Caller's always is.
+	Leased func() (*topology.Map, bool)
 	// Lock is the one that their guards run under, or nil.
 	Lock *guard.Lock
 	Log  *slog.Logger
@@ -53,6 +55,9 @@ type Server struct {
 
 // New returns a server that is ready for calls.
 func New(config Config) *Server {
+	if config.Leased == nil {
+		config.Leased = func() (*topology.Map, bool) { return config.Caller.Map(), true }
+	}
 	s := &Server{config: config, cluster: config.Caller.Map().Proto.ClusterId, hosted: map[string]*hosted{}}
 	s.operations = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rootfence_sink_operations_total",

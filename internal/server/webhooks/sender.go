@@ -38,6 +38,8 @@ type Config struct {
 	Self   topology.NodeID
 	// State returns the newest control state that the node knows.
 	State func() *pb.ControlState
+	// Current, if set, reports that State is under its lease. No event is sent otherwise: its URL may be removed.
+	Current func() bool
 	// Dir has the node's node.json.
 	Dir string
 	Log *slog.Logger
@@ -69,6 +71,9 @@ func (s *Sender) Run(ctx context.Context) {
 	defer s.web.Close()
 	subscribed := map[topology.GroupID]uint64{}
 	jobs.Keep(ctx, tick, func() (lanes []lane) {
+		if s.config.Current != nil && !s.config.Current() {
+			return nil
+		}
 		state := s.config.State()
 		for _, shard := range s.config.Caller.Map().Shards {
 			if state.WebhooksRevision == 0 || s.config.Caller.LeaderOf(shard.ID) != s.config.Self {
