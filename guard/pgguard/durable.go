@@ -13,7 +13,7 @@ import (
 // It also lets through the warning that commitDurably looks for, which a role's settings may hide.
 const durably = `SELECT set_config('synchronous_commit', 'on', true)
 	WHERE current_setting('synchronous_commit') <> 'remote_apply';
-SET LOCAL client_min_messages = warning;`
+SELECT set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';`
 
 // standbyWaitFile is the server's source file that warns of a wait that was cut short. Its text may be translated.
 const standbyWaitFile = "syncrep.c"
