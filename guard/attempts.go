@@ -12,9 +12,18 @@ var errPartialList = reason.Unavailable.Errorf("the sink did not list every open
 
 // OpenAttempts returns this service's attempts whose permits are open under any epoch of a root.
 // With an error, it returns those that it found.
-func (g *Guard) OpenAttempts(ctx context.Context, root string) (attempts []Attempt, err error) {
+func (g *Guard) OpenAttempts(ctx context.Context, root string) ([]Attempt, error) {
+	return g.listAttempts(ctx, root, false)
+}
+
+// VoidableAttempts is OpenAttempts for every root, and has only those that a Resolver may decide.
+func (g *Guard) VoidableAttempts(ctx context.Context) ([]Attempt, error) {
+	return g.listAttempts(ctx, "", true)
+}
+
+func (g *Guard) listAttempts(ctx context.Context, root string, voidableOnly bool) (attempts []Attempt, err error) {
 	list := func(ctx context.Context) error {
-		permits, complete, err := g.list(ctx, &apiv1.ListPermitsRequest{Root: root})
+		permits, complete, err := g.list(ctx, &apiv1.ListPermitsRequest{Root: root, VoidableOnly: voidableOnly})
 		attempts = nil
 		for _, permit := range permits {
 			attempt, err := attemptOf(permit)
@@ -38,6 +47,6 @@ func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 		ID: permit.AttemptId, Service: permit.Service, Carrier: carrier, Key: permit.Key,
 		Operation: permit.Operation, PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope,
 		ExternalRef: permit.ExternalRef, HolderState: permit.HolderState, Awaited: permit.Fenced,
-		Suspended: permit.Suspended, KeyScope: scopeOfHolder(permit.Holder),
+		Suspended: permit.Suspended, KeyScope: scopeOfHolder(permit.Holder), permit: permit.Permit,
 	}, err
 }

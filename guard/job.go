@@ -108,7 +108,7 @@ func (j *job) admitted(answer *apiv1.SinkAnswer, err error, b *burst) {
 		return
 	}
 	identifyCaller(j.ctx, j.act.Carrier)
-	j.permit, j.act.ID = answer.Permit, answer.AttemptId
+	j.permit, j.act.permit, j.act.ID = answer.Permit, answer.Permit, answer.AttemptId
 	j.act.Declarations = declared.At(answer.Declarations, j.act.VoidScope)
 	switch {
 	case answer.Receipt != nil:

@@ -110,12 +110,18 @@ func (g *Guard) list(
 }
 
 func (g *Guard) resolve(ctx context.Context, resolver Resolver, permit *apiv1.Permit) error {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
 	attempt, err := attemptOf(permit)
 	if err != nil {
 		return err
 	}
+	return g.ResolveNow(ctx, resolver, attempt)
+}
+
+// ResolveNow does for one attempt what RunResolver would do once it is due, and returns nil if that settled it.
+// The attempt is from VoidableAttempts, or from LeftOpen of one that is voidable.
+func (g *Guard) ResolveNow(ctx context.Context, resolver Resolver, attempt Attempt) error {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
 	found, err := resolver.Resolve(ctx, attempt)
 	if err != nil {
 		return err
@@ -128,7 +134,7 @@ func (g *Guard) resolve(ctx context.Context, resolver Resolver, permit *apiv1.Pe
 		return fmt.Errorf("the resolver returned the outcome %q; return committed, refused, failed, unknown or open",
 			found.Outcome)
 	}
-	request := g.settlement(permit.Permit, found.Outcome, found.Result)
+	request := g.settlement(attempt.permit, found.Outcome, found.Result)
 	settle := func(ctx context.Context) error {
 		_, err := g.sink.Settle(ctx, request)
 		return err

@@ -53,6 +53,7 @@ type Attempt struct {
 	Declarations *apiv1.Declarations
 
 	running *job
+	permit  string
 }
 
 // Fenced returns a context that ends within about 300 ms of a fence on this attempt's root, while Act runs.
@@ -63,6 +64,12 @@ func (a Attempt) Fenced() context.Context {
 		return context.Background()
 	}
 	return a.running.guard.heartbeat.whenFenced(a.running)
+}
+
+// LeftOpen returns the attempt of an Act as a Resolver gets it, once Act has left it open with this reference.
+func (a Attempt) LeftOpen(externalRef string) Attempt {
+	a.running, a.Declarations, a.ExternalRef = nil, nil, externalRef
+	return a
 }
 
 // Result is what the upstream answered. The receipt keeps it, so a replay gets it too.

@@ -54,7 +54,8 @@ type method struct {
 	ownSession bool
 	// cacheable means that the stateless protocol wants a lifetime in its result.
 	cacheable bool
-	// aboutTask means that it names a task. If it only reads, it is no effect: the task's own permit covers the work.
+	// aboutTask means that it names a task, and is checked against scopes as the call that began that.
+	// If it only reads, it is no effect: the task's own permit covers the work.
 	aboutTask bool
 	// anyScope means that a carrier that is limited to some tools may send it too.
 	anyScope bool
@@ -96,6 +97,7 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	}
 	if err == nil && m.aboutTask {
 		q.task, err = g.findTask(ctx, q)
+		effect.Call = q.task.call()
 	}
 	if err != nil {
 		out.respond(refusal(q, err, mcpwire.Fields{}))
@@ -184,10 +186,10 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		if err != nil {
 			return guard.Result{}, err
 		}
-		seen := observe(reply)
+		seen := observe(q.method, reply)
 		first = newAnswer(reply, seen.Kind)
 		if seen.Kind == guard.Started {
-			seen.ExternalRef = g.noteTask(first, attempt, route)
+			seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route)
 		}
 		// A task's replay lets any gateway learn whose it is.
 		if !q.keyless || seen.Kind == guard.Started {
@@ -215,10 +217,10 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		return response{message: refusal(q, err, meta)}
 	}
 	replayed := restore(done.Receipt.Result)
-	if t := announcedTask(replayed); replayed.Task == nil && t.Has("taskId") {
+	if t := mcpwire.AsObject(replayed.Result).AnnouncedTask(); replayed.Task == nil && t.Has("taskId") {
 		// An earlier release stored it, with the server's id.
 		at := toolserver.Task{ID: t.Text("taskId"), CreatedAt: t.Text("createdAt")}
-		g.known.remember(task{at, q.client.Carrier.Birth, at.ID})
+		g.known.remember(task{Task: at, root: q.client.Carrier.Birth, handle: at.ID, tool: effect.Operation})
 	}
 	return replayed.response(q, meta)
 }
@@ -272,7 +274,8 @@ func (g *Gateway) poll(q *request, _ guard.Effect, talk *conversation) response 
 		reply.Text.Release()
 		return refuse(err)
 	}
-	return newAnswer(reply, observe(reply).Kind).response(q, talk.noteDropped(mcpwire.Fields{}))
+	g.tasks.settleIfShown(q.task, q.method, reply.Result())
+	return newAnswer(reply, observe(q.method, reply).Kind).response(q, talk.noteDropped(mcpwire.Fields{}))
 }
 
 // effect returns the request as the guard admits it. Its Key is "" if the agent gave none.
@@ -289,7 +292,7 @@ func (q *request) effect() (effect guard.Effect, err error) {
 	effect = guard.Effect{
 		Token: q.token, Key: q.meta.Text(metaKey), Operation: q.method, Read: methods[q.method].read, Distinct: true,
 	}
-	if m := methods[q.method]; m.anyScope || m.aboutTask {
+	if m := methods[q.method]; m.anyScope {
 		effect.Call = token.NoCall
 	}
 	// A call that is sent again with the input that the server asked for is the same effect.

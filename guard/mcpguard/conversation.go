@@ -94,7 +94,7 @@ func (c *conversation) ask(ctx context.Context, question mcpwire.Object) mcpwire
 	return declined(unanswered)
 }
 
-// declined has a code that is a refusal, since a tool may end with the very error that it was given.
+// declined has a code that leaves no permit open, since a tool may end with the very error that it was given.
 func declined(why string) mcpwire.Object {
 	return mcpwire.Failure(mcpwire.CodeInvalidRequest, why, nil)
 }

@@ -199,7 +199,7 @@ func manyTasks(t *testing.T, r *rig) {
 	for range tasks {
 		a.startTask("")
 	}
-	other.call("", `{"result":{"resultType":"task","taskId":"other"}}`, "")
+	other.call("", `{"result":{"resultType":"task","taskId":"other","createdAt":"noon"}}`, "")
 	a.RevokeAndBeHeldUp()
 	other.RevokeAndBeHeldUp()
 	// The polls for a root with one task serve as a clock.

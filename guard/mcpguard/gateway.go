@@ -34,6 +34,9 @@ const DefaultTimeout = 5 * time.Minute
 // DefaultMaxProcesses is how many roots can have a process of a Command at once.
 const DefaultMaxProcesses = 64
 
+// lastLookTimeout bounds how long Close asks about tasks.
+const lastLookTimeout = 10 * time.Second
+
 const sessionEnded = "this session has ended, and the request was not run; send initialize again"
 
 // Config says which tool server a gateway protects. It has either a URL or a Command.
@@ -53,6 +56,9 @@ type Config struct {
 	SharedProcess bool
 	// Inherit is an open file that the Command gets as its descriptor 3, such as a lock for it to hold. It may be nil.
 	Inherit *os.File
+	// Notes is a directory, or "". On Linux it has a file for each run of the Command, until that and every process
+	// that it started are known to have ended. So a file that a dead gateway has left means that some may still run.
+	Notes string
 	// Hosts has further names by which agents reach the gateway, through a sidecar that connects to it on loopback.
 	Hosts []string
 	// Timeout is DefaultTimeout if it is zero.
@@ -99,7 +105,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	sink := &sinkView{guard: g}
 	server, err := toolserver.Connect(ctx, toolserver.Config{
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
-		Audience: gateway.listeners, Sink: sink, Log: cmp.Or(config.Log, slog.Default()),
+		Notes: config.Notes, Audience: gateway.listeners, Sink: sink, Log: cmp.Or(config.Log, slog.Default()),
 		Processes: processes, Timeout: timeout,
 	})
 	if err != nil {
@@ -115,11 +121,15 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 // http.Server from shutting down. Give it to RegisterOnShutdown. Calls go on.
 func (g *Gateway) EndStreams() { g.endStreams() }
 
-// Close waits for the calls under way, and then leaves or ends the tool server. Close the guard after it.
+// Close waits for the calls under way, settles the tasks that have ended, and then leaves or ends the tool server.
+// Close the guard after it.
 func (g *Gateway) Close() {
 	g.endStreams()
 	defer time.AfterFunc(g.timeout, g.server.Abort).Stop()
 	g.effects.Close()
+	looking, cancel := context.WithTimeout(context.Background(), lastLookTimeout)
+	defer cancel()
+	g.tasks.settleOwn(looking)
 	g.tasks.stop()
 	g.server.Close()
 }
@@ -200,7 +210,7 @@ func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver
 	case q.method == "server/discover" && q.stateless() && (offer.Discovered != nil || !offer.PrivateSessions):
 		// Otherwise a client falls back to a session, in which it can be told that the server's state is lost.
 		out.respond(mcpwire.Success(discover(offer)))
-	case q.method == "tools/list" && !g.server.HasOwnTools(q.client.Agent):
+	case q.method == "tools/list" && (q.token == "" || !g.server.HasOwnTools(q.client.Agent)):
 		listTools(out, offer, q.params.Text("cursor"))
 	case q.method == "subscriptions/listen" && q.stateless():
 		g.streamChanges(r.Context(), out, q)

@@ -14,20 +14,26 @@ const (
 	codeURLElicitation   = -32042
 )
 
-// toolErrorNote is the reference in the ledger of a call whose result has isError.
-const toolErrorNote = "the tool reported an error"
+// The references in the ledger of a call whose result has isError, and of one that got an error of ambiguousCodes.
+const (
+	toolErrorNote   = "the tool reported an error"
+	serverErrorNote = "the server reported an error, before or after the tool ran"
+)
 
-// refusalCodes are the errors by which MCP says no to a request, as HTTP does with a 4xx.
-// Any other counts as an internal error: SDKs and relays report a timeout under many codes,
-// and a stdio server may be a relay too.
-var refusalCodes = []int64{
-	mcpwire.CodeParseError, mcpwire.CodeInvalidRequest, mcpwire.CodeMethodNotFound, mcpwire.CodeInvalidParams,
-	mcpwire.CodeHeaderMismatch, mcpwire.CodeMissingCapability, mcpwire.CodeUnsupportedVersion,
-	codeResourceNotFound,
-}
+// These are the errors by which MCP says no to a request, as HTTP does with a 4xx. Any other proves nothing:
+// SDKs and relays report a timeout under many codes, and a stdio server may be a relay too.
+var (
+	// unreadCodes say that the server could not take the message in.
+	unreadCodes = []int64{mcpwire.CodeParseError, mcpwire.CodeHeaderMismatch, mcpwire.CodeUnsupportedVersion}
+	// ambiguousCodes may also follow a tool's work: SDKs check a result afterwards, and pass on what a tool throws.
+	ambiguousCodes = []int64{
+		mcpwire.CodeInvalidRequest, mcpwire.CodeMethodNotFound, mcpwire.CodeInvalidParams,
+		mcpwire.CodeMissingCapability, codeResourceNotFound,
+	}
+)
 
 // observe names a whole answer in the terms of guard.Classify, which decides what it means for the permit.
-func observe(reply toolserver.Reply) guard.Result {
+func observe(method string, reply toolserver.Reply) guard.Result {
 	byStatus := guard.Result{Kind: guard.KindOfStatus(reply.Status), Status: reply.Status}
 	if byStatus.Kind == guard.SendAgain {
 		// MCP gives these statuses no such meaning, and a tool can cause one after it has acted.
@@ -35,8 +41,10 @@ func observe(reply toolserver.Reply) guard.Result {
 	}
 	failure := reply.Response.Object("error")
 	code := failure.Int("code")
-	// A 4xx status says no more than these two codes do.
-	byCode := byStatus.Kind == guard.Refusal && (code == mcpwire.CodeInternalError || code == codeURLElicitation)
+	// SDKs derive a 4xx status from the code, so it says no more than these codes do.
+	mayHaveActed := method == callTool && reply.Response.Has("id") && slices.Contains(ambiguousCodes, code)
+	byCode := byStatus.Kind == guard.Refusal &&
+		(mayHaveActed || code == mcpwire.CodeInternalError || code == codeURLElicitation)
 	switch {
 	case reply.SessionLost:
 		return guard.Result{Kind: guard.SendAgain}
@@ -44,10 +52,15 @@ func observe(reply toolserver.Reply) guard.Result {
 		return byStatus
 	case code == codeURLElicitation:
 		return guard.Result{Kind: guard.SendAgain}
-	case slices.Contains(refusalCodes, code):
+	case mayHaveActed:
+		return guard.Result{Kind: guard.Done, ExternalRef: serverErrorNote}
+	case slices.Contains(unreadCodes, code), slices.Contains(ambiguousCodes, code):
 		return guard.Result{Kind: guard.Refusal}
-	case failure != nil:
+	case code == mcpwire.CodeInternalError:
 		return guard.Result{Kind: guard.DoubtfulFailure, Status: mcpwire.CodeInternalError}
+	case failure != nil:
+		// It has no status, since a declaration about -32603, or about an HTTP status, says nothing of this code.
+		return guard.Result{Kind: guard.DoubtfulFailure}
 	case byStatus.Kind == guard.Started && kindOfResult(reply.Result()) != guard.Started:
 		return byStatus
 	}
@@ -64,13 +77,12 @@ func observeResult(result mcpwire.Object) guard.Result {
 }
 
 func kindOfResult(result mcpwire.Object) guard.Kind {
-	switch resultType := result.Text("resultType"); {
+	switch {
 	case result == nil:
 		return guard.NoAnswer
-	case resultType == "input_required":
+	case result.Text("resultType") == "input_required":
 		return guard.SendAgain
-	case result.Has("resultType") && resultType != "complete", result.Object("task") != nil:
-		// A type that a later version adds may also mean that the work goes on.
+	case result.AnnouncedTask() != nil:
 		return guard.Started
 	}
 	return guard.Done

@@ -20,6 +20,8 @@ import (
 func TestOutcomes(t *testing.T) {
 	cluster := startCluster(t)
 	forEach(t, cluster, "a whole answer is replayed", allSetups, wholeAnswers)
+	forEach(t, cluster, "an error may follow the tool's work", allSetups, errorsAfterActing)
+	forEach(t, cluster, "a result has a member that is named like a task", allSetups, resultsLikeTasks)
 	forEach(t, cluster, "a status after the tool acted", httpSetups, statusesAfterActing)
 	forEach(t, cluster, "a doubtful answer holds the revoke", httpSetups, doubtfulAnswers)
 	forEach(t, cluster, "a stdio server's error proves nothing", stdioSetups, stdioErrors)
@@ -50,7 +52,7 @@ func wholeAnswers(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	first := a.twice(`{"id":9007199254740993,"a":1.10}`, "")
 	a.twice(`{"result":{"isError":true}}`, "").says(t, `"rootfence/outcome":"committed"`, `"isError":true`)
-	a.twice(`{"error":`+rpcError(-32602)+`}`, "").says(t, rpcError(-32602))
+	a.twice(`{"error":`+rpcError(-32022)+`}`, "").says(t, rpcError(-32022))
 	a.call("", `{"result":{"secret":"no replay needs it"}}`, "")
 	a.expectOutcomes("committed", "committed", "refused", "committed")
 	a.CheckCertified(3)
@@ -79,6 +81,29 @@ func (a *agent) expectReference(want string) {
 	}
 }
 
+func errorsAfterActing(t *testing.T, r *rig) {
+	for _, code := range []int{-32600, -32601, -32602, -32021, -32002} {
+		for _, status := range []int{200, 400} {
+			a := r.agent(t, r.version)
+			a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(code)), "").says(t, rpcError(code))
+			a.expectOutcomes("committed")
+			a.expectReference("the server reported an error, before or after the tool ran")
+		}
+	}
+	// No tool runs for any other method.
+	a := r.agent(t, r.version)
+	a.ask("prompts/get", `{"name":"p","arguments":{"error":`+rpcError(-32602)+`}}`).says(t, rpcError(-32602))
+	a.expectOutcomes("refused")
+}
+
+func resultsLikeTasks(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	for _, member := range []string{`"taskId":"job-1"`, `"task":{"id":7}`, `"task":{"taskId":"7","status":"open"}`} {
+		a.twice(`{"result":{"content":[],`+member+`}}`, "").says(t, member, `"rootfence/outcome":"committed"`)
+	}
+	a.expectOutcomes("committed", "committed", "committed")
+}
+
 func statusesAfterActing(t *testing.T, r *rig) {
 	a, want := r.agent(t, r.version), []string{"refused"}
 	a.twice(`{"status":400,"error":`+rpcError(-32022)+`}`, "").says(t, rpcError(-32022))
@@ -90,7 +115,7 @@ func statusesAfterActing(t *testing.T, r *rig) {
 	// In a session too, a 404 that answers the request is no lost session.
 	a.twice(`{"status":404,"error":`+rpcError(-32601)+`}`, "")
 	a.twice(`{"status":501,"body":"not built"}`, reason.OutcomeUnknown).says(t, "not built")
-	a.expectOutcomes(append(want, "refused", "unknown")...)
+	a.expectOutcomes(append(want, "committed", "unknown")...)
 	r.expectCalls(t, len(want)+2)
 }
 
@@ -274,4 +299,10 @@ func declarations(t *testing.T, r *rig) {
 	a.twice(`{"error":`+rpcError(-32603)+`}`, "").says(t, rpcError(-32603))
 	a.ask("resources/read", `{"uri":"file:///a"}`).expect(t, "")
 	a.expectOutcomes("unknown", "read")
+
+	// The declaration is about that one code. The SDKs' timeout has another.
+	b := r.agent(t, stateless)
+	b.call("k", `{"error":`+rpcError(-32001)+`}`, "")
+	b.RevokeAndBeHeldUp()
+	b.Force()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -32,11 +33,18 @@ type task struct {
 	// handle is the id that agents know it by. It has the key and the digest of the call, so
 	// that any gateway can have the sink replay the call, and learn from that whose task it is.
 	handle string
+	// tool is the name of the one whose call began it.
+	tool string
+	// open is the attempt whose permit covers it, if this gateway made that.
+	open *guard.Attempt
 }
+
+// call returns what a request about the task is checked as.
+func (t task) call() string { return callpattern.ToolPrefix + t.tool }
 
 func newTask(at toolserver.Task, by guard.Attempt) task {
 	call := base64.RawURLEncoding.EncodeToString(slices.Concat(by.PayloadDigest, []byte(by.Key)))
-	return task{at, by.Carrier.Birth, at.ID + handleMark + call}
+	return task{Task: at, root: by.Carrier.Birth, handle: at.ID + handleMark + call, tool: by.Operation}
 }
 
 // callOf returns the call that a handle names. It has no Key if the text is no handle.
@@ -68,7 +76,7 @@ func (k *knownTasks) named(root ident.Root, name string) (task, bool) {
 	return k.byName.Get(string(root) + "\n" + name)
 }
 
-// findTask returns the task that a request is about, if that is its root's.
+// findTask returns the task that a request is about, if that is its root's, and its tool is in the carrier's scope.
 func (g *Gateway) findTask(ctx context.Context, q *request) (t task, err error) {
 	name := q.params.Text("taskId")
 	t, known := g.known.named(q.client.Carrier.Birth, name)
@@ -81,7 +89,7 @@ func (g *Gateway) findTask(ctx context.Context, q *request) (t task, err error) 
 	if last, ok := g.known.byPlace.Get(placeOf(t.Route, t.ID)); ok && last.root != t.root {
 		return t, errNotOwnTask
 	}
-	return t, nil
+	return t, q.scope.Check(t.call())
 }
 
 // askSinkForTask looks at the replay of the carrier's own call, and then at the open permits of its root.
@@ -94,7 +102,7 @@ func (g *Gateway) askSinkForTask(ctx context.Context, q *request, name string) (
 		call.Token = q.token
 		done, _, err := g.tryPermit(ctx, call)
 		if made := restore(done.GetReceipt().GetResult()).Task; made != nil {
-			return task{*made, root, name}, nil
+			return task{Task: *made, root: root, handle: name, tool: done.Receipt.Operation}, nil
 		}
 		if !slices.Contains([]reason.Reason{"", reason.KeyReused, reason.InProgress}, reason.Of(err)) {
 			return task{}, err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +25,8 @@ func TestProcesses(t *testing.T) {
 	forEach(t, cluster, "the owner may share one", stdioSetups, sharedProcess)
 	forEach(t, cluster, "its helpers end with it", stdioSetups, helpersEnd)
 	forEach(t, cluster, "an acknowledgement waits for its helpers", stdioSetups, helpersHoldARevoke)
+	forEach(t, cluster, "a worker that it starts at once is a helper", stdioSetups, workerHoldsARevoke)
+	forEach(t, cluster, "a wrapper is no helper", stdioSetups, wrapperIsNoHelper)
 	forEach(t, cluster, "an open permit does not hold one", stdioSetups, openPermitsMakeRoom)
 }
 
@@ -72,11 +75,16 @@ func processMakesRoom(t *testing.T, r *rig) {
 	a.pid()
 	b.call("k", "{}", reason.Unavailable).says(t, "did not run the call")
 
-	// A process with a task under way keeps its place.
+	// A process with a task under way keeps its place, also once its root is revoked.
 	r.setTask(t, `"status":"working"`)
 	b.startTask("k")
 	c := r.agent(t, stateless)
 	c.call("", "{}", reason.Unavailable).says(t, "busy for another root")
+	b.RevokeAndBeHeldUp()
+	for range 5 {
+		r.awaitPolls(t)
+		c.call("", "{}", reason.Unavailable).says(t, "busy for another root")
+	}
 	r.setTask(t, `"status":"completed","result":{}`)
 	b.Revoke()
 	c.awaitRoom()
@@ -117,6 +125,12 @@ func helpersHoldARevoke(t *testing.T, r *rig) {
 	helper = helperOf(a)
 	must.Do(t, a.Suspend(time.Minute))
 	expectGone(helper, "a suspension has taken hold")
+
+	// A result with this member is no task, whose own permit would cover the helper.
+	a = r.agent(t, r.version)
+	helper = int(a.call("", `{"helper":true,"result":{"content":[],"taskId":"job-1"}}`, "").result().Int("pid"))
+	must.Do(t, a.Suspend(time.Minute))
+	expectGone(helper, "the suspension of a call that named a job")
 
 	// The helper begins after its root's fence, in a call that was under way.
 	a = r.agent(t, r.version)
@@ -164,6 +178,28 @@ func helpersHoldARevoke(t *testing.T, r *rig) {
 	}
 }
 
+func workerHoldsARevoke(t *testing.T, r *rig) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows a server's other processes")
+	}
+	must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "worker"), nil, 0o600))
+	a := r.agent(t, r.version)
+	worker := int(a.call("", `{"pid":true}`, "").result().Int("worker"))
+	must.Do(t, a.Suspend(time.Minute))
+	if worker == 0 || syscall.Kill(worker, 0) == nil {
+		t.Error("the worker still runs after a suspension has taken hold")
+	}
+}
+
+func wrapperIsNoHelper(t *testing.T, r *rig) {
+	wrapper := []string{"sh", "-c", `"$@"; exit`, "sh"}
+	r.config.Command = slices.Concat(wrapper, wrapper, r.config.Command)
+	r.restart(t)
+	a := r.agent(t, r.version)
+	a.pid()
+	a.expectOutcomes("committed")
+}
+
 func helpersEnd(t *testing.T, r *rig) {
 	revoked, crashed, live := r.agent(t, r.version), r.agent(t, r.version), r.agent(t, r.version)
 	ofRevoked, ofCrashed, ofLive := helperOf(revoked), helperOf(crashed), helperOf(live)
@@ -195,7 +231,7 @@ func openPermitsMakeRoom(t *testing.T, r *rig) {
 	for _, c := range []struct {
 		leaveOpen func(*agent)
 		revoked   bool
-	}{{fail, true}, {fail, false}, {task("working"), true}, {task("cancelled"), false}} {
+	}{{fail, true}, {fail, false}, {task("cancelled"), false}} {
 		a := r.agent(t, r.version)
 		c.leaveOpen(a)
 		if c.revoked {

@@ -136,6 +136,8 @@ type request struct {
 	// token is "" if the request has none.
 	token  string
 	client toolserver.Client
+	// scope is the token's.
+	scope token.Caveats
 	// keyless means that the agent gave no key.
 	keyless bool
 	// task is set for a request about one, once that is known to be its root's.
@@ -174,7 +176,7 @@ func newRequest(
 	// _meta belongs to one call, and the headers often to a connection.
 	q.token = cmp.Or(q.meta.Text(metaToken), header.Get(gate.TokenHeader))
 	if parsed, err := token.Parse(q.token); err == nil {
-		q.client.Carrier, q.client.Token = parsed.Carrier, q.token
+		q.client.Carrier, q.client.Token, q.scope = parsed.Carrier, q.token, parsed.Caveats
 	} else if q.token == "" {
 		q.client.Carrier = gate.Nobody
 	}
@@ -242,6 +244,10 @@ func (q *request) forServer(attempt string) toolserver.Request {
 	}
 	// With this a request would join a task, which may be another root's, and get its answer there.
 	delete(meta, mcpwire.MetaRelatedTask)
+	if !meta.Has("progressToken") {
+		// The official stdio servers drop a request in which it is null.
+		delete(meta, "progressToken")
+	}
 	if attempt != "" {
 		meta[metaAttempt] = mcpwire.Encode(attempt)
 	}

@@ -31,3 +31,30 @@ func TestACarriersScope(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestAboutATaskIsCheckedAsItsTool(t *testing.T) {
+	t.Parallel()
+	forEach(t, startCluster(t), "a sibling", []setup{httpStateless, stdioStateless}, func(t *testing.T, r *rig) {
+		a := r.agent(t, r.version)
+		sibling := func(name, pattern string) *agent {
+			s := &agent{Root: new(*a.Root), t: t, rig: r, version: a.version}
+			s.Token = a.Child(name, service, pattern)
+			return s
+		}
+		reader, doer := sibling("reader", "tool:read_*"), sibling("doer", "tool:do")
+		r.setTask(t, `"status":"working"`)
+		task := a.startTask("")
+		for range 2 {
+			for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel", "tasks/update"} {
+				reader.ask(method, task).expect(t, reason.Forbidden)
+				reader.ask(method, `{"taskId":"t1"}`).expect(t, reason.Forbidden)
+			}
+			doer.ask("tasks/get", task).says(t, "working")
+			r.restart(t)
+		}
+		if got := len(r.received("tasks/cancel")) + len(r.received("tasks/update")); got > 0 {
+			t.Errorf("%d of the reader's requests reached the server", got)
+		}
+		doer.ask("tasks/update", task).expect(t, "")
+	})
+}

@@ -49,6 +49,8 @@ func TestMain(m *testing.M) {
 type scripted struct {
 	version, dir string
 	withoutIDs   bool
+	// worker is the id of the process that a stdio server has started at its own start, or 0.
+	worker int
 	// sessions has those that it knows, signals the channels that calls wait on, and streams each session's GET stream.
 	sessions, signals, streams sync.Map
 	// lostStatus is its answer to a session that it does not know, or 0 for 404.
@@ -93,6 +95,12 @@ func (s *scripted) record(message mcpwire.Object, header http.Header) {
 	}
 }
 
+// has reports whether a test has put a file of this name into dir.
+func (s *scripted) has(name string) bool {
+	_, err := os.Stat(filepath.Join(s.dir, name))
+	return err == nil
+}
+
 func (s *scripted) signal(name string) chan mcpwire.Object {
 	signal, _ := s.signals.LoadOrStore(name, make(chan mcpwire.Object, 1))
 	return signal.(chan mcpwire.Object)
@@ -129,6 +137,8 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		return mcpwire.Failure(mcpwire.CodeMethodNotFound, "another version", nil)
 	case method == "tools/list" && !params.Has("cursor"):
 		return raw(`{"tools":[` + toolDo + `],"nextCursor":"second"}`)
+	case method == "tools/list" && string(params["cursor"]) == `""` && s.has("third-page"):
+		return raw(`{"tools":[{"name":"last","inputSchema":{}}]}`)
 	case method == "tools/list":
 		return raw(`{"nextCursor":"","tools":[{"name":"long","inputSchema":{},"description":"` +
 			strings.Repeat("x", 1<<20) + `"}]}`)
@@ -176,7 +186,7 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		_ = helper.Start()
 		return mcpwire.Success(mcpwire.AsObject(o.Result).With(mcpwire.Fields{"pid": helper.Process.Pid}))
 	case o.PID:
-		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid()})
+		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid(), "worker": s.worker})
 	case o.Ask != "":
 		return s.ask(o.Ask, say)
 	case o.Error != nil:
@@ -203,6 +213,13 @@ func (s *scripted) serveStdio() {
 		writing.Lock()
 		defer writing.Unlock()
 		fmt.Printf("%s\r\n", line)
+	}
+	if s.has("worker") {
+		// It shares the server's input and output, as a child of Node's fork does.
+		worker := exec.Command("sh", "-c", `echo started; exec sleep 600`)
+		worker.Stdin, worker.Stdout = os.Stdin, os.Stdout
+		_ = worker.Start()
+		s.worker = worker.Process.Pid
 	}
 	say([]byte("Tools 1.0 is listening\n"))
 	lines := bufio.NewScanner(os.Stdin)

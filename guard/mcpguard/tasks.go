@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"time"
@@ -27,6 +28,9 @@ const (
 	maxWatched       = 1024
 )
 
+var errMistakable = errors.New("the server has no sessions and gave the task no createdAt, " +
+	"so after a restart it could answer for another task with that id")
+
 // externalRef is what a permit keeps of its task. The ledger gets only the task's id, and not that of its session.
 func externalRef(t toolserver.Task) string {
 	return externalref.WithPrivate(fmt.Sprintf("%.128s", url.PathEscape(t.ID)), string(mcpwire.Encode(t)))
@@ -39,26 +43,17 @@ func taskOf(attempt guard.Attempt) task {
 	return newTask(at, attempt)
 }
 
-// announcedTask returns the part of an answer that describes the task that it began, or nil.
-func announcedTask(a *answer) mcpwire.Object {
-	switch result := mcpwire.AsObject(a.Result); {
-	case kindOfResult(result) != guard.Started:
-		return nil
-	case result.Has("task"):
-		return result.Object("task")
-	default:
-		return result
-	}
-}
-
 // noteTask gives the task that an answer announces its handle, and returns its reference, or "" if there is none.
-func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, route toolserver.Route) string {
-	announced := announcedTask(a)
+func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, voidable bool, route toolserver.Route) string {
+	announced := mcpwire.AsObject(a.Result).AnnouncedTask()
 	at := toolserver.Task{ID: announced.Text("taskId"), CreatedAt: announced.Text("createdAt"), Route: route}
 	if at.ID == "" {
 		return ""
 	}
 	t := newTask(at, attempt)
+	if voidable {
+		t.open = new(attempt.LeftOpen(externalRef(at)))
+	}
 	a.Task, a.Result = &at, mcpwire.Encode(renamed(mcpwire.AsObject(a.Result), t.handleFor))
 	g.known.remember(t)
 	g.known.byPlace.Put(placeOf(route, at.ID), t)
@@ -147,17 +142,24 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	return resolution, err
 }
 
+// ask returns the server's response to a request of the gateway's own about a task.
+func (r *taskResolver) ask(
+	ctx context.Context, t toolserver.Task, method string, params mcpwire.Fields,
+) (mcpwire.Object, error) {
+	reply, err := r.server.CallAboutTask(ctx, toolserver.Client{Version: t.Version}, t, t.Request(method, params))
+	if err == nil && reply.Response == nil {
+		err = fmt.Errorf("%s was answered with status %d and %.200q", method, reply.Status, reply.Text.Bytes)
+	}
+	return reply.Response, err
+}
+
 // observeTask returns what the task's final answer shows, or the kind Started. It declines a fenced agent's questions.
 func (r *taskResolver) observeTask(ctx context.Context, t toolserver.Task, fenced bool) (guard.Result, error) {
 	working := guard.Result{Kind: guard.Started}
-	ask := func(method string, params mcpwire.Fields) (mcpwire.Object, error) {
-		reply, err := r.server.CallAboutTask(ctx, toolserver.Client{Version: t.Version}, t, t.Request(method, params))
-		if err == nil && reply.Response == nil {
-			err = fmt.Errorf("%s was answered with status %d and %.200q", method, reply.Status, reply.Text.Bytes)
-		}
-		return reply.Response, err
+	if !t.IsUnmistakable() {
+		return working, errMistakable
 	}
-	response, err := ask("tasks/get", nil)
+	response, err := r.ask(ctx, t, "tasks/get", nil)
 	state := response.Object("result")
 	switch {
 	case err != nil:
@@ -166,34 +168,63 @@ func (r *taskResolver) observeTask(ctx context.Context, t toolserver.Task, fence
 		return working, fmt.Errorf("tasks/get was answered with %.200s", response["error"])
 	case fenced && state.Text("status") == "input_required" && t.Version == mcpwire.Stateless:
 		responses := mcpwire.Fields{}
-		for name := range state.Object("inputRequests") {
-			responses[name] = mcpwire.Fields{"action": "cancel"}
+		for name, question := range state.Object("inputRequests") {
+			responses[name] = nothingFor(mcpwire.AsObject(question).Method())
 		}
-		_, err = ask("tasks/update", mcpwire.Fields{"inputResponses": responses})
+		response, err = r.ask(ctx, t, "tasks/update", mcpwire.Fields{"inputResponses": responses})
+		if response.Has("error") {
+			err = fmt.Errorf("tasks/update was answered with %.200s", response["error"])
+		}
 		return working, err
 	case fenced && state.Text("status") == "input_required":
 		// The server puts its questions to whoever asks for the result, and the gateway answers them with errors.
-		_, err = ask("tasks/result", nil)
+		_, err = r.ask(ctx, t, "tasks/result", nil)
 		return working, err
 	}
-	// A server may call a task cancelled or failed while its work goes on. Only the tool's own error ends a failed one.
-	failed := state.Text("status") == "failed"
-	if !failed && state.Text("status") != "completed" {
+	if !saysEnded(state) {
 		return working, nil
 	}
-	// The stateless protocol has the final answer in the task, and the older one has a method for it.
-	if t.Version != mcpwire.Stateless && !state.Has("result") {
-		if state, err = ask("tasks/result", nil); err != nil {
+	final := state
+	if !hasFinalAnswer(t, state) {
+		if final, err = r.ask(ctx, t, "tasks/result", nil); err != nil {
 			return working, err
 		}
 	}
-	seen := observeResult(state.Object("result"))
+	return observeEnd(state, final), nil
+}
+
+// nothingFor returns the emptiest response that a server takes for a question of this method.
+func nothingFor(method string) mcpwire.Fields {
+	switch method {
+	case "sampling/createMessage":
+		return mcpwire.Fields{
+			"role": "assistant", "model": "none", "content": mcpwire.Fields{"type": "text", "text": ""},
+		}
+	case "roots/list":
+		return mcpwire.Fields{"roots": []string{}}
+	}
+	return mcpwire.Fields{"action": "cancel"}
+}
+
+// saysEnded is false of a cancelled task, whose work may go on.
+func saysEnded(state mcpwire.Object) bool {
+	return state.Text("status") == "completed" || state.Text("status") == "failed"
+}
+
+// hasFinalAnswer is true in the stateless protocol. The older one has a method for that answer.
+func hasFinalAnswer(t toolserver.Task, state mcpwire.Object) bool {
+	return t.Version == mcpwire.Stateless || state.Has("result")
+}
+
+// observeEnd judges a task that saysEnded. A failed one may work on too, unless it has the tool's own error.
+func observeEnd(state, final mcpwire.Object) guard.Result {
+	seen := observeResult(final.Object("result"))
 	switch {
-	case failed && seen.ExternalRef != toolErrorNote:
-		return working, nil
+	case state.Text("status") == "failed" && seen.ExternalRef != toolErrorNote:
+		return guard.Result{Kind: guard.Started}
 	case seen.Kind != guard.Done:
 		// It is over, and the server does not say how it ended.
 		seen.Kind = guard.FinalFailure
 	}
-	return seen, nil
+	return seen
 }

@@ -25,6 +25,10 @@ func TestTasks(t *testing.T) {
 	forEach(t, cluster, "another run has one of the same id", stdioSetups, taskOfAnotherRun)
 	forEach(t, cluster, "another run has one with no date", []setup{stdioStateless}, undatedTask)
 	forEach(t, cluster, "a URL gives its id out again", []setup{httpStateless, httpWithoutIDs}, taskOfARestartedURL)
+	forEach(t, cluster, "a URL has one with no date", []setup{httpStateless}, undatedTaskAtURL)
+	forEach(t, cluster, "one is settled before its agent reads its end", allSetups, taskEndIsShown)
+	forEach(t, cluster, "a gateway that stops settles its processes' own", stdioSetups, tasksAtAStop)
+	forEach(t, cluster, "a fence answers each kind of question", []setup{httpStateless}, questionsOfATask)
 	forEach(t, cluster, "a list has only the root's own", []setup{httpSessions, httpWithoutIDs}, listedTasks)
 }
 
@@ -110,7 +114,7 @@ func shortLivedTask(t *testing.T, r *rig) {
 	// The server says once that the task is completed, and then forgets it.
 	r.setTask(t, `"status":"completed","result":{},"once":true`)
 	a.ask("tools/call", `{"name":"do","task":{"ttl":1},`+
-		`"arguments":{"result":{"resultType":"task","taskId":"t1","ttlMs":2000}}}`).expect(t, "")
+		`"arguments":{"result":{"resultType":"task","taskId":"t1","createdAt":"noon","ttlMs":2000}}}`).expect(t, "")
 	// An agent must not be the one to make the server forget.
 	reply{r.received("tools/call")[0]}.says(t, `"task":{"ttl":3600000}`)
 	localtest.Eventually(t, func() error {
@@ -215,4 +219,75 @@ func listedTasks(t *testing.T, r *rig) {
 	task := a.startTask("")
 	a.ask("tasks/list", "{}").says(t, strings.Trim(task, "{}"), "private")
 	stranger.ask("tasks/list", "{}").says(t, `"tasks":[]`)
+}
+
+func undatedTaskAtURL(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	a.call("", `{"result":{"resultType":"task","taskId":"t1"}}`, "")
+	r.setTask(t, `"status":"completed","createdAt":null,"result":{}`)
+	a.ask("tasks/get", `{"taskId":"t1"}`).says(t, "completed")
+	a.RevokeAndBeHeldUp()
+	// The resolver has come round when it has settled a later task.
+	b := r.agent(t, r.version)
+	b.startTask("")
+	b.expectOutcomes("committed")
+	a.RevokeAndBeHeldUp()
+	a.Force()
+}
+
+func (a *agent) expectNoOpenPermit(after string) {
+	a.t.Helper()
+	if open := a.OpenPermits(); len(open) > 0 {
+		a.t.Errorf("after %s, these are open: %v", after, open)
+	}
+}
+
+func taskEndIsShown(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	task := a.startTask("")
+	r.setTask(t, `"status":"completed","result":{"content":["the report"]}`)
+	a.ask(map[string]string{stateless: "tasks/get", sessions: "tasks/result"}[r.version], task).says(t, "the report")
+	a.expectNoOpenPermit("the agent has read the result")
+	a.expectOutcomes("committed")
+}
+
+func tasksAtAStop(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	a.startTask("")
+	r.setTask(t, `"status":"completed","result":{}`)
+	r.restart(t, a)
+	a.expectNoOpenPermit("a stop that followed the task's end")
+
+	r.setTask(t, `"status":"working"`)
+	a.startTask("")
+	awaited := make(chan struct{})
+	go func() {
+		defer close(awaited)
+		r.gateway.AwaitTasks(t.Context())
+	}()
+	r.awaitPolls(t)
+	r.awaitPolls(t)
+	select {
+	case <-awaited:
+		t.Error("the gateway did not wait for a task that works")
+	default:
+	}
+	r.setTask(t, `"status":"completed","result":{}`)
+	<-awaited
+	r.stopGateway()
+	a.expectOutcomes("committed", "committed")
+}
+
+func questionsOfATask(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"input_required","inputRequests":{"a":{"method":"elicitation/create"},`+
+		`"b":{"method":"sampling/createMessage"},"c":{"method":"roots/list"}}`)
+	a.startTask("")
+	a.RevokeAndBeHeldUp()
+	r.awaitPolls(t)
+	reply{r.received("tasks/update")[0]}.says(t, `"a":{"action":"cancel"}`, `"c":{"roots":[]}`,
+		`"b":{"content":{"text":"","type":"text"},"model":"none","role":"assistant"}`)
+	a.Force()
 }

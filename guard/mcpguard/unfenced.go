@@ -43,10 +43,10 @@ func (g *Gateway) passUnfenced(q *request, effect guard.Effect, talk *conversati
 		case err != nil:
 			return reason.OutcomeUnknown.Errorf("%s", mayHaveHappened(q))
 		}
-		kind := observe(reply).Kind
+		kind := observe(q.method, reply).Kind
 		if given = newAnswer(reply, kind); kind == guard.Started {
-			attempt.Key, attempt.PayloadDigest = effect.Key, effect.PayloadDigest
-			g.noteTask(given, attempt, route)
+			attempt.Key, attempt.PayloadDigest, attempt.Operation = effect.Key, effect.PayloadDigest, effect.Operation
+			g.noteTask(given, attempt, false, route)
 		}
 		return nil
 	}

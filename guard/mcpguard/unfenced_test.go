@@ -45,18 +45,20 @@ func TestObserveMode(t *testing.T) {
 		r.expectCalls(t, 3)
 		r.setTask(t, `"status":"working"`)
 		task := old.startTask("")
+		old.call("", `{"say":[{"jsonrpc":"2.0","method":"notifications/tools/list_changed"}]}`, "")
 		old.ask("tasks/get", task).expect(t, "")
 		fenced.ask("tasks/get", task).expect(t, reason.NotFound)
 		old.ask("tasks/get", `{"taskId":"another"}`).expect(t, reason.NotFound)
 		fenced.expectOutcomes("committed")
 		fenced.call("", "{}", reason.Revoked)
 
-		if counted := observe(t, false, "off") - before; counted != 3 {
+		if counted := observe(t, false, "off") - before; counted != 4 {
 			t.Errorf("%d requests were counted", counted)
 		}
 		old.call("", "{}", reason.Unauthenticated)
 		old.ask("tasks/get", task).expect(t, reason.Unauthenticated)
-		r.expectCalls(t, 4)
+		old.ask("tools/list", "{}").expect(t, "").says(t, toolDo)
+		r.expectCalls(t, 5)
 		if sent := string(mcpwire.Encode(r.received(""))); strings.Contains(sent, fenced.Token) {
 			t.Errorf("the server got %s", sent)
 		}

@@ -47,7 +47,8 @@ Agents send their token and key in the Rootfence-Token and Idempotency-Key heade
 or as rootfence/token and rootfence/key in _meta. A call with no key is its own
 effect, so a retry of it is another.
 
-On SIGINT or SIGTERM it waits for the calls under way, so that their permits settle.`,
+On SIGINT or SIGTERM it waits up to --timeout for the calls under way, and for the tasks
+of a command, so that their permits settle.`,
 		Example: `  rootfence mcp --cluster cluster.json --service files -- mcp-server-filesystem /srv/files
   rootfence mcp --service crm --upstream https://crm.internal/mcp --credential-file crm.headers --lock-file crm.lock`,
 	}
@@ -167,5 +168,6 @@ func (f *gatewayFlags) serve(ctx context.Context, listener net.Listener, gateway
 	if server.Shutdown(draining) != nil {
 		return server.Close()
 	}
+	gateway.AwaitTasks(draining)
 	return nil
 }

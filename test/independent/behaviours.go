@@ -125,7 +125,11 @@ var (
 			name: "isError", status: 200, lands: landsAtOnce, outcome: committed,
 			message: `"result":{"isError":true,"content":[{"type":"text","text":"ANSWER"}]}`,
 		},
-		{name: "-32602", status: 200, outcome: refused, message: `"error":{"code":-32602,"message":"ANSWER"}`},
+		{name: "-32022", status: 200, outcome: refused, message: `"error":{"code":-32022,"message":"ANSWER"}`},
+		{
+			name: "-32602", status: 200, lands: landsAtOnce, outcome: committed,
+			message: `"error":{"code":-32602,"message":"ANSWER"}`,
+		},
 		{name: noAnswer, lands: landsLate, outcome: open},
 	}
 

@@ -299,7 +299,7 @@ func TestOnlyACrowdedStdioServerHasRowsThatNeverReachedIt(t *testing.T) {
 	}{
 		{files, "input_required", notProcessed, at(60), true},
 		{files, "input_required", notProcessed, at(80), false},
-		{files, "-32602", refused, at(60), false},
+		{files, "-32022", refused, at(60), false},
 		{crm, lostSession, notProcessed, at(60), false},
 	} {
 		s := newAdapterSample()

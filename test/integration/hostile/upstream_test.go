@@ -233,7 +233,7 @@ func (u *upstream) serveMCP(w http.ResponseWriter, r *http.Request) {
 			// In half of the cells the tool throws after it has acted.
 			send(m.ID, "result", content(s.text(r), s.cutFirst))
 		case status < http.StatusInternalServerError:
-			send(m.ID, "error", object{"code": -32602, "message": s.text(r)})
+			send(m.ID, "error", object{"code": -32022, "message": s.text(r)})
 		default:
 			send(m.ID, "error", object{"code": -32603, "message": s.text(r)})
 		}

@@ -9,9 +9,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -140,6 +142,34 @@ func TestTheDeclaredTimeWaitsForAStdioServersBacklog(t *testing.T) {
 		calling.Wait()
 		r.runGateway(t, flags...)
 		check(t, root, dir)
+	})
+	t.Run("its supervisors are killed too", func(t *testing.T) {
+		dir, root := t.TempDir(), r.root(t)
+		lock := filepath.Join(dir, "lock")
+		flags := []string{"--lock-file", lock, "--", "bash", "-c", `echo $PPID $$ >>"$0/ids";` + oneAtATime, dir}
+		g := r.runGateway(t, flags...)
+		var calling sync.WaitGroup
+		calling.Go(func() { callUntilOpen(t, g, root, "do") })
+		localtest.Eventually(t, func() error {
+			_, err := os.Stat(filepath.Join(dir, "reached"))
+			return err
+		})
+		// With the servers gone the lock is free, and nothing has made sure that they left no helper.
+		must.Do(t, g.Process.Signal(syscall.SIGSTOP))
+		for _, id := range strings.Fields(string(must.Get(os.ReadFile(filepath.Join(dir, "ids"))))) {
+			_ = syscall.Kill(must.Get(strconv.Atoi(id)), syscall.SIGKILL)
+		}
+		_, _ = g.Process.Kill(), g.Wait()
+		calling.Wait()
+		killed := must.Get(filepath.Glob(lock + ".running/*"))
+		r.runGateway(t, flags...)
+		for range 5 {
+			root.RevokeAndBeHeldUp()
+		}
+		for _, notes := range killed {
+			must.Do(t, os.RemoveAll(notes))
+		}
+		root.Revoke()
 	})
 	t.Run("the call times out", func(t *testing.T) {
 		dir, root := t.TempDir(), r.root(t)

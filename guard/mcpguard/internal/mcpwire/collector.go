@@ -60,7 +60,9 @@ func (t Text) Load() Text {
 // ReadAll reads a body to its end.
 func ReadAll(r io.Reader, newBody NewBody) (Text, error) {
 	c := collector{newBody: newBody}
-	_, err := io.Copy(&c, r)
+	body := bufio.NewReader(r)
+	skipPrefix(body, byteOrderMark)
+	_, err := io.Copy(&c, body)
 	return c.text(), err
 }
 

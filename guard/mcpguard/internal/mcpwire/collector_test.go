@@ -69,3 +69,20 @@ func TestOnlyWholeEventsCount(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryLineEndOfAnEventStreamIsRead(t *testing.T) {
+	for _, mark := range []string{"", "\uFEFF"} {
+		for _, end := range []string{"\n", "\r", "\r\n"} {
+			stream := mark + strings.ReplaceAll("data: {\ndata: }\n\nid: 7\ndata: []\n\n", "\n", end)
+			var got []string
+			events := mcpwire.Events{}
+			events.Read(iotest.OneByteReader(strings.NewReader(stream)), func(text mcpwire.Text) bool {
+				got = append(got, strings.Join(strings.Fields(string(text.Bytes)), ""))
+				return true
+			})
+			if !slices.Equal(got, []string{"{}", "[]"}) || events.LastID != "7" {
+				t.Errorf("%q gives %q, and the id %q", stream, got, events.LastID)
+			}
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 // EventStream is the media type of server-sent events.
 const EventStream = "text/event-stream"
 
+const byteOrderMark = "\uFEFF"
+
 // Events reads server-sent events from one stream, and from those that resume it.
 type Events struct {
 	// NewBody is needed for an event that is large.
@@ -25,7 +27,8 @@ type Events struct {
 // Read gives the data of each whole event to handle, until that returns false or the stream ends.
 // It reports whether handle ended it. handle must release the text.
 func (e *Events) Read(stream io.Reader, handle func(Text) bool) bool {
-	lines := bufio.NewReader(stream)
+	lines := bufio.NewReader(&lineFeeds{stream: stream})
+	skipPrefix(lines, byteOrderMark)
 	data, id := &collector{newBody: e.NewBody}, e.LastID
 	defer func() { data.text().Release() }()
 	for {
@@ -40,7 +43,7 @@ func (e *Events) Read(stream io.Reader, handle func(Text) bool) bool {
 		if err != nil {
 			return false
 		}
-		field := strings.TrimRight(string(line.Bytes), "\r\n")
+		field := strings.TrimSuffix(string(line.Bytes), "\n")
 		name, value, _ := strings.Cut(field, ":")
 		value = strings.TrimPrefix(value, " ")
 		switch {
@@ -58,6 +61,26 @@ func (e *Events) Read(stream io.Reader, handle func(Text) bool) bool {
 			}
 		}
 	}
+}
+
+// lineFeeds ends with a line feed each line that CR or CRLF ends. It never waits for the byte after a CR.
+type lineFeeds struct {
+	stream  io.Reader
+	afterCR bool
+}
+
+func (l *lineFeeds) Read(p []byte) (int, error) {
+	n, err := l.stream.Read(p)
+	kept := p[:0]
+	for _, b := range p[:n] {
+		if b == '\r' {
+			kept = append(kept, '\n')
+		} else if b != '\n' || !l.afterCR {
+			kept = append(kept, b)
+		}
+		l.afterCR = b == '\r'
+	}
+	return len(kept), err
 }
 
 // skipPrefix looks one byte further at a time, so that it never waits for bytes beyond the end of a short line.

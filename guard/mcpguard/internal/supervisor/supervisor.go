@@ -41,8 +41,8 @@ const (
 
 // An init function is the only way in that works for every program that embeds the gateway.
 func init() {
-	if len(os.Args) > 2 && os.Args[0] == name {
-		syscall.Exit(supervise(os.Args[1], os.Args[2:]))
+	if len(os.Args) > 3 && os.Args[0] == name {
+		syscall.Exit(supervise(os.Args[1], os.Args[2], os.Args[3:]))
 	}
 }
 
@@ -52,6 +52,9 @@ type Command struct {
 	Input, Output          *os.File
 	// Inherit becomes its descriptor 3. It may be nil.
 	Inherit *os.File
+	// Notes is a directory, or "". On Linux the supervisor keeps a file there until it has no descendant left.
+	// Its own end proves less, since it may be killed before it has killed anything.
+	Notes string
 }
 
 // Process is a running command.
@@ -61,10 +64,10 @@ type Process struct {
 	// killedAll is set before gone is closed.
 	killedAll bool
 
-	// These two pipes let NoteReady find the supervisor and the command's own processes.
-	lifelineInfo, inputInfo os.FileInfo
-	supervisor              string
-	own                     []string
+	// lifelineInfo lets NoteServer find the supervisor. own has the server and its wrappers, parents first.
+	lifelineInfo os.FileInfo
+	supervisor   string
+	own          []string
 
 	mu    sync.Mutex
 	calls int
@@ -86,7 +89,7 @@ func Start(c Command) (*Process, error) {
 	}
 	defer theirs.Close()
 	parent := &exec.Cmd{
-		Path: self, Args: append([]string{name, path}, c.Arguments...), Env: c.Environment,
+		Path: self, Args: append([]string{name, c.Notes, path}, c.Arguments...), Env: c.Environment,
 		Stdin: c.Input, Stdout: c.Output, Stderr: os.Stderr, ExtraFiles: []*os.File{c.Inherit, theirs},
 		// Ctrl-C goes to a whole group, and must not end the command before its calls have.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
@@ -101,7 +104,6 @@ func Start(c Command) (*Process, error) {
 	}
 	p := &Process{lifeline: lifeline, gone: make(chan struct{})}
 	p.lifelineInfo, _ = lifeline.Stat()
-	p.inputInfo, _ = c.Input.Stat()
 	go func() {
 		defer close(p.gone)
 		defer lifeline.Close()
@@ -150,16 +152,22 @@ func (p *Process) count(calls int) {
 func (p *Process) tell(word byte) { _, _ = p.lifeline.Write([]byte{word}) }
 
 // supervise is the whole life of the copy, and returns its exit status.
-func supervise(path string, arguments []string) int {
+func supervise(notes, path string, arguments []string) int {
 	// It must outlive the command. A signal that is ignored, and not caught, would stay ignored in the command.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE)
 	syscall.CloseOnExec(lifelineDescriptor)
 	adoptOrphans()
+	removeNote, err := leaveNote(notes)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "could not note the start of %s: %v\n", path, err)
+		return 1
+	}
 	command, err := syscall.ForkExec(path, arguments, &syscall.ProcAttr{
 		Env: os.Environ(), Files: []uintptr{0, 1, 2, inheritedDescriptor},
 	})
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "could not start %s: %v\n", path, err)
+		removeNote()
 		return 1
 	}
 	os.Stdin.Close()
@@ -178,6 +186,7 @@ func supervise(path string, arguments []string) int {
 		signalOthers(syscall.SIGKILL)
 		select {
 		case <-childless:
+			removeNote()
 			return 0
 		case <-time.After(killInterval):
 		}

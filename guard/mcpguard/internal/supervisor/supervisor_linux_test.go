@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -21,11 +22,17 @@ var helpers = map[string]string{
 
 // start runs a script, and returns its input and the process that it names.
 func start(t *testing.T, script string) (p *Process, input *os.File, named int) {
+	return startWithNotes(t, script, "")
+}
+
+func startWithNotes(t *testing.T, script, notes string) (p *Process, input *os.File, named int) {
 	theirInput, input, err := os.Pipe()
 	must.Do(t, err)
 	output, theirOutput, err := os.Pipe()
 	must.Do(t, err)
-	p = must.Get(Start(Command{Arguments: []string{"sh", "-c", script}, Input: theirInput, Output: theirOutput}))
+	p = must.Get(Start(Command{
+		Arguments: []string{"sh", "-c", script}, Input: theirInput, Output: theirOutput, Notes: notes,
+	}))
 	theirInput.Close()
 	theirOutput.Close()
 	t.Cleanup(func() {
@@ -76,5 +83,25 @@ func TestAnOrphanIsReapedWhileTheCommandRuns(t *testing.T) {
 	case <-p.Gone():
 		t.Error("the command ended with its orphan")
 	default:
+	}
+}
+
+func TestOnlyASupervisorThatHasKilledAllRemovesItsNote(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		notes := t.TempDir()
+		p, _, supervisor := startWithNotes(t, `echo $PPID; read line`, notes)
+		p.NoteServer(0)
+		if killed {
+			must.Do(t, syscall.Kill(supervisor, syscall.SIGKILL))
+		} else {
+			p.Hurry()
+		}
+		killedAll := p.KilledAll()
+		if left := must.Get(os.ReadDir(notes)); killedAll == killed || (len(left) > 0) != killed {
+			t.Errorf("killed: %t; it reports %t, and has left %v", killed, killedAll, left)
+		}
+		if killed && !p.HasHelpers() {
+			t.Error("a supervisor that is gone is taken for one with no children")
+		}
 	}
 }

@@ -15,6 +15,18 @@ func ownProgram() (string, error) { return "/proc/self/exe", nil }
 // adoptOrphans keeps every process that the command starts below this one, whatever session it makes for itself.
 func adoptOrphans() { _ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
+// leaveNote makes a file in the directory, unless that is "".
+func leaveNote(dir string) (remove func(), _ error) {
+	if dir == "" {
+		return func() {}, nil
+	}
+	note, err := os.CreateTemp(dir, "")
+	if err != nil {
+		return nil, err
+	}
+	return func() { _ = os.Remove(note.Name()) }, note.Close()
+}
+
 // signalOthers signals every descendant of this process.
 func signalOthers(s syscall.Signal) {
 	self, err := os.Readlink("/proc/self")
@@ -22,7 +34,7 @@ func signalOthers(s syscall.Signal) {
 		signalGroup(s)
 		return
 	}
-	children := allChildren()
+	children, _ := allChildren()
 	for below := children[self]; len(below) > 0; below = below[1:] {
 		if self == strconv.Itoa(os.Getpid()) {
 			id, _ := strconv.Atoi(below[0])
@@ -38,8 +50,8 @@ func signalOthers(s syscall.Signal) {
 }
 
 // allChildren reads all of /proc, and returns each process's children.
-func allChildren() map[string][]string {
-	processes, _ := os.ReadDir("/proc")
+func allChildren() (map[string][]string, error) {
+	processes, err := os.ReadDir("/proc")
 	children := map[string][]string{}
 	for _, process := range processes {
 		if _, err := strconv.Atoi(process.Name()); err == nil {
@@ -47,7 +59,7 @@ func allChildren() map[string][]string {
 			children[parent] = append(children[parent], process.Name())
 		}
 	}
-	return children
+	return children, err
 }
 
 // The places of some fields of a process's stat file, counted from its state.

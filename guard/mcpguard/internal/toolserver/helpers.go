@@ -3,7 +3,6 @@ package toolserver
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -16,20 +15,28 @@ import (
 var errEnding = fmt.Errorf("%w: its process is ending, since it has helpers of a root that was stopped; try again",
 	ErrNotSent)
 
+var errHelpersLeft = fmt.Errorf("%w: some of its helper processes may not have been killed", ErrNoAnswer)
+
 // hold is one carrier's permit for a process's helpers.
 type hold struct {
-	// safe is closed once the permit is open, or nothing is left to cover.
-	safe chan struct{}
+	// decided is closed once safe is set: the permit is open, or nothing is left to cover.
+	decided chan struct{}
+	safe    bool
+	// over is closed once the helpers have ended by themselves.
+	over chan struct{}
 }
 
-// coverHelpers returns when no helper can act after the acknowledgement of the carrier's revoke.
+// coverHelpers reports whether it is now sure that no helper acts after the acknowledgement of the carrier's revoke.
 // fenced belongs to a permit of the carrier's that is open until then.
 func (t *rootProcesses) coverHelpers(
 	p *rootProcess, carrier ident.Carrier, token string, fenced func() context.Context,
-) {
-	if h := t.holdFor(p, carrier, token, fenced); h != nil {
-		<-h.safe
+) bool {
+	h := t.holdFor(p, carrier, token, fenced)
+	if h == nil {
+		return true
 	}
+	<-h.decided
+	return h.safe
 }
 
 // holdFor returns nil if the process has no helpers.
@@ -45,7 +52,7 @@ func (t *rootProcesses) holdFor(
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p.holds[carrier] == nil {
-		h, awaited := &hold{safe: make(chan struct{})}, fenced()
+		h, awaited := &hold{decided: make(chan struct{}), over: make(chan struct{})}, fenced()
 		p.holds[carrier] = h
 		t.server.workers.Go(func() { t.runHold(awaited, p, h, carrier, token) })
 	}
@@ -56,9 +63,9 @@ func (t *rootProcesses) holdFor(
 func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold, carrier ident.Carrier, token string) {
 	for held := false; p.life.Err() == nil && !p.link.broken(); {
 		err := t.server.sink.Hold(p.life, token, func(fenced context.Context) bool {
-			held = true
-			close(h.safe)
-			return t.outlastHelpers(fenced, p, carrier)
+			held, h.safe = true, true
+			close(h.decided)
+			return t.outlastHelpers(fenced, p, h)
 		})
 		if held {
 			return
@@ -68,39 +75,41 @@ func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold
 			break
 		}
 	}
-	t.kill(p)
-	close(h.safe)
+	h.safe = t.kill(p)
+	close(h.decided)
 }
 
 // outlastHelpers returns when the helpers have ended, by themselves or because of a fence.
-func (t *rootProcesses) outlastHelpers(fenced context.Context, p *rootProcess, carrier ident.Carrier) (over bool) {
-	for ticks := time.Tick(rootCheckInterval); ; {
-		select {
-		case <-fenced.Done():
-			return t.kill(p)
-		case <-p.life.Done():
-			return p.link.process.command.KilledAll()
-		case <-ticks:
-			if t.endHoldIfDone(p, carrier) {
-				return true
-			}
-		}
+func (t *rootProcesses) outlastHelpers(fenced context.Context, p *rootProcess, h *hold) (over bool) {
+	select {
+	case <-fenced.Done():
+		return t.kill(p)
+	case <-p.life.Done():
+		return p.link.process.command.KilledAll()
+	case <-h.over:
+		return true
 	}
 }
 
-// endHoldIfDone looks a second time under the lock, so that no call that has left a helper relies on a hold that ends.
-func (t *rootProcesses) endHoldIfDone(p *rootProcess, carrier ident.Carrier) bool {
+// endHoldsIfDone ends all holds of a process that has no helper left.
+// It looks a second time under the lock, so that no call that has left a helper relies on a hold that ends.
+func (t *rootProcesses) endHoldsIfDone(p *rootProcess) {
+	t.mu.Lock()
+	held := len(p.holds) > 0
+	t.mu.Unlock()
 	command := p.link.process.command
-	if command.HasHelpers() {
-		return false
+	if !held || command.HasHelpers() {
+		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p.link.broken() || command.HasHelpers() {
-		return false
+		return
 	}
-	delete(p.holds, carrier)
-	return true
+	for _, h := range p.holds {
+		close(h.over)
+	}
+	clear(p.holds)
 }
 
 // kill ends the process once its calls and tasks are over, whose outcomes would otherwise be lost.
@@ -138,7 +147,10 @@ func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier
 		return nil
 	}
 	select {
-	case <-h.safe:
+	case <-h.decided:
+		if !h.safe {
+			return errHelpersLeft
+		}
 		return nil
 	case <-ctx.Done():
 		return fmt.Errorf("the task's helpers still run: %w", ctx.Err())

@@ -38,6 +38,7 @@ func (e *endpoint) do(ctx context.Context, method string, body []byte, header ht
 		return nil, ErrNotSent
 	}
 	request.Header.Set("Accept", "application/json, "+mcpwire.EventStream)
+	request.Header.Set("Accept-Encoding", "identity")
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}

@@ -43,11 +43,19 @@ func (o *Offer) ParamHeaders(params mcpwire.Object) map[string]string {
 // withTools returns the offer with the server's present list of tools.
 func (o Offer) withTools(ctx context.Context, c *conn) (*Offer, error) {
 	o.Pages, o.schemas = map[string]json.RawMessage{}, map[string]mcpwire.Object{}
+	// The server's cursor for a page is in params. Agents get the same, unless that is empty.
 	params, cursor, size := mcpwire.Fields{}, "", 0
+	names := map[string]bool{}
+	// ifMore is the last page as it is served if its empty cursor turns out to lead to more tools.
+	var last string
+	var ifMore json.RawMessage
 	for len(o.Pages) < maxPages && size <= mcpwire.MaxMessage && o.Pages[cursor] == nil {
 		reply, err := c.call(ctx, ownRequest("tools/list", params))
 		if cursor == "" && reply.Response.Object("error").Int("code") == mcpwire.CodeMethodNotFound {
 			o.Pages = nil
+			return &o, nil
+		}
+		if ifMore != nil && reply.Response.Object("error").Int("code") == mcpwire.CodeInvalidParams {
 			return &o, nil
 		}
 		page, err := resultOf(reply, err)
@@ -58,23 +66,35 @@ func (o Offer) withTools(ctx context.Context, c *conn) (*Offer, error) {
 		if json.Unmarshal(page["tools"], &tools) != nil {
 			return nil, fmt.Errorf("its list of tools is %.200q", reply.Text.Bytes)
 		}
+		known := len(names)
 		for _, tool := range tools {
+			names[tool.Text("name")] = true
 			if bytes.Contains(tool["inputSchema"], []byte("x-mcp-header")) {
 				o.schemas[tool.Text("name")] = tool.Object("inputSchema")
 			}
 		}
-		next := page.Text("nextCursor")
-		if next == "" {
-			// A client would send an empty cursor back, and get the first page for ever.
-			delete(page, "nextCursor")
+		if ifMore != nil {
+			if len(names) == known {
+				return &o, nil
+			}
+			o.Pages[last], ifMore = ifMore, nil
 		}
-		o.Pages[cursor] = mcpwire.Encode(page.WithDefaults(Cacheable))
-		size += len(o.Pages[cursor])
-		cursor = next
-		if cursor == "" {
+		page = page.WithDefaults(Cacheable)
+		next, isEnd := page.Text("nextCursor"), !page.Has("nextCursor")
+		params["cursor"] = next
+		if next == "" {
+			// An empty cursor is a real one in the stateless protocol, and means the end at many servers.
+			// Only asking tells which. A client that sent it back would get the first page for ever.
+			delete(page, "nextCursor")
+			isEnd = isEnd || c.version != mcpwire.Stateless
+			next = fmt.Sprint("rootfence/page/", len(o.Pages)+1)
+			last, ifMore = cursor, mcpwire.Encode(page.With(mcpwire.Fields{"nextCursor": next}))
+		}
+		o.Pages[cursor] = mcpwire.Encode(page)
+		if isEnd {
 			return &o, nil
 		}
-		params["cursor"] = cursor
+		size, cursor = size+len(o.Pages[cursor]), next
 	}
 	return nil, fmt.Errorf("its list of tools does not end within %d pages and %d bytes", maxPages, mcpwire.MaxMessage)
 }

@@ -71,7 +71,7 @@ type rootProcesses struct {
 }
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.
-func (t *rootProcesses) call(ctx context.Context, client Client, request Request) (Reply, Route, error) {
+func (t *rootProcesses) call(ctx context.Context, client Client, request Request) (reply Reply, _ Route, err error) {
 	p, err := t.take(client, request.HoldsRevoke)
 	if p == nil {
 		return Reply{SessionLost: err == nil}, Route{}, err
@@ -79,8 +79,10 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	mayWork, task := false, ""
 	defer func() {
 		// A task's own permit covers its helpers, until AfterTask.
-		if isLast := t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task); isLast && task == "" {
-			t.coverHelpers(p, client.Carrier, client.Token, request.Fenced)
+		isLast := t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task)
+		if isLast && task == "" && !t.coverHelpers(p, client.Carrier, client.Token, request.Fenced) {
+			reply.Text.Release()
+			reply, err = Reply{}, errHelpersLeft
 		}
 	}()
 	if !p.started() {
@@ -98,10 +100,9 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 		}
 	}
 	c := p.link.own()
-	reply, err := c.call(ctx, request)
-	result := reply.Result()
-	mayWork = result == nil || result.Has("task") || result.Has("taskId")
-	task = cmp.Or(result.Object("task").Text("taskId"), result.Text("taskId"))
+	reply, err = c.call(ctx, request)
+	announced := reply.Result().AnnouncedTask()
+	mayWork, task = reply.Result() == nil || announced != nil, announced.Text("taskId")
 	return reply, Route{Version: c.version, Run: p.link.run}, err
 }
 
@@ -173,17 +174,14 @@ const (
 	keepsState need = iota
 	// inDoubt had a call or a task that ended with no result. The process has nothing more to say of it.
 	inDoubt
-	// revokedTask may yet tell how a task of a revoked root has ended.
-	revokedTask
+	// busy has a call or a task, whose outcome only it can tell. That goes for a revoked root's too.
 	busy
 )
 
 func (p *rootProcess) need() need {
 	switch {
-	case p.users > 0, len(p.tasks) > 0 && len(p.tokens) > 0:
+	case p.users > 0, len(p.tasks) > 0:
 		return busy
-	case len(p.tasks) > 0:
-		return revokedTask
 	case p.mayWork:
 		return inDoubt
 	}
@@ -261,7 +259,7 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 		close(p.ready)
 		return
 	}
-	p.link.process.command.NoteReady()
+	p.link.process.command.NoteServer(int(p.link.process.answerer.Load()))
 	s.watch(p.link)
 	t.mu.Lock()
 	t.running[p.link.run] = p
@@ -277,6 +275,7 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 		select {
 		case <-p.life.Done():
 		case <-ticks:
+			t.endHoldsIfDone(p)
 			t.dropIfOver(p)
 		}
 	}

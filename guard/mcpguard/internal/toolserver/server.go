@@ -63,6 +63,8 @@ type Config struct {
 	Processes int
 	// Inherit is given to the command as its file descriptor 3. It may be nil.
 	Inherit *os.File
+	// Notes is supervisor.Command's.
+	Notes string
 	// Timeout is how long a call may take.
 	Timeout  time.Duration
 	Audience Audience
@@ -75,6 +77,7 @@ type Server struct {
 	id      string
 	command []string
 	inherit *os.File
+	notes   string
 	timeout time.Duration
 	// endpoint is nil for a command.
 	endpoint *endpoint
@@ -101,8 +104,8 @@ type Server struct {
 // Connect starts or reaches the server, and lists its tools. ctx bounds only this call.
 func Connect(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
-		command: config.Command, inherit: config.Inherit, audience: config.Audience, log: config.Log,
-		sink: config.Sink, timeout: config.Timeout, toolsChanged: make(chan struct{}, 1),
+		command: config.Command, inherit: config.Inherit, notes: config.Notes, audience: config.Audience,
+		log: config.Log, sink: config.Sink, timeout: config.Timeout, toolsChanged: make(chan struct{}, 1),
 	}
 	s.id, s.room = rand.Text(), spool.NewRoom(s.log)
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
@@ -362,7 +365,7 @@ func (s *Server) callInSession(ctx context.Context, client Client, request Reque
 		return Reply{}, Route{}, s.unreachable(err)
 	}
 	reply, err := own.conn.call(ctx, request)
-	if reply.Result().Has("task") {
+	if reply.Result().AnnouncedTask() != nil {
 		own.madeTask.Store(true)
 	}
 	if reply.SessionLost = own.conn.lostSession(ctx, reply); reply.SessionLost {

@@ -49,19 +49,21 @@ type process struct {
 	// responses counts those of the server. One that sends none for patience after a call's timeout is ended.
 	responses atomic.Uint64
 	patience  time.Duration
+	// answerer is the id of the process that wrote the first response, or 0.
+	answerer atomic.Int64
 }
 
 // startProcess runs a command. Call read next.
-func (s *Server) startProcess() (_ *process, output *os.File, _ error) {
+func (s *Server) startProcess() (_ *process, output *supervisor.Output, _ error) {
 	theirInput, input, inputErr := os.Pipe()
-	output, theirOutput, outputErr := os.Pipe()
+	output, theirOutput, outputErr := supervisor.NewOutput()
 	defer theirInput.Close()
 	defer theirOutput.Close()
 	var command *supervisor.Process
 	err := errors.Join(inputErr, outputErr)
 	if err == nil {
 		command, err = supervisor.Start(supervisor.Command{
-			Arguments: s.command, Input: theirInput, Output: theirOutput, Inherit: s.inherit,
+			Arguments: s.command, Input: theirInput, Output: theirOutput, Inherit: s.inherit, Notes: s.notes,
 			Environment: slices.DeleteFunc(os.Environ(), func(pair string) bool {
 				return strings.HasPrefix(pair, "ROOTFENCE_")
 			}),
@@ -69,7 +71,9 @@ func (s *Server) startProcess() (_ *process, output *os.File, _ error) {
 	}
 	if err != nil {
 		input.Close()
-		output.Close()
+		if output != nil {
+			output.Close()
+		}
 		return nil, nil, err
 	}
 	p := &process{
@@ -85,7 +89,7 @@ func (s *Server) startProcess() (_ *process, output *os.File, _ error) {
 }
 
 // read gives each response to its caller and every other message to unrelated, until the output ends.
-func (p *process) read(output *os.File, room *spool.Room, unrelated func(mcpwire.Object)) {
+func (p *process) read(output *supervisor.Output, room *spool.Room, unrelated func(mcpwire.Object)) {
 	defer close(p.ended)
 	defer output.Close()
 	lines := bufio.NewReaderSize(output, 64<<10)
@@ -93,6 +97,7 @@ func (p *process) read(output *os.File, room *spool.Room, unrelated func(mcpwire
 		// Whose answer it is may show only at its end.
 		text, err := mcpwire.ReadLine(lines, bodiesOf(room, 0))
 		if response := text.Message(); response.IsResponse() {
+			p.answerer.CompareAndSwap(0, int64(output.LastWriter()))
 			p.deliver(Reply{Response: response, Text: text})
 		} else if message := ownMessage(text); message != nil {
 			unrelated(message)

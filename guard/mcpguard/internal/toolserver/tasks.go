@@ -26,6 +26,15 @@ type Route struct {
 	Run string `json:"run,omitempty"`
 }
 
+// IsUnmistakable reports whether a process, a session or a date tells the task from a later one with its id.
+func (t Task) IsUnmistakable() bool { return t.Run != "" || t.Session != "" || t.CreatedAt != "" }
+
+// Runs reports whether the task was begun in a process of this server's that still runs.
+func (s *Server) Runs(t Task) bool {
+	l := s.link.Load()
+	return t.Run != "" && (s.roots.linkOf(t.Run) != nil || t.Run == l.run && !l.broken())
+}
+
 // Request returns one of the gateway's own requests about the task. params may be nil.
 func (t Task) Request(method string, params mcpwire.Fields) Request {
 	extensions := mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}

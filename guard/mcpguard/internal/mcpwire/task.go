@@ -1,0 +1,22 @@
+package mcpwire
+
+import "slices"
+
+var taskStatuses = []string{"working", "input_required", "completed", "failed", "cancelled"}
+
+// AnnouncedTask returns the part of a result that describes the task that its request began, or nil.
+// A tool's own result may have any member beside its content, so there only a task's whole shape counts.
+func (o Object) AnnouncedTask() Object {
+	task := o.Object("task")
+	hasShape := task.Text("taskId") != "" && slices.Contains(taskStatuses, task.Text("status"))
+	switch resultType := o.Text("resultType"); {
+	case resultType == "input_required":
+		return nil
+	case task != nil && (hasShape || !o.Has("content")):
+		return task
+	case o.Has("resultType") && resultType != "complete":
+		// A type that a later version adds may also mean that the work goes on.
+		return o
+	}
+	return nil
+}
