@@ -42,6 +42,16 @@ func Open(dir, program string) (*Cluster, error) {
 	return &Cluster{Dir: dir, Program: program, File: file}, err
 }
 
+// Names lists each node once, although cluster.json has a shared sink once for each of its services.
+func (c *Cluster) Names() (names []string) {
+	for _, node := range c.File.Nodes {
+		if !slices.Contains(names, node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
 // SettingsPath returns a node's node.json.
 func (c *Cluster) SettingsPath(node string) string {
 	return filepath.Join(c.Dir, "nodes", node, "node.json")
@@ -63,12 +73,12 @@ func (c *Cluster) Run(args ...string) (string, error) {
 
 // Start starts every node, and waits until each is ready.
 func (c *Cluster) Start() error {
-	for _, node := range c.File.Nodes {
-		log, err := os.Create(c.LogPath(node.Name))
+	for _, node := range c.Names() {
+		log, err := os.Create(c.LogPath(node))
 		if err != nil {
 			return err
 		}
-		command := exec.Command(c.Program, "serve", "--config", c.SettingsPath(node.Name))
+		command := exec.Command(c.Program, "serve", "--config", c.SettingsPath(node))
 		command.Stdout, command.Stderr = log, log
 		if err := errors.Join(command.Start(), log.Close()); err != nil {
 			return err

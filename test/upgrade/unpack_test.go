@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -69,33 +71,64 @@ func readJSON(t *testing.T, path string, into any) {
 
 // takeFreePorts edits only the addresses in each node.json, since the release's ports may be in use by now.
 func (s *site) takeFreePorts() {
-	ports, claim, err := local.ClaimPorts(3 * len(s.File.Nodes))
+	const portsOfANode = 8
+	names := s.Names()
+	ports, claim, err := local.ClaimPorts(portsOfANode * len(names))
 	must.Do(s.t, err)
 	s.t.Cleanup(func() { claim.Close() })
-	all := make([]upgrade.Object, len(s.File.Nodes))
+	free := map[string]string{}
+	move := func(text string) string {
+		return loopbackAddress.ReplaceAllStringFunc(text, func(old string) string {
+			if free[old] == "" {
+				free[old] = fmt.Sprint("127.0.0.1:", ports.First+len(free))
+			}
+			return free[old]
+		})
+	}
+	all := make([]upgrade.Object, len(names))
 	var moves []peer.Move
-	for i, node := range s.File.Nodes {
-		readJSON(s.t, s.SettingsPath(node.Name), &all[i])
-		address := func(offset int) string { return fmt.Sprint("127.0.0.1:", ports.First+3*i+offset) }
-		listen, peerListen := address(0), address(1)
-		if node.OperatorURL != "" {
-			all[i]["operatorListen"], s.File.Nodes[i].OperatorURL = address(2), "http://"+address(2)
-		}
-		moves = append(moves, peer.Move{Node: node.Name, From: upgrade.Text(all[i], "peerListen"), To: peerListen})
-		all[i]["listen"], all[i]["peerListen"], s.File.Nodes[i].URL = listen, peerListen, "http://"+listen
+	for i, name := range names {
+		readJSON(s.t, s.SettingsPath(name), &all[i])
+		from := upgrade.Text(all[i], "peerListen")
+		moves = append(moves, peer.Move{Node: name, From: from, To: move(from)})
+		moveListeners(all[i], move)
 	}
 	for i, node := range s.File.Nodes {
+		s.File.Nodes[i].URL, s.File.Nodes[i].OperatorURL = move(node.URL), move(node.OperatorURL)
+	}
+	for i, name := range names {
 		all[i]["movedPeers"] = moves
-		must.Do(s.t, os.WriteFile(s.SettingsPath(node.Name), must.Get(json.Marshal(all[i])), 0o600))
+		must.Do(s.t, os.WriteFile(s.SettingsPath(name), must.Get(json.Marshal(all[i])), 0o600))
+	}
+}
+
+var loopbackAddress = regexp.MustCompile(`127\.0\.0\.1:\d+`)
+
+// moveListeners changes each address that a node, or one of its services, listens on.
+func moveListeners(value any, move func(string) string) {
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			moveListeners(item, move)
+		}
+	case upgrade.Object:
+		for name, item := range value {
+			if text, ok := item.(string); ok && strings.HasSuffix(strings.ToLower(name), "listen") {
+				value[name] = move(text)
+			} else {
+				moveListeners(item, move)
+			}
+		}
 	}
 }
 
 // announcePorts puts the new addresses into the map and cluster.json, by which the command line finds the nodes.
 func (s *site) announcePorts() {
-	for _, node := range s.File.Nodes {
+	for _, name := range s.Names() {
 		var settings upgrade.Object
-		readJSON(s.t, s.SettingsPath(node.Name), &settings)
-		moved := upgrade.Object{"name": node.Name, "url": node.URL, "peerAddress": settings["peerListen"]}
+		readJSON(s.t, s.SettingsPath(name), &settings)
+		url := "http://" + upgrade.Text(settings, "listen")
+		moved := upgrade.Object{"name": name, "url": url, "peerAddress": settings["peerListen"]}
 		s.do(upgrade.Call{To: upgrade.Authority, Method: "Cluster/SetAddress", Request: upgrade.Object{"node": moved}})
 	}
 	must.Do(s.t, os.WriteFile(filepath.Join(s.Dir, "cluster.json"), must.Get(json.Marshal(s.File)), 0o600))

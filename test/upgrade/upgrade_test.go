@@ -24,7 +24,7 @@ const waitMs = 60_000
 func TestEachReleaseIsTakenOver(t *testing.T) {
 	t.Parallel()
 	// Of a root's three old rows, a certificate covers all fields only since version 2.
-	for release, partlyChecked := range map[string]uint64{"378a15c": 3, "0c5f1f9": 0, "6d30ab2": 0} {
+	for release, partlyChecked := range map[string]uint64{"378a15c": 3, "0c5f1f9": 0, "6d30ab2": 0, "d385cbd3": 0} {
 		for _, end := range []string{"stopped", "killed"} {
 			t.Run(release+"-"+end, func(t *testing.T) {
 				takeOver(t, "testdata/"+release+"-"+end+".tar.gz", partlyChecked)

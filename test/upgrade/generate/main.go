@@ -58,8 +58,8 @@ func generate(program, out string) {
 	must.Get((&upgrade.Cluster{Dir: scratch, Program: program}).Run("init", "description.json", "--out", "cluster"))
 	cluster := must.Get(upgrade.Open(filepath.Join(scratch, "cluster"), program))
 	defer cluster.Stop(syscall.SIGKILL)
-	for _, node := range cluster.File.Nodes {
-		must.Get(cluster.Run("bootstrap", "--config", cluster.SettingsPath(node.Name)))
+	for _, node := range cluster.Names() {
+		must.Get(cluster.Run("bootstrap", "--config", cluster.SettingsPath(node)))
 	}
 	w := &work{cluster: cluster, record: upgrade.Record{Rounds: map[string]upgrade.Round{}}}
 
@@ -76,8 +76,8 @@ func generate(program, out string) {
 }
 
 func (w *work) pack(path string) error {
-	for _, node := range w.cluster.File.Nodes {
-		check(os.Remove(w.cluster.LogPath(node.Name)))
+	for _, node := range w.cluster.Names() {
+		check(os.Remove(w.cluster.LogPath(node)))
 	}
 	check(os.WriteFile(filepath.Join(w.cluster.Dir, upgrade.RecordFile), must.Get(json.Marshal(w.record)), 0o600))
 	file := must.Get(os.Create(path))
