@@ -93,6 +93,9 @@ func (c *Client) spawnCall(ctx context.Context, request *apiv1.SpawnRequest) (*g
 	if err := limits.Count("carriers", len(request.Carriers), limits.CarriersPerSpawn); err != nil {
 		return nil, nil, err
 	}
+	if err := checkScopes(request); err != nil {
+		return nil, nil, err
+	}
 	audiences := append(make([]string, 0, 16), token.Authority)
 	for audience := range parent.Audiences() {
 		if slices.ContainsFunc(request.Carriers, func(s *apiv1.CarrierSpec) bool {

@@ -26,6 +26,17 @@ func firstScoped(request *apiv1.SpawnRequest) int {
 	return slices.IndexFunc(request.GetCarriers(), func(s *apiv1.CarrierSpec) bool { return len(s.GetAllow()) > 0 })
 }
 
+// checkScopes refuses a scope that is given and empty. On the wire it would be none, and so the parent's whole scope.
+func checkScopes(request *apiv1.SpawnRequest) error {
+	for _, spec := range request.GetCarriers() {
+		if allow := spec.GetAllow(); allow != nil && len(allow) == 0 {
+			return reason.Invalid.Errorf("the allow of %.60q is empty; name its calls, "+
+				"or leave it nil to give the carrier its parent's scope", spec.GetName())
+		}
+	}
+	return nil
+}
+
 // checkScoped keeps back the tokens of a node before version 4, which drops a scope without a word.
 func checkScoped(carriers []*apiv1.SpawnedCarrier, scoped int) error {
 	if scoped < 0 || scoped >= len(carriers) {

@@ -6,6 +6,7 @@
 // errors.json has the kind of each reason, and calls: a node gives a Commit these
 // answers in turn, and the caller must be told "want". "hang up" breaks the connection.
 // With "once" there is no retry, and "forever" is the answer until the caller's time is up.
+// Its scopes say whether a spawn with that "allow" is sent, or is INVALID.
 //
 // guard.json has scripts for one effect at the service "mail". Each step is a call that
 // the guard must make next, and the answer that it gets. Holders are numbered as they

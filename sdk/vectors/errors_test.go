@@ -54,6 +54,30 @@ func TestCalls(t *testing.T) {
 	}
 }
 
+func TestScopes(t *testing.T) {
+	var vectors struct {
+		Scopes []struct {
+			Allow []string
+			Sent  bool
+		}
+	}
+	var tokens tokenVectors
+	load(t, "errors.json", &vectors)
+	load(t, "tokens.json", &tokens)
+	for _, v := range vectors.Scopes {
+		spec := &apiv1.CarrierSpec{Name: "child", Kind: "task", Services: []string{"mail"}, Allow: v.Allow}
+		request := &apiv1.SpawnRequest{Token: tokens.Parse[0].Token, Carriers: []*apiv1.CarrierSpec{spec}}
+		ctx, stop := context.WithCancel(t.Context())
+		c := new(scriptedNode).connect(t)
+		// With its time up, a spawn that passes the client's own checks fails for that reason.
+		stop()
+		_, err := c.Spawn(ctx, request)
+		if refused := reason.Of(err) == reason.Invalid; refused == v.Sent {
+			t.Errorf("%+v: got %v", v, err)
+		}
+	}
+}
+
 // scriptedNode is a cluster of one node.
 type scriptedNode struct {
 	apiv1.UnimplementedSinkServer

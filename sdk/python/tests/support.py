@@ -40,6 +40,7 @@ class ScriptedNode(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.answers, self.forever = list(answers), forever
         self.members, self.version = [self.url], 1
+        self.before_map: Callable[[], object] = lambda: None
         self.requests: list[tuple[dict[str, str], dict[str, Any]]] = []
         self.connections: list[socket.socket] = []
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
@@ -50,8 +51,9 @@ class ScriptedNode(ThreadingHTTPServer):
 
     def cluster_map(self) -> object:
         nodes = [{"id": str(i), "url": url} for i, url in enumerate(self.members, 1)]
-        group = {"kind": "sink", "service": "mail", "members": [node["id"] for node in nodes]}
-        return {"map": {"clusterId": "c", "version": str(self.version), "nodes": nodes, "groups": [group]}}
+        members = [node["id"] for node in nodes]
+        groups = [{"kind": "sink", "service": "mail", "members": members}, {"kind": "authority", "members": members}]
+        return {"node": "1", "map": {"clusterId": "c", "version": str(self.version), "nodes": nodes, "groups": groups}}
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -65,6 +67,7 @@ class _Handler(BaseHTTPRequestHandler):
         if self.connection not in node.connections:
             node.connections.append(self.connection)
         if self.path.endswith("/GetMap"):
+            node.before_map()
             self._reply(200, node.cluster_map())
             return
         node.requests.append((dict(self.headers), request))

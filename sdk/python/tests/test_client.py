@@ -1,11 +1,12 @@
 import os
 import socket
+import threading
 import unittest
 import warnings
 
 from support import TOKEN, ScriptedNode, told, vectors
 
-from rootfence import Client, kind_of, narrow
+from rootfence import CarrierSpec, Client, kind_of, narrow
 
 
 class ClientTest(unittest.TestCase):
@@ -55,6 +56,39 @@ class ClientTest(unittest.TestCase):
         if child == 0:
             os._exit(self.commit() != "committed")
         self.assertEqual((os.waitpid(child, 0)[1], self.commit(), len(node.connections)), (0, "committed", 2))
+
+    def test_a_child_that_is_forked_while_the_map_is_fetched_can_call(self) -> None:
+        node, asked, forked = self.start(), threading.Event(), threading.Event()
+
+        def hold_the_first() -> None:
+            if not asked.is_set():
+                asked.set()
+                forked.wait()
+
+        node.before_map = hold_the_first
+        fetching = threading.Thread(target=self.commit)
+        fetching.start()
+        asked.wait()
+        with warnings.catch_warnings(action="ignore"):
+            child = os.fork()
+        if child == 0:
+            os._exit(self.commit(20) != "committed")
+        forked.set()
+        fetching.join()
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+    def test_scopes(self) -> None:
+        for v in vectors("errors.json")["scopes"]:
+            node = self.start(forever="FORBIDDEN")
+            got = told(self.client.spawn, TOKEN, CarrierSpec("child", ["mail"], allow=v.get("allow")))
+            self.assertEqual((got, len(node.requests)), ("FORBIDDEN", 1) if v["sent"] else ("INVALID", 0), v)
+
+    def test_a_call_with_a_key_goes_to_the_url_that_was_given_and_to_the_maps_if_that_fails(self) -> None:
+        agents_port, operator_port = self.start(forever="FORBIDDEN"), self.start("FORBIDDEN", forever="UNAVAILABLE")
+        operator_port.members = agents_port.members
+        for requests in ([1, 0], [2, 1]):
+            self.assertEqual(told(self.client.revoke, "r", reason="r"), "FORBIDDEN")
+            self.assertEqual([len(operator_port.requests), len(agents_port.requests)], requests)
 
     def test_a_node_that_refuses_connections_did_nothing(self) -> None:
         node, dead = self.start(), self.enterContext(socket.socket())

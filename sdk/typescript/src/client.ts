@@ -6,6 +6,7 @@ import { kindOf, messageOf, RootfenceError, reasonOf, retry } from "./errors.js"
 import { Guard } from "./guard.js";
 import type { Block, NewRoot, ResumeRequest, SuspendRequest, Suspension } from "./lifecycle.js";
 import {
+  checkedLabels,
   checkedTtl,
   readAnyRevocations,
   readBlocks,
@@ -55,9 +56,16 @@ export interface CarrierSpec {
   kind?: "task" | "job" | "callback" | "reservation" | "call";
   /**
    * The only calls that it and its descendants may make, such as "POST /v1/mail/*" or "tool:read_*".
-   * By default it has its parent's scope.
+   * By default it has its parent's scope. An empty list is INVALID.
    */
   allow?: readonly string[];
+}
+
+/** Refuses an empty scope. On the wire it would be none, and so the parent's whole scope. */
+function checkedScope(allow: readonly string[]): string[] {
+  const patterns = typeof allow === "string" ? [allow] : [...(allow ?? [])];
+  if (patterns.length > 0) return patterns;
+  throw new RootfenceError("INVALID", "allow is empty; name the calls, or leave it out to give the parent's scope");
 }
 
 export interface Carrier {
@@ -86,12 +94,12 @@ export class Client {
     options: CallOptions = {},
   ): Promise<{ -readonly [Index in keyof Specs]: Carrier }> {
     parseToken(token);
-    const carriers = specs.map(({ name, services, kind = "task", allow = [] }) => ({
+    const carriers = specs.map(({ name, services, kind = "task", allow }) => ({
       name,
       kind,
       services: [...services],
       // A node before version 4 refuses the field.
-      ...(allow.length > 0 && { allow: [allow].flat() }),
+      ...(allow !== undefined && { allow: checkedScope(allow) }),
     }));
     const read = (reply: Json) => {
       if (!Array.isArray(reply.carriers) || reply.carriers.length !== carriers.length) throw unreadable("carriers");
@@ -112,7 +120,7 @@ export class Client {
 
   /** Creates a root, or gets a live one's token again. The client's key needs the issuer role. */
   async createRoot({ root, services, labels, ttlMs }: NewRoot, options: CallOptions = {}): Promise<RootGrant> {
-    const request = { root, services, labels, ttlMs: checkedTtl(ttlMs) };
+    const request = { root, services, labels: checkedLabels(labels), ttlMs: checkedTtl(ttlMs) };
     return persist(() => this.#authority("CreateRoot", request).then(readGrant), options);
   }
 
@@ -167,7 +175,7 @@ export class Client {
    * This and the next two calls need the revoker role.
    */
   async unblock(labels: Record<string, string>, options: CallOptions = {}): Promise<Block[]> {
-    const request = { labels, requestId: randomUUID() };
+    const request = { labels: checkedLabels(labels), requestId: randomUUID() };
     return persist(() => this.#authority("Unblock", request).then((reply) => readBlocks(reply.remaining)), options);
   }
 

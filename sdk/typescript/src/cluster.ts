@@ -26,6 +26,9 @@ export class Cluster {
   readonly #tls: SecureContextOptions;
   readonly #nodes = new Map<string, Node>();
   readonly #timeouts = new Map<string, number>();
+  /** The URLs that the client was given, and the id of the node that has answered at each. */
+  readonly #given = new Map<Node, string | undefined>();
+  #authorities = new Set<string>();
   #routes = new Map<string, string[]>();
   #map: ClusterMap | undefined;
   #mapAskedAt = -Infinity;
@@ -34,12 +37,13 @@ export class Cluster {
   constructor(urls: readonly string[], tls: SecureContextOptions) {
     if (urls.length === 0) throw new RootfenceError("INVALID", "the client has no URL; name at least one node");
     this.#tls = tls;
-    for (const url of urls) this.#node(url);
+    for (const url of shuffled(urls)) this.#given.set(this.#node(url), undefined);
   }
 
   /** Sends a request once, to a node of the service or of the authority. */
   async attempt(service: string, method: string, request: Json, key = ""): Promise<Json> {
-    const node = await this.#choose(service);
+    const mapped = await this.#choose(service);
+    const node = (service === authority && key && (await this.#chooseGiven(mapped))) || mapped;
     const headers: Record<string, string> = service === authority ? {} : { "Rootfence-Service": service };
     if (key) headers.Authorization = `Bearer ${key}`;
     return this.#post(node, service, method, JSON.stringify(request), headers, Number(request.waitMs ?? 0));
@@ -83,6 +87,16 @@ export class Cluster {
     throw new RootfenceError("INVALID", `this cluster has no service ${quote(service)}; check its spelling, or add it`);
   }
 
+  /** A URL that was given may be an operator port, or the only way to its node, so calls with a key prefer it. */
+  async #chooseGiven(mapped: Node): Promise<Node | undefined> {
+    for (const node of byHealth([...this.#given.keys()])) {
+      if (node.failedAt > mapped.failedAt) break;
+      if (this.#given.get(node) === undefined) await this.#askMap(node);
+      if (this.#authorities.has(this.#given.get(node) ?? "")) return node;
+    }
+    return undefined;
+  }
+
   #node(url: string): Node {
     const node = this.#nodes.get(url) ?? new Node(url, this.#tls);
     this.#nodes.set(url, node);
@@ -94,20 +108,27 @@ export class Cluster {
     this.#mapAskedAt = performance.now();
     let problem = "";
     for (const node of byHealth([...this.#nodes.values()]).slice(0, this.#map ? 3 : Infinity)) {
-      const { failedAt } = node;
-      try {
-        const answer = await this.#post(node, "", "Cluster/GetMap", "{}");
-        const map = answer.map as ClusterMap;
-        this.#adopt({ ...map, groups: [...map.groups, ...((answer.addedPartitions ?? []) as Group[])] });
-        // A node that is cut off from its groups still has a map, so this says nothing of its health.
-        node.failedAt = failedAt;
-        return;
-      } catch (error) {
-        node.failedAt = performance.now();
-        problem = `${node.url}: ${messageOf(error)}`;
-      }
+      problem = await this.#askMap(node);
+      if (!problem) return;
     }
     throw new RootfenceError("UNAVAILABLE", `no node gave the cluster's map (${problem})`);
+  }
+
+  /** Returns what went wrong, or "". */
+  async #askMap(node: Node): Promise<string> {
+    const { failedAt } = node;
+    try {
+      const answer = await this.#post(node, "", "Cluster/GetMap", "{}");
+      const map = answer.map as ClusterMap;
+      this.#adopt({ ...map, groups: [...map.groups, ...((answer.addedPartitions ?? []) as Group[])] });
+      if (this.#given.has(node)) this.#given.set(node, String(answer.node));
+      // A node that is cut off from its groups still has a map, so this says nothing of its health.
+      node.failedAt = failedAt;
+      return "";
+    } catch (error) {
+      node.failedAt = performance.now();
+      return `${node.url}: ${messageOf(error)}`;
+    }
   }
 
   #adopt(map: ClusterMap): void {
@@ -120,12 +141,18 @@ export class Cluster {
       const service = group.service || authority;
       members.set(service, new Set([...(members.get(service) ?? []), ...group.members]));
     }
-    // Each client has its own order, which spreads a fleet over the nodes.
-    const nodes = map.nodes.map((node) => ({ ...node, rank: Math.random() })).sort((a, b) => a.rank - b.rank);
+    const nodes = shuffled(map.nodes);
     const urlsOf = (ids: Set<string>) => nodes.filter(({ id }) => ids.has(id)).map(({ url }) => url);
     this.#routes = new Map([...members].map(([service, ids]) => [service, urlsOf(ids)]));
+    this.#authorities = members.get(authority) ?? new Set();
     this.#map = map;
   }
+}
+
+/** Each client has its own order, which spreads a fleet over the nodes. */
+function shuffled<T>(items: readonly T[]): T[] {
+  const ranked = items.map((item) => ({ item, rank: Math.random() }));
+  return ranked.sort((a, b) => a.rank - b.rank).map(({ item }) => item);
 }
 
 function byHealth(nodes: Node[]): Node[] {

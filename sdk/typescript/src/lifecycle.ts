@@ -4,6 +4,7 @@ import { RootfenceError } from "./errors.js";
 import { type Json, unreadable } from "./messages.js";
 import type { Revocation, RevokeRequest, RootEpoch } from "./roots.js";
 import { count, epochRequest, readRevocation, text } from "./roots.js";
+import { quote } from "./token.js";
 
 export interface NewRoot {
   root: string;
@@ -43,9 +44,33 @@ export function checkedTtl(ttlMs: number | undefined): number | undefined {
   throw new RootfenceError("INVALID", `a ttlMs of ${ttlMs} is not a time to live; pass a whole number above 0`);
 }
 
+/** Refuses what JSON would drop. Without one of its labels, a selector takes more roots, and a root is missed. */
+export function checkedLabels(labels: Record<string, string> | undefined): Record<string, string> | undefined {
+  if (labels === undefined) return undefined;
+  if (Object.prototype.toString.call(labels) !== "[object Object]") {
+    throw new RootfenceError("INVALID", "labels is no plain object; pass one, such as { team: 'billing' }");
+  }
+  for (const [name, value] of Object.entries(labels)) {
+    if (typeof value !== "string") {
+      throw new RootfenceError("INVALID", `the label ${quote(name)} is ${typeof value}; give it a string`);
+    }
+  }
+  return { ...labels };
+}
+
+/** The fields that choose roots or suspensions. If one were dropped, the others would choose more. */
+const narrowing = ["roots", "labels", "issuer", "suspension", "suspendedBy"] as const;
+
 /** Other fields go along, so that the node refuses a misspelt one, which might have narrowed the call. */
 export function selectionRequest(request: RevokeRequest | ResumeRequest): Json {
-  return { ...request, roots: request.roots?.map(epochRequest), requestId: request.requestId || randomUUID() };
+  const given: Record<string, unknown> = { ...request };
+  for (const name of narrowing) {
+    if (name in given && (given[name] === undefined || given[name] === null || Number.isNaN(given[name]))) {
+      throw new RootfenceError("INVALID", `${name} is ${given[name]}; give it a value, or leave the field out`);
+    }
+  }
+  const labels = checkedLabels(request.labels);
+  return { ...given, labels, roots: request.roots?.map(epochRequest), requestId: request.requestId || randomUUID() };
 }
 
 export function readExpiry({ expiresAt }: Json): Date {

@@ -79,3 +79,42 @@ test("bad input is refused before anything is sent", async (t) => {
   assert.equal(await send("mail", new Uint8Array(2 ** 20 + 1)), "TOO_LARGE");
   assert.deepEqual(node.requests, []);
 });
+
+test("scopes", async (t) => {
+  for (const { allow, sent } of [...vectors("errors.json").scopes, { allow: new Set(), sent: false }]) {
+    const node = await scriptedNode(t, [], "FORBIDDEN");
+    const spawn = () => new Client(node.url).spawn(token, [{ name: "child", services: ["mail"], allow }]);
+    assert.deepEqual([await told(spawn), node.requests.length], sent ? ["FORBIDDEN", 1] : ["INVALID", 0], `${allow}`);
+  }
+});
+
+test("a label or a selector that JSON would drop is refused", async (t) => {
+  const node = await scriptedNode(t, [], "FORBIDDEN");
+  const client = new Client(node.url, { key: "secret" });
+  const missing = JSON.parse("{}").user;
+  for (const labels of [{ team: "support", user: missing }, new Map([["team", "support"]]) as never]) {
+    for (const call of [
+      () => client.revoke({ labels, reason: "r", block: true }),
+      () => client.suspend({ labels, reason: "r" }),
+      () => client.resume({ labels }),
+      () => client.unblock(labels),
+      () => client.createRoot({ root: "r", services: ["mail"], labels }),
+    ]) {
+      assert.equal(await told(call), "INVALID", `${call}`);
+    }
+  }
+  assert.equal(await told(() => client.revoke({ labels: { team: "t" }, issuer: missing, reason: "r" })), "INVALID");
+  assert.equal(await told(() => client.revoke({ labels: missing, issuer: "i", reason: "r" })), "INVALID");
+  assert.deepEqual(node.requests, []);
+});
+
+test("a call with a key goes to the URL that was given, and to the map's if that fails", async (t) => {
+  const [operatorPort, agentsPort] = [await scriptedNode(t, [], "FORBIDDEN"), await scriptedNode(t, [], "FORBIDDEN")];
+  operatorPort.members = agentsPort.members;
+  const client = new Client(operatorPort.url, { key: "secret" });
+  const revoke = () => told(() => client.revoke({ roots: ["r"], reason: "r" }));
+  assert.deepEqual([await revoke(), operatorPort.requests.length, agentsPort.requests.length], ["FORBIDDEN", 1, 0]);
+  operatorPort.server.close().closeAllConnections();
+  await revoke();
+  assert.equal(agentsPort.requests.length, 1);
+});

@@ -32,8 +32,13 @@ export async function scriptedNode(t: TestContext, answers: string[] = [], forev
     const body = await json(request);
     if (request.url?.endsWith("/GetMap")) {
       const nodes = node.members.map((url, i) => ({ id: String(i + 1), url }));
-      const groups = [{ kind: "sink", service: "mail", members: nodes.map(({ id }) => id) }];
-      response.end(JSON.stringify({ map: { clusterId: "c", version: String(node.version), nodes, groups } }));
+      const members = nodes.map(({ id }) => id);
+      const groups = [
+        { kind: "sink", service: "mail", members },
+        { kind: "authority", members },
+      ];
+      const map = { clusterId: "c", version: String(node.version), nodes, groups };
+      response.end(JSON.stringify({ node: "1", map }));
       return;
     }
     const answer = answers.shift() ?? forever;

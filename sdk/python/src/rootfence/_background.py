@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 
 from ._errors import Error, backoff, is_transient
+from ._fork import begin_in_each_process
 from ._messages import Json, Sink
 
 log = logging.getLogger("rootfence")
@@ -22,6 +23,9 @@ class Pulse:
 
     def __init__(self, sink: Sink) -> None:
         self._sink = sink
+        begin_in_each_process(self)
+
+    def begin(self) -> None:
         self._lock = threading.Lock()
         self._began: dict[str, float] = {}
         self._thread: threading.Thread | None = None
@@ -35,7 +39,7 @@ class Pulse:
             yield
         finally:
             with self._lock:
-                del self._began[permit]
+                self._began.pop(permit, None)
 
     def _beat(self) -> None:
         while True:
@@ -56,10 +60,13 @@ class Leftovers:
 
     def __init__(self, sink: Sink) -> None:
         self._sink = sink
+        self._closed = False
+        begin_in_each_process(self)
+
+    def begin(self) -> None:
         self._changed = threading.Condition()
         self._calls: deque[tuple[str, Json]] = deque()
         self._thread: threading.Thread | None = None
-        self._closed = False
 
     def add(self, method: str, request: Json) -> None:
         """Block while too many wait, which slows callers down and forgets nothing."""
@@ -103,7 +110,7 @@ class Leftovers:
 
 
 def _keep_running(thread: threading.Thread | None, work: Callable[[], None]) -> threading.Thread:
-    """Start a thread unless it runs. After a fork it does not."""
+    """Start a thread unless it runs."""
     if thread is None or not thread.is_alive():
         thread = threading.Thread(target=work, name="rootfence-guard", daemon=True)
         thread.start()

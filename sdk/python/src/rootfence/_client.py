@@ -62,15 +62,21 @@ class CarrierSpec:
     """Unique under its parent. Spawning it again gives the same carrier."""
     services: Sequence[str]
     kind: Literal["task", "job", "callback", "reservation", "call"] = "task"
-    allow: Sequence[str] = ()
+    allow: Sequence[str] | None = None
     """The only calls that it and its descendants may make, such as "POST /v1/mail/*" or "tool:read_*".
-    By default it has its parent's scope."""
+    By default it has its parent's scope. An empty list is INVALID."""
 
 
 def _spell(spec: CarrierSpec) -> Json:
+    spelled: Json = {"name": spec.name, "kind": spec.kind, "services": list(spec.services)}
+    if spec.allow is None:
+        # A node before version 4 refuses the field.
+        return spelled
     allow = [spec.allow] if isinstance(spec.allow, str) else list(spec.allow)
-    # A node before version 4 refuses the field.
-    return {"name": spec.name, "kind": spec.kind, "services": list(spec.services)} | ({"allow": allow} if allow else {})
+    if not allow:
+        # On the wire it would be no scope, and so the parent's whole scope.
+        raise Error("INVALID", "allow is empty; name the calls, or leave it out to give the parent's scope")
+    return spelled | {"allow": allow}
 
 
 @dataclass(frozen=True)

@@ -1,14 +1,16 @@
 """Chooses a node for each attempt. A service's calls stay with one node until it fails, and then move on."""
 
+import contextlib
 import functools
 import json
 import random
 import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from ._errors import Error, is_transient
+from ._fork import begin_in_each_process
 from ._messages import Json
 from ._node import Node, Silence
 from ._token import AUTHORITY
@@ -27,10 +29,16 @@ class Cluster:
         self._nodes = {url: Node(url, self._tls) for url in urls}
         self._routes: dict[str, list[str]] = {}
         self._timeouts: dict[tuple[str, str], float] = {}
-        self._map_lock = threading.Lock()
         self._map_id = ""
         self._map_version = 0
         self._map_asked_at = float("-inf")
+        # The URLs that the client was given, and the id of the node that has answered at each.
+        self._given: dict[Node, str | None] = dict.fromkeys(random.sample(list(self._nodes.values()), len(self._nodes)))
+        self._authorities: set[str] = set()
+        begin_in_each_process(self)
+
+    def begin(self) -> None:
+        self._map_lock = threading.Lock()
 
     def attempt(self, service: str, method: str, request: Json, key: str = "") -> Json:
         """Send a request once, to a node of the service or of the authority."""
@@ -39,6 +47,8 @@ class Cluster:
         except UnicodeEncodeError:
             raise Error("INVALID", "a text field is not valid Unicode; send plain text") from None
         node = self._choose(service)
+        if key and service == AUTHORITY:
+            node = self._choose_given(node)
         headers = {} if service == AUTHORITY else {"Rootfence-Service": service}
         if key:
             headers["Authorization"] = f"Bearer {key}"
@@ -74,17 +84,35 @@ class Cluster:
             return node is None or (node.failed_at > 0 and time.monotonic() - self._map_asked_at > _MAP_INTERVAL)
 
         if needs_map():
-            if not self._map_lock.acquire(timeout=_MAX_TIMEOUT):
-                raise Error("UNAVAILABLE", "no node has given the cluster's map yet; check that the cluster runs")
-            try:
+            with self._holding_map():
                 if needs_map():
                     self._fetch_map()
-            finally:
-                self._map_lock.release()
         node = self._best(service)
         if node is None:
             raise Error("INVALID", f"this cluster has no service {service!r:.60}; check its spelling, or add it")
         return node
+
+    def _choose_given(self, mapped: Node) -> Node:
+        """A URL that was given may be an operator port, or the only way to its node, so calls with a key prefer it."""
+        for node in sorted(self._given, key=lambda n: n.failed_at):
+            if node.failed_at > mapped.failed_at:
+                break
+            if self._given[node] is None:
+                with self._holding_map():
+                    self._ask_map(node)
+            if self._given[node] in self._authorities:
+                return node
+        return mapped
+
+    @contextlib.contextmanager
+    def _holding_map(self) -> Iterator[None]:
+        lock = self._map_lock
+        if not lock.acquire(timeout=_MAX_TIMEOUT):
+            raise Error("UNAVAILABLE", "no node has given the cluster's map yet; check that the cluster runs")
+        try:
+            yield
+        finally:
+            lock.release()
 
     def _best(self, service: str) -> Node | None:
         return min(map(self._node, self._routes.get(service, ())), key=lambda n: n.failed_at, default=None)
@@ -98,17 +126,24 @@ class Cluster:
         nodes = sorted(self._nodes.values(), key=lambda n: n.failed_at)
         problem = ""
         for node in nodes[:3] if self._routes else nodes:
-            failed_at = node.failed_at
-            try:
-                self._adopt(self._post(node, "", "Cluster/GetMap", b"{}", {}))
-            except (Error, LookupError, TypeError, ValueError, AttributeError) as error:
-                node.failed_at = time.monotonic()
-                problem = f"{node.url}: {getattr(error, 'message', repr(error))}"
-            else:
-                # A node that is cut off from its groups still has a map, so this says nothing of its health.
-                node.failed_at = failed_at
+            if not (problem := self._ask_map(node)):
                 return
         raise Error("UNAVAILABLE", f"no node gave the cluster's map ({problem})")
+
+    def _ask_map(self, node: Node) -> str:
+        """Return what went wrong, or nothing."""
+        failed_at = node.failed_at
+        try:
+            answer = self._post(node, "", "Cluster/GetMap", b"{}", {})
+            self._adopt(answer)
+        except (Error, LookupError, TypeError, ValueError, AttributeError) as error:
+            node.failed_at = time.monotonic()
+            return f"{node.url}: {getattr(error, 'message', repr(error))}"
+        if node in self._given:
+            self._given[node] = str(answer.get("node"))
+        # A node that is cut off from its groups still has a map, so this says nothing of its health.
+        node.failed_at = failed_at
+        return ""
 
     def _adopt(self, answer: Json) -> None:
         cluster_map = answer["map"]
@@ -124,4 +159,5 @@ class Cluster:
                 members.setdefault(group.get("service") or AUTHORITY, set()).update(urls[m] for m in group["members"])
         # Each client has its own order, which spreads a fleet over the nodes.
         self._routes = {service: random.sample(list(nodes), len(nodes)) for service, nodes in members.items()}
+        self._authorities = {m for g in cluster_map["groups"] if g["kind"] == AUTHORITY for m in g["members"]}
         self._map_id, self._map_version = cluster_map["clusterId"], version
