@@ -12,7 +12,7 @@ cd "$work"
 search() {
   spin "-D$1" -a "$model" >/dev/null
   "${CC:-cc}" -w -O2 -DSAFETY -o pan pan.c
-  ./pan -m10000 >"$1.txt" 2>&1 || true
+  ./pan -m1000000 >"$1.txt" 2>&1 || true
 }
 
 fail() {

@@ -208,8 +208,10 @@ func (c *calls) learn(group topology.GroupID, from topology.NodeID, l location) 
 	c.mu.Lock()
 	defer c.unlock()
 	r := c.route(group)
+	// A group's term falls when its newest disks are put back after a rollback, so a term outranks no leader for long.
+	outdated := r.leader != c.node.self && now-r.heard > routeLife
 	switch {
-	case l.serving && l.term >= r.term:
+	case l.serving && (l.term >= r.term || outdated):
 		r.leader, r.term, r.heard, r.owedSince = from, l.term, now, 0
 		parked := r.parked
 		r.parked = nil

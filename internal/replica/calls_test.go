@@ -260,3 +260,21 @@ func TestAGroupOfOne(t *testing.T) {
 	w.crash(A)
 	w.heal(A)
 }
+
+func TestACallFindsALeaderWhoseTermHasFallen(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	before := []disks{w.node(A).clone(), w.node(B).clone(), w.node(C).clone()}
+	for range 5 {
+		w.elect(B, A, C)
+		w.elect(A, B, C)
+	}
+	w.resumes(D)
+	for _, id := range []nodeID{A, B, C} {
+		w.crash(id)
+	}
+	clear(w.applied) // The history is another from here on.
+	for i, id := range []nodeID{A, B, C} {
+		w.restore(id, before[i])
+	}
+	w.resumes(D)
+}

@@ -23,6 +23,9 @@ func (r *replica) onMessage(from topology.NodeID, e envelope, m *raftpb.Message)
 	if !r.admit(from, e) || r.raft == nil || !r.allow(from, m) {
 		return
 	}
+	if e.health&healthSuspect == 0 && r.holdsHistoryOf(m) {
+		r.restart.cleared = true
+	}
 	deposed := r.state == raft.StateLeader && m.GetTerm() > r.term
 	r.raft.feed(m)
 	if deposed {

@@ -23,7 +23,7 @@ type restartRule struct {
 	// polling is set while a round of polls is open, and polled once one has ended.
 	polling, polled bool
 	floor           position
-	// cleared ends Leader.Suspect. It is never stored, and spreads with each frame.
+	// cleared ends Leader.Suspect. It is never stored, and spreads with the log (suspicion.go).
 	cleared bool
 }
 

@@ -91,6 +91,5 @@ func (r *replica) admit(from topology.NodeID, e envelope) bool {
 		return false
 	}
 	p.heard, p.heardAt, p.health = r.now, r.ticks, e.health
-	r.restart.cleared = r.restart.cleared || e.health&healthSuspect == 0
 	return true
 }

@@ -34,6 +34,9 @@ func TestRollbackScripts(t *testing.T) {
 		{"an operator vouches for old disks that have taken a cut", three, wrongVouchAfterACut},
 		{"a partition is rolled back while the store is down", three, partitionIsRolledBack},
 		{"a shard is rolled back while the store is down", three, shardIsRolledBack},
+		{"a shard on an old disk is asked for a certificate", three, oldShardIsAskedForACertificate},
+		{"a partition's machines are rolled back in turn", three, machinesAreRolledBackInTurn},
+		{"the leader is rolled back before another has caught up", three, leaderIsRolledBackLast},
 		{"all restart while the store is down, and an operator vouches", three, allRestartWithoutTheStore},
 		{"members restart in turn while the store is down", three, membersRestartInTurn},
 		{"an idle group is cleared", three, idleGroupIsCleared},
@@ -253,6 +256,69 @@ func shardIsRolledBack(w *world) {
 				history.Violate(history.P5, "an old disk has acknowledged the revoke of %s", root)
 			}
 		}
+	})
+}
+
+// The old disk has no carrier of the root, so it finds the evidence of all of no partitions complete.
+func oldShardIsAskedForACertificate(w *world) {
+	root := w.rootIn(0)
+	old := w.restartAll(nodes(6), nil)
+	w.useEveryService(w.child(root.Self, "agent"))
+	w.sleep(time.Second)
+	w.storeIsDown(true)
+	w.onOldDisks(nodes(6), old, func() {
+		cut := &pb.Cut{Roots: [][]byte{[]byte(root.ID)}, Actor: "operator", Reason: "leak", WaitMs: 200}
+		insist(w, w.shard(root.ID), cut)
+		if _, err := call(w, w.shard(root.ID), inspection(root)); err == nil {
+			history.Violate(history.P4, "an old disk has given evidence for %s, whose carrier it lacks", root)
+		}
+		if insist(w, w.shard(root.ID), cut).Revocations[0].Acknowledged {
+			history.Violate(history.P5, "an old disk has acknowledged the revoke of %s", root)
+		}
+	})
+}
+
+// rollBackInTurn has overlap put the first of a partition's machines back from a backup while another still runs.
+// The others follow. The store is down, so nothing may clear the partition.
+func (w *world) rollBackInTurn(overlap func(old []media)) {
+	carrier, members := w.begin(), nodes(1, 2, 3)
+	old := w.restartAll(members, nil)
+	w.keepPaying(carrier)
+	w.storeIsDown(true)
+	facts, group := w.groups[w.paymentService().ID], w.paymentService().ID
+	third := w.node(3).clone()
+	overlap(old)
+	w.groups[group] = &groupFacts{renewedAt: maps.Clone(facts.renewedAt)}
+	newest := append(w.restartAll(nodes(1, 2), old[:2]), third)
+	w.network.heal()
+	w.sleep(3 * time.Second)
+	for _, id := range members {
+		if s := w.statusOf(id); !s.Suspect {
+			history.Violate(history.P3, "node %d trusts a log that lacks confirmed effects: %+v", id, s)
+		}
+		w.node(id).crash(false)
+	}
+	w.sleep(time.Second)
+	w.groups[group] = facts
+	w.restartAll(members, newest)
+	w.storeIsDown(false)
+}
+
+// Node 2 has no leader, so it gives node 3 no entry. It only asks for votes.
+func machinesAreRolledBackInTurn(w *world) {
+	w.rollBackInTurn(func(old []media) {
+		w.node(1).crash(false)
+		w.restore(3, old[2])
+		w.sleep(3 * time.Second)
+	})
+}
+
+// Node 3 hears the leader's heartbeats, and none of its entries.
+func leaderIsRolledBackLast(w *world) {
+	w.rollBackInTurn(func(old []media) {
+		w.restore(3, old[2])
+		w.await(ms/8, timeout, func() bool { return w.statusOf(3).Leader != 0 })
+		w.connect(nodes(1, 2))
 	})
 }
 

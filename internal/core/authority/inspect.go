@@ -60,6 +60,9 @@ func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.An
 		r.archivist.inspect(r.root(root), request, reply)
 	case v == nil || !request.Evidence:
 		reply(r.rootDetail(root, request), nil)
+	case r.archivist.Suspicion() != nil:
+		// On old disks the manifest may be short, so that even a provisional certificate would leave carriers out.
+		reply(nil, r.archivist.Suspicion())
 	case mayWait && !v.state.early() && v.state != draining:
 		r.await([]ident.Root{root}, isFinal, evidenceWait, func() { r.inspect(root, request, reply, false) })
 	case v.state.acknowledged() || v.state.doubtful():

@@ -89,6 +89,9 @@ func (p *progress) submit(then func()) {
 		return
 	}
 	sent, r := *p, p.revoker
+	if r.archivist.Suspicion() != nil {
+		panic("authority: a shard that may be on old disks is about to commit the progress of a revoke")
+	}
 	*p = *r.newProgress(p.window)
 	sent.KeyId, sent.CertificateFormat = r.config.SigningKeyID, certificateFormat
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Progress{Progress: sent.Progress}}

@@ -51,16 +51,26 @@ var archiveMutants = []mutant{
 		{shard + "leader.go", "err != nil && !servedWhileSuspect(request)", "false"},
 		{sink + "leader.go", "err != nil && !servedWhileSuspect(request)", "false"},
 		{sink + "leader.go", "if r.leader.Suspect() {", "if false {"},
+		suspectProgresses,
 	}},
 	{"SUSPECT_DELIVERS", []edit{
 		{shard + "leader.go", "return min(wake, r.scheduler.Step(now),",
 			"return min(wake, r.links.step(now), r.scheduler.Step(now),"},
+		suspectProgresses,
 	}},
 	{"SUSPECT_ACKNOWLEDGES", []edit{
 		{shard + "leader.go", "return min(wake, r.scheduler.Step(now),",
 			"return min(wake, r.revoker.step(now), r.scheduler.Step(now),"},
+		suspectProgresses,
 	}},
-	{"SUSPICION_STAYS", []edit{{"internal/replica/runs.go", " || e.health&healthSuspect == 0", ""}}},
+	{"SUSPECT_CERTIFIES", []edit{
+		{shard + "inspect.go", "case r.archivist.Suspicion() != nil:", "case false:"}, suspectProgresses,
+	}},
+	{"SUSPICION_STAYS", []edit{{"internal/replica/ready.go", "e.health&healthSuspect == 0", "false"}}},
+	{"ANY_FRAME_CLEARS", []edit{{"internal/replica/runs.go", "\tp.heard, p.heardAt,",
+		"\tr.restart.cleared = r.restart.cleared || e.health&healthSuspect == 0\n\tp.heard, p.heardAt,"}}},
+	{"CLEARED_BEFORE_CATCHING_UP", []edit{{"internal/replica/suspicion.go",
+		"r.log.at(r.commit).term == r.term && !r.restart.underFloor(r.log.last())", "true"}}},
 	{"SHIP_OVER_OTHER_HISTORY", []edit{
 		{archive + "batch.go", "err == nil && there.Info.TimeMs != s.info.TimeMs", "false"},
 	}},
@@ -105,3 +115,6 @@ var archiveMutants = []mutant{
 			"record.Loss, record.Cut = from.Loss, nil"},
 	}},
 }
+
+// suspectProgresses removes an assertion, which would end the run before a promise is broken.
+var suspectProgresses = edit{shard + "progress.go", "r.archivist.Suspicion() != nil", "false"}
