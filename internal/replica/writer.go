@@ -202,7 +202,11 @@ func (w *writer) append() (err error) {
 		}
 	}
 	w.buffer = b
-	w.node.shell.Block(func() { w.segment, err = w.log.Append(b) })
+	w.node.shell.Block(func() {
+		if w.segment, err = w.log.Append(b); err == nil && w.node.config.Synced != nil {
+			err = w.node.config.Synced(w.log.LastBatch())
+		}
+	})
 	if err != nil {
 		return err
 	}

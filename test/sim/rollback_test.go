@@ -286,14 +286,14 @@ func (w *world) rollBackInTurn(overlap func(old []media)) {
 	w.keepPaying(carrier)
 	w.storeIsDown(true)
 	facts, group := w.groups[w.paymentService().ID], w.paymentService().ID
-	third := w.node(3).clone()
-	overlap(old)
+	third, confirmed := w.node(3).clone(), w.statusOf(3).Commit
 	w.groups[group] = &groupFacts{renewedAt: maps.Clone(facts.renewedAt)}
+	overlap(old)
 	newest := append(w.restartAll(nodes(1, 2), old[:2]), third)
 	w.network.heal()
 	w.sleep(3 * time.Second)
 	for _, id := range members {
-		if s := w.statusOf(id); !s.Suspect {
+		if s := w.statusOf(id); !s.Suspect && s.Commit < confirmed {
 			history.Violate(history.P3, "node %d trusts a log that lacks confirmed effects: %+v", id, s)
 		}
 		w.node(id).crash(false)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,7 +29,9 @@ func Save(path string, message proto.Message) error {
 // Load reads what Save wrote.
 func Load(path string, message proto.Message) error {
 	data, err := os.ReadFile(path)
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
 		return err
 	}
 	end := max(len(data)-sha256.Size, 0)

@@ -63,11 +63,11 @@ func BootstrapFrom(
 				"bootstrap a group only on its members", self, id)
 		}
 	}
-	d, err := openDataDir(dataDir, store.Options{}, refuseStores)
+	d, err := openDataDir(dataDir, m, store.Options{}, refuseStores)
 	if err != nil {
 		return err
 	}
-	defer d.lock.Close()
+	defer d.close()
 	var founded []*topology.Group
 	for _, id := range groups {
 		founded = append(founded, m.Group(id))
@@ -83,20 +83,21 @@ func Start(config Config) (*Host, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Store.Log = cmp.Or(config.Store.Log, config.Log)
 	injectIntoNode := injectFaults(&config)
-	data, err := openDataDir(config.DataDir, config.Store, setStoresAside(config.Log))
+	data, err := openDataDir(config.DataDir, config.Map, config.Store, setStoresAside(config.Log))
 	if err != nil {
 		return nil, err
 	}
 	h := &Host{shell: newShell(config.Network), data: data}
 	node := replica.Config{
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
-		Open: h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
+		Synced: data.lastBatch.set,
+		Open:   h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
 		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}
 	injectIntoNode(&node)
 	if h.Node, err = replica.Start(node); err != nil {
 		h.shell.stop()
-		return nil, errors.Join(fmt.Errorf("%s: %w", config.DataDir, err), data.lock.Close())
+		return nil, errors.Join(fmt.Errorf("%s: %w", config.DataDir, err), data.close())
 	}
 	h.close = sync.OnceValue(h.shutDown)
 	return h, nil
@@ -115,7 +116,7 @@ func (h *Host) shutDown() error {
 		time.Sleep(handOverPoll)
 	}
 	h.shell.stop()
-	return errors.Join(h.Node.Close(), h.data.lock.Close())
+	return errors.Join(h.Node.Close(), h.data.close())
 }
 
 // handingOver reports that the node still leads a group that another member could lead.

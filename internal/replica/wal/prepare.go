@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/rootfence/rootfence/internal/replica/disk"
 )
@@ -60,7 +61,8 @@ func (l *Log) prepareChore() func() error {
 }
 
 func (l *Log) removeChore() func() error {
-	if len(l.segments) <= spareSegments || l.segments[spareSegments].number >= l.needed {
+	unfit := len(l.segments) > 0 && l.segments[0].number < l.needed && slices.Contains(l.unreadable, l.segments[0])
+	if !unfit && (len(l.segments) <= spareSegments || l.segments[spareSegments].number >= l.needed) {
 		return nil
 	}
 	oldest := l.segments[0]
@@ -76,7 +78,7 @@ func (l *Log) planNext() *nextSegment {
 	l.next = &nextSegment{segmentFile: segmentFile{1, l.random()}}
 	if len(l.segments) > 0 {
 		l.next.number += l.segments[len(l.segments)-1].number
-		if oldest := l.segments[0]; oldest.number < l.needed {
+		if oldest := l.segments[0]; oldest.number < l.needed && !slices.Contains(l.unreadable, oldest) {
 			l.next.recycles, l.segments = oldest.name(), l.segments[1:]
 		}
 	}

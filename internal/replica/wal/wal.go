@@ -6,13 +6,16 @@
 //
 // A damaged batch leaves a gap in the numbers. Open reports the gap and still
 // returns what follows, since that may be the only copy. The reader must not
-// take the two sides of a gap for neighbours.
+// take the two sides of a gap for neighbours. A segment that cannot be read is such a gap.
+//
+// Damage to the last batches leaves no gap. Only a record outside the log can tell it from a torn write: see End.
 package wal
 
 import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/rootfence/rootfence/internal/replica/disk"
 )
@@ -40,18 +43,69 @@ func parseName(name string) (s segmentFile, ok bool) {
 	return s, err == nil && s.name() == name
 }
 
-// Exists reports whether there is a log. From Create on there always is, unless it is lost.
-func Exists(fs disk.FS) (bool, error) {
+// firstSegment is made by Create, and never written to.
+var firstSegment = segmentFile{number: 1}
+
+func listSegments(fs disk.FS) (segments []segmentFile, err error) {
 	names, err := fs.List()
-	return slices.ContainsFunc(names, func(name string) bool {
-		_, ok := parseName(name)
-		return ok
-	}), err
+	for _, name := range names {
+		if s, ok := parseName(name); ok {
+			segments = append(segments, s)
+		}
+	}
+	return segments, err
+}
+
+// isBadSector reports how a disk says that it has lost data.
+func isBadSector(err error) bool { return errors.Is(err, syscall.EIO) }
+
+// Ending is what can be seen of a log's end.
+type Ending struct {
+	// Exists is true from Create on, unless the log is lost. Used says that an append has been begun.
+	Exists, Used bool
+	// Batch is the number of the last intact one. Unreadable says that a segment after it cannot be read.
+	Batch      uint64
+	Unreadable bool
+}
+
+// End reads the newest segments, as far back as the last intact batch.
+func End(fs disk.FS) (end Ending, err error) {
+	segments, err := listSegments(fs)
+	for _, s := range slices.Backward(segments) {
+		end.Exists, end.Used = true, end.Used || s != firstSegment
+		content, err := fs.ReadFile(s.name())
+		if err == nil {
+			err = scan(content, s.salt, func(sequence uint64, _ []byte) error {
+				end.Batch = sequence
+				return nil
+			})
+		}
+		if isBadSector(err) {
+			end.Unreadable = true
+		} else if err != nil {
+			return end, fmt.Errorf("log segment %s: %w", s.name(), err)
+		}
+		if end.Batch != 0 {
+			break
+		}
+	}
+	return end, err
+}
+
+// SetAside adds a suffix to the name of each segment, so that no log is left.
+func SetAside(fs disk.FS, suffix string) error {
+	segments, err := listSegments(fs)
+	for _, s := range slices.Backward(segments) {
+		if err := fs.Rename(s.name(), s.name()+suffix); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // Create makes an empty log where none exists.
 func Create(fs disk.FS) error {
-	file, _, err := fs.Open(segmentFile{number: 1}.name())
+	file, _, err := fs.Open(firstSegment.name())
 	if err != nil {
 		return err
 	}
@@ -75,6 +129,8 @@ type Log struct {
 	segments []segmentFile
 	needed   Segment
 	sequence uint64
+	// unreadable has the segments with bad sectors, whose files are not used again.
+	unreadable []segmentFile
 
 	file         disk.File
 	offset, size int64
@@ -89,20 +145,15 @@ type Log struct {
 // Open visits every intact batch in order. The visitor may keep the payload.
 func Open(fs disk.FS, segmentSize int64, random func() uint64, visit func(Batch) error) (*Log, error) {
 	l := &Log{fs: fs, segmentSize: segmentSize, random: random}
-	names, err := fs.List()
-	if err != nil {
+	var err error
+	if l.segments, err = listSegments(fs); err != nil {
 		return nil, err
 	}
 	var tail segmentFile
-	for _, name := range names {
-		s, ok := parseName(name)
-		if !ok {
-			continue
-		}
-		l.segments = append(l.segments, s)
+	for _, s := range l.segments {
 		before := l.sequence
 		if err := l.replay(s, visit); err != nil {
-			return nil, fmt.Errorf("log segment %s: %w", name, err)
+			return nil, fmt.Errorf("log segment %s: %w", s.name(), err)
 		}
 		if l.sequence != before {
 			tail = s
@@ -113,11 +164,14 @@ func Open(fs disk.FS, segmentSize int64, random func() uint64, visit func(Batch)
 
 func (l *Log) replay(s segmentFile, visit func(Batch) error) error {
 	content, err := l.fs.ReadFile(s.name())
-	if err != nil {
+	if isBadSector(err) {
+		l.unreadable = append(l.unreadable, s)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return scan(content, s.salt, func(sequence uint64, payload []byte) error {
-		gap := l.sequence != 0 && sequence != l.sequence+1
+		gap := (l.sequence != 0 || len(l.unreadable) > 0) && sequence != l.sequence+1
 		l.sequence = sequence
 		return visit(Batch{s.number, payload, gap})
 	})
@@ -135,6 +189,9 @@ func (l *Log) syncTail(tail segmentFile) error {
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+// LastBatch returns the number of the last batch that was read or appended.
+func (l *Log) LastBatch() uint64 { return l.sequence }
 
 // AtBoundary reports that the next Append begins a segment. A full one grows on while a chore is under way.
 func (l *Log) AtBoundary() bool { return l.file == nil || l.offset >= l.segmentSize && !l.busy }
