@@ -35,4 +35,4 @@ If every member is up, no farewell is left, and a stop costs one round trip. Oth
 
 - A witness that restarts forgets the farewell, so two of three nodes that reboot together still need the third, or a vouch.
 - An operator can make a run join without a witness, by a vouch or by removing that node as dead. If the witness is only cut off, it keeps the farewell.
-  It would give it to the disk of that stop, if someone put that back before the witness had heard from any later run. No rule can tell that witness from a dead one, so the manual says to replace or restart it.
+  So a farewell [now lapses](farewell-outlives-a-vouch.md).

@@ -3,6 +3,8 @@
    state. A peer may restart, and so forget a farewell. Farewells may be lost, or arrive after the next start.
    The members may change once while the replica is away, which a majority without it has to log.
 
+   An operator may vouch for a start on the current disk, whoever has answered.
+
    A start that every member has answered is safe by the restart rule, and is taken to repair the disk.
    A start that skips the silent peer is safe only on the disk that the replica stopped with.
 
@@ -13,7 +15,9 @@
      FAREWELL_THEN_VOTES    the replica goes on acknowledging after its farewell
      FAREWELL_LATE          a peer takes a farewell from a run that it knows to be over
      FAREWELL_UNDER_FLOOR   a replica that is still catching up says farewell
-     FAREWELL_ACROSS_MOVE   a peer gives a farewell back after the members have changed */
+     FAREWELL_ACROSS_MOVE   a peer gives a farewell back after the members have changed
+     FAREWELL_NEVER_LAPSES  a peer keeps a farewell for any time
+     VOUCH_PASSES_FAREWELL  a vouch takes effect although no witness has answered, and the farewell has not lapsed */
 
 #define PEERS 3                 /* those that may answer. With the replica, any two are a majority of five */
 #define RUNS 3
@@ -30,6 +34,7 @@ byte heldIn[PEERS], heldDisk[PEERS], heldTo[PEERS];
 byte knowsMove;                 /* the peers that have logged the change of members */
 byte answered, given;           /* the peers that have answered this run, and with its last farewell */
 byte gotIn, gotDisk, gotTo;
+byte lapsed;                    /* the farewells of the runs up to this one are too old */
 
 #ifdef FAREWELL_THEN_VOTES
 #define VOTES joined
@@ -61,6 +66,16 @@ byte gotIn, gotDisk, gotTo;
 #else
 #define SAME_DISK (disk == gotDisk)
 #endif
+#ifdef FAREWELL_NEVER_LAPSES
+#define LIVES(i) (heldIn[i] != 0)
+#else
+#define LIVES(i) (heldIn[i] > lapsed)
+#endif
+#ifdef VOUCH_PASSES_FAREWELL
+#define SPENT true
+#else
+#define SPENT (disk != saidDisk || saidIn <= lapsed || (answered & saidTo) != 0)
+#endif
 
 inline forget(i) { heldIn[i] = 0; heldDisk[i] = 0; heldTo[i] = 0 }
 
@@ -80,7 +95,7 @@ inline peer(i) {
      fi;
      known[i] = life; answered = answered | BIT(i);
      if
-     :: heldIn[i] != 0 && GIVES(i) && (given == 0 || heldIn[i] == gotIn) ->
+     :: LIVES(i) && GIVES(i) && (given == 0 || heldIn[i] == gotIn) ->
         given = given | BIT(i); gotIn = heldIn[i]; gotDisk = heldDisk[i]; gotTo = heldTo[i]
      :: else
      fi
@@ -104,6 +119,8 @@ end:
   :: atomic { knowsMove == 0 && (stopped || !joined) ->         /* the silent peer and two others replace peers */
        if :: knowsMove = 3 :: knowsMove = 5 :: knowsMove = 6 fi }
   :: atomic { !joined && (answered == ALL || knowsMove != 0 && given == 0) -> joined = true } /* all members answer */
+  :: atomic { lapsed = life - 1 }
+  :: atomic { !joined && disk == truth && SPENT -> joined = true } /* a vouch */
   :: atomic { !joined && WITNESSED && SAME_DISK -> assert(disk == truth); joined = true }
   od
 }

@@ -130,7 +130,8 @@ A node cannot tell its own disk from an old copy, so after a start it waits to h
 every other member. If they all restarted, the group also waits to hear from the archive.
 Vouch only if you know that its disk was not restored, replaced or
 wiped: otherwise the cluster may lose effects that it confirmed, or forget a revoke.
-It holds for this start only, and goes into the audit log.`,
+It holds for this start only, and goes into the audit log. If the node stopped cleanly while
+a member was down, it may take effect only 135 s after the node's start.`,
 		Example: `  rootfence node vouch mail-1 --note "power cut; mail-2 is lost with its rack"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

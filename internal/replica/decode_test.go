@@ -136,7 +136,7 @@ func TestVersionOneCannotReadThisProgramsLog(t *testing.T) {
 	if written[0] == 1 {
 		t.Fatal("a record has the format of version 1")
 	}
-	for format, readable := range map[byte]bool{0: false, 1: true, recordFormat: true, recordFormat + 1: false} {
+	for format, readable := range map[byte]bool{0: false, 1: true, recordFormat: true, farewellFormat + 1: false} {
 		written[0] = format
 		if _, err := decodeRecords(written); (err == nil) != readable {
 			t.Errorf("a record of format %d gave %v", format, err)

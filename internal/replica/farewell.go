@@ -13,6 +13,9 @@ import (
 // first stops voting, and then leaves a farewell with the members that are up, its witnesses. Each keeps it in
 // memory, and gives it back to the next run alone. A run that gets it from all of them is the first since the stop,
 // because no run joins without an answer from each. If its disk also matches, it has forgotten nothing.
+//
+// An operator can have a run join without the witnesses, by a vouch or by removing them. One that is only cut off
+// would later give the farewell to a backup of the stop. So a farewell lapses, and such a run waits until it has.
 // model/farewell.pml checks this.
 
 const (
@@ -37,6 +40,38 @@ type parting struct {
 	farewell *farewell
 	// partedAt is the tick at which that was.
 	partedAt uint64
+	// chosen has the witnesses. They get the farewell only once the log names them.
+	chosen []topology.NodeID
+}
+
+// loggedFarewell tells the next runs who may hold a farewell for a log that ends at last.
+type loggedFarewell struct {
+	last      position
+	witnesses []topology.NodeID
+}
+
+// unspent is a farewell that the witnesses may still give to a later run, until it has lapsed.
+type unspent struct {
+	witnesses []topology.NodeID
+	until     Instant
+}
+
+// expectFarewell is called when a run has read its log. It allows an eighth for clocks that differ in speed.
+func (rule *restartRule) expectFarewell(f *loggedFarewell) {
+	r := rule.replica
+	if life := r.node.config.Tuning.FarewellLife; f != nil && f.last == r.log.last() {
+		rule.unspent = unspent{f.witnesses, r.node.shell.Now() + life + life/8}
+	}
+}
+
+// unspentAt returns the witnesses while this run must not join without one of them. Any one's answer spends it.
+func (rule *restartRule) unspentAt() []topology.NodeID {
+	answered := func(id topology.NodeID) bool { return rule.peer(id).report != nil }
+	if rule.polled || rule.replica.node.shell.Now() >= rule.unspent.until ||
+		slices.ContainsFunc(rule.unspent.witnesses, answered) {
+		return nil
+	}
+	return rule.unspent.witnesses
 }
 
 // SayFarewell prepares the replicas for a clean stop. They may take no further part in their groups.
@@ -59,11 +94,11 @@ func (rule *restartRule) beginFarewell() {
 		r.parting.Store(false)
 		return
 	}
-	rule.parting = parting{&farewell{run: rule.own}, r.ticks}
+	rule.parting = parting{farewell: &farewell{run: rule.own}, partedAt: r.ticks}
 	for _, id := range r.members.voters {
 		if id != r.node.self {
 			p := rule.peer(id)
-			p.report = nil
+			p.report, p.nonce = nil, r.node.nonce() // So whoever answers has begun to count the farewell's life.
 			rule.poll(p)
 		}
 	}
@@ -76,15 +111,18 @@ func (rule *restartRule) stepFarewell() (silent []topology.NodeID) {
 	if f == nil || !r.parting.Load() {
 		return nil
 	}
-	if f.witnesses == nil {
+	if rule.chosen == nil {
 		silent = rule.chooseWitnesses()
+	}
+	if r.writes == 0 {
+		f.witnesses = rule.chosen
 	}
 	for _, id := range f.witnesses {
 		if held := rule.peer(id).returned; held == nil || held.run != f.run || held.witnesses == nil {
 			silent = append(silent, id)
 		}
 	}
-	unsynced := f.witnesses != nil && r.writes > 0
+	unsynced := rule.chosen != nil && f.witnesses == nil
 	r.parting.Store((len(silent) > 0 || unsynced) && r.ticks < rule.partedAt+farewellTicks)
 	return silent
 }
@@ -112,7 +150,7 @@ func (rule *restartRule) chooseWitnesses() (silent []topology.NodeID) {
 	return nil
 }
 
-// stopFor ends the replica's part in its group, and gives the witnesses its last state.
+// stopFor ends the replica's part in its group, and fixes the state that the witnesses will get.
 func (rule *restartRule) stopFor(witnesses []topology.NodeID) {
 	r, f := rule.replica, rule.farewell
 	r.advance()
@@ -123,10 +161,12 @@ func (rule *restartRule) stopFor(witnesses []topology.NodeID) {
 	r.generation++
 	r.changeLeader(raft.StateFollower, 0)
 	r.raft = nil
-	f.term, f.last, f.witnesses = r.term, r.log.last(), witnesses
+	f.term, f.last, rule.chosen = r.term, r.log.last(), witnesses
 	f.voters, f.mapVersion = r.members.voters, r.members.mapVersion
-	for _, id := range witnesses {
-		rule.poll(rule.peer(id))
+	if r.version >= topology.FifthVersion {
+		rec := r.record(nil)
+		rec.farewell = &loggedFarewell{f.last, witnesses}
+		r.write(rec, nil, nil)
 	}
 }
 
@@ -139,9 +179,14 @@ func (r *replica) membersAreSettled() bool {
 
 func (p *peer) isStopping() bool { return p.left != nil && p.left.run == p.run }
 
-// keep takes a farewell from the peer's present run. Its two forms may come in either order.
-func (p *peer) keep(f *farewell) {
-	if f != nil && (f.witnesses != nil || !p.isStopping()) {
+// keep takes a farewell from the peer's present run. Its life counts from its first form, without witnesses, which
+// the peer has seen answered. The second may have been on its way for any time.
+func (p *peer) keep(f *farewell, lapses Instant) {
+	switch {
+	case f == nil:
+	case f.witnesses == nil && !p.isStopping():
+		p.left, p.leftUntil = f, lapses
+	case f.witnesses != nil && p.isStopping():
 		p.left = f
 	}
 }
@@ -149,8 +194,8 @@ func (p *peer) keep(f *farewell) {
 // farewellOf returns what the peer has left here. After a change of members a run may have joined without asking here.
 func (r *replica) farewellOf(p *peer) *farewell {
 	f := p.left
-	if f == nil || f.mapVersion != r.members.mapVersion || !slices.Equal(f.voters, r.members.voters) ||
-		!r.membersAreSettled() {
+	if f == nil || r.node.shell.Now() >= p.leftUntil || f.mapVersion != r.members.mapVersion ||
+		!slices.Equal(f.voters, r.members.voters) || !r.membersAreSettled() {
 		return nil
 	}
 	return f

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,7 +12,11 @@ import (
 
 // recordFormat 1 has the same fields. The number rose so that a program of version 1, which
 // would apply newer entries by its own rules, refuses every log that this one has written to.
-const recordFormat = 2
+// From the fifth version, a record with a farewell has farewellFormat.
+const (
+	recordFormat   = 2
+	farewellFormat = 3
+)
 
 // record is one group's part of a batch in the shared log. It holds no vote,
 // because a starting replica counts its term as voted in.
@@ -23,12 +28,17 @@ type record struct {
 	// The entries replace whatever followed previous.
 	previous position
 	entries  []*raftpb.Entry
+	farewell *loggedFarewell
 }
 
 func (rec *record) appendTo(b []byte) []byte {
+	format := uint64(recordFormat)
+	if rec.farewell != nil {
+		format = farewellFormat
+	}
 	b = codec.AppendNumbers(
 		b,
-		recordFormat,
+		format,
 		uint64(rec.group),
 		rec.term,
 		rec.committed.term,
@@ -36,7 +46,11 @@ func (rec *record) appendTo(b []byte) []byte {
 		rec.previous.term,
 		rec.previous.index,
 	)
-	return appendEntries(b, rec.entries)
+	b = appendEntries(b, rec.entries)
+	if f := rec.farewell; f != nil {
+		b = appendNodes(codec.AppendNumbers(b, f.last.term, f.last.index), f.witnesses)
+	}
+	return b
 }
 
 func decodeRecords(batch []byte) (records []record, err error) {
@@ -49,7 +63,10 @@ func decodeRecords(batch []byte) (records []record, err error) {
 			previous:  readPosition(r),
 		}
 		rec.entries = readEntries(r, rec.previous.index)
-		if format < 1 || format > recordFormat || r.Failed {
+		if format == farewellFormat {
+			rec.farewell = &loggedFarewell{readPosition(r), readNodes(r)}
+		}
+		if format < 1 || format > farewellFormat || r.Failed {
 			return nil, errors.New("a record has a format that this program does not read; " +
 				"run the version that wrote it")
 		}
@@ -71,12 +88,14 @@ type replay struct {
 	commit  uint64
 	// committed may be beyond the entries, and then it is proof of a loss.
 	committed position
+	// farewell is the last one, or nil.
+	farewell *loggedFarewell
 }
 
 func replayRecords(base position, records []record) replay {
 	p := replay{base: base, term: base.term, commit: base.index, committed: base}
 	for _, rec := range records {
-		p.term = max(p.term, rec.term)
+		p.term, p.farewell = max(p.term, rec.term), cmp.Or(rec.farewell, p.farewell)
 		p.committed = later(p.committed, rec.committed)
 		p.attach(rec.previous, rec.entries)
 		if p.has(rec.committed) {

@@ -20,6 +20,9 @@ type restartRule struct {
 	replica *replica
 	runs
 	parting
+	unspent unspent
+	// vouched has the open round end without the silent members.
+	vouched bool
 	// polling is set while a round of polls is open, and polled once one has ended.
 	polling, polled bool
 	floor           position
@@ -50,7 +53,7 @@ func (rule *restartRule) onPoll(from topology.NodeID, g greeting) {
 	rule.greet(p, g)
 	answer := greeting{run: rule.own, nonce: p.nonce, echo: g.nonce}
 	if g.run == p.run {
-		p.keep(g.farewell)
+		p.keep(g.farewell, r.node.shell.Now()+r.node.config.Tuning.FarewellLife)
 		answer.report, answer.farewell = r.reportTo(from), r.farewellOf(p)
 	}
 	r.node.send(from, LaneRaft, answer.frame(frameAnswer, r.id))
@@ -105,16 +108,17 @@ func (rule *restartRule) awaited() []topology.NodeID {
 	if !rule.polling {
 		return nil
 	}
-	named := r.namedMembers()
+	named, witnesses := r.namedMembers(), rule.unspentAt()
 	for _, p := range rule.peers {
 		if p.report != nil {
 			named = append(named, p.report.members...)
 		}
 	}
 	clusterMap := r.node.Map()
-	return slices.DeleteFunc(sortedSet(named), func(id topology.NodeID) bool {
-		return id == r.node.self || clusterMap.Node(id).GetRemoved() || rule.peer(id).report != nil
+	named = slices.DeleteFunc(named, func(id topology.NodeID) bool {
+		return id == r.node.self || rule.vouched || clusterMap.Node(id).GetRemoved() || rule.peer(id).report != nil
 	})
+	return sortedSet(append(named, witnesses...))
 }
 
 func (rule *restartRule) beginRound() {
@@ -150,7 +154,12 @@ func (rule *restartRule) vouch() {
 	}
 	if rule.cleared = true; rule.polling {
 		r.logger.Warn("an operator vouched for this disk", "unanswered", rule.awaited())
-		rule.endRound()
+		if rule.vouched = true; len(rule.awaited()) == 0 {
+			rule.endRound()
+		} else {
+			r.logger.Warn("the vouch takes effect when the farewell of this node's clean stop has lapsed",
+				"in", rule.unspent.until-r.node.shell.Now())
+		}
 	}
 }
 
@@ -169,7 +178,7 @@ func (rule *restartRule) endRound() {
 	if !rule.polled || floor.less(rule.floor) {
 		rule.floor = floor
 	}
-	rule.polling = false
+	rule.polling, rule.vouched = false, false
 	if !rule.polled {
 		rule.polled = true
 		r.join(term, forgot)

@@ -100,6 +100,8 @@ type Tuning struct {
 	ChunkBytes int
 	// ReserveBytes is the free space that a node keeps for logs and compactions, besides what its Reservers ask for.
 	ReserveBytes int64
+	// FarewellLife is how long after a clean stop a start can skip the members that were down. All nodes need the same.
+	FarewellLife time.Duration
 }
 
 // DefaultTuning returns the sizes for production.
@@ -112,6 +114,7 @@ func DefaultTuning() Tuning {
 		CatchUpBytes:    512 << 20,
 		ChunkBytes:      8 << 20,
 		ReserveBytes:    512 << 20,
+		FarewellLife:    2 * time.Minute,
 	}
 }
 

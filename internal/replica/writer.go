@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -85,7 +86,9 @@ func (w *writer) note(rec *record, segment wal.Segment) {
 		f = &footprint{}
 		w.groups[rec.group] = f
 	}
-	f.state = record{group: rec.group, term: rec.term, committed: rec.committed}
+	f.state = record{
+		group: rec.group, term: rec.term, committed: rec.committed, farewell: cmp.Or(rec.farewell, f.state.farewell),
+	}
 	if len(rec.entries) == 0 {
 		return
 	}

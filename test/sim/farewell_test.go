@@ -21,6 +21,41 @@ func TestFarewellScripts(t *testing.T) {
 	})
 }
 
+func TestLapseScripts(t *testing.T) {
+	t.Parallel()
+	brief := func(s script) plan {
+		p := s.plan()
+		p.tuning.FarewellLife = 16 * time.Second
+		return p
+	}
+	runScriptsOn(t, brief, []script{
+		{"an operator vouches past the witness", three, vouchPastTheWitness(4 * time.Second)},
+		{"the vouch takes effect, and the witness returns", three, vouchPastTheWitness(20 * time.Second)},
+	})
+}
+
+// Node 3 is cut off with node 2's farewell, and so never hears of the run that node 2 was vouched for in.
+func vouchPastTheWitness(wait time.Duration) func(*world) {
+	return func(w *world) {
+		carrier := w.begin()
+		w.connect(nodes(2, 3))
+		w.node(3).process.Resign()
+		stopped := w.stopCleanly(2)
+		w.connect(nodes(1, 2))
+		w.node(2).start()
+		w.sleep(time.Second)
+		w.node(2).vouchFor(w.paymentService().ID)
+		if w.sleep(wait); wait > w.plan.tuning.FarewellLife && !w.joined(2)() {
+			history.Violate(history.Progress, "the vouch has not taken effect")
+		}
+		w.payAmong(carrier, 1, 2)
+		w.connect(nodes(2, 3))
+		w.restore(2, stopped)
+		w.payAmong(carrier, 2, 3)
+		w.restore(3, w.node(3).media)
+	}
+}
+
 // sayFarewell has a node do all that it does before it exits.
 func (w *world) sayFarewell(id topology.NodeID) {
 	p := w.node(id).process
