@@ -104,21 +104,28 @@ func (rule *restartRule) onAnswer(from topology.NodeID, g greeting) {
 
 // awaited returns the members that the open round still needs an answer from.
 func (rule *restartRule) awaited() []topology.NodeID {
-	r := rule.replica
 	if !rule.polling {
 		return nil
 	}
-	named, witnesses := r.namedMembers(), rule.unspentAt()
+	if witnesses := rule.unspentAt(); witnesses != nil {
+		return sortedSet(slices.Concat(rule.unanswered(), witnesses))
+	}
+	return rule.unanswered()
+}
+
+// unanswered leaves out the members that an operator has said to go on without.
+func (rule *restartRule) unanswered() []topology.NodeID {
+	r := rule.replica
+	named := r.namedMembers()
 	for _, p := range rule.peers {
 		if p.report != nil {
 			named = append(named, p.report.members...)
 		}
 	}
 	clusterMap := r.node.Map()
-	named = slices.DeleteFunc(named, func(id topology.NodeID) bool {
+	return slices.DeleteFunc(sortedSet(named), func(id topology.NodeID) bool {
 		return id == r.node.self || rule.vouched || clusterMap.Node(id).GetRemoved() || rule.peer(id).report != nil
 	})
-	return sortedSet(append(named, witnesses...))
 }
 
 func (rule *restartRule) beginRound() {

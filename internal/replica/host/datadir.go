@@ -29,7 +29,7 @@ type dataDir struct {
 }
 
 // onLostLog deals with stores whose log is gone, or has lost its end. They lack all that followed their last
-// checkpoints, and must never be opened: if every member had only such a store, the group would forget what it confirmed.
+// checkpoints, and must never be opened: with only such stores, a group would forget what it confirmed.
 type onLostLog func(root disk.Dir, suffix string) error
 
 func openDataDir(path string, m *topology.Map, options store.Options, lost onLostLog) (*dataDir, error) {

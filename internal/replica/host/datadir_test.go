@@ -64,7 +64,8 @@ func TestDataThatNamesNoClusterIsTakenOnlyInAnUpgrade(t *testing.T) {
 	for _, path := range append(c.glob(1, "cluster-*"), c.glob(1, "last-batch")...) {
 		check(t, os.Remove(path))
 	}
-	if err := c.startWith(func(*apiv1.ClusterMap) {}); err == nil || !strings.Contains(err.Error(), "names no cluster") {
+	err := c.startWith(func(*apiv1.ClusterMap) {})
+	if err == nil || !strings.Contains(err.Error(), "names no cluster") {
 		t.Errorf("in a cluster that has been upgraded: %v", err)
 	}
 	check(t, c.startWith(func(m *apiv1.ClusterMap) { m.ClusterVersion = uint32(topology.FourthVersion) }))
