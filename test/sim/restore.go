@@ -83,7 +83,7 @@ func (w *world) restoreFrom(point *archive.Point) *successor {
 		db, err := store.NewMemory().Open("state")
 		must(err)
 		if g.Kind == topology.KindSink {
-			err = sink.Restore(db, past, 2)
+			err = sink.Restore(db, s.layout, past)
 		} else {
 			err = authority.Restore(db, s.layout, g, past, certificate.Authority)
 		}
@@ -141,6 +141,7 @@ func (w *world) checkRestore(point *archive.Point, ledger []*apiv1.Receipt, whol
 		w.checkRestoredCertificate(root, detail, whole)
 		restored = append(restored, w.checkRestoredRows(s, root, detail, whole)...)
 	}
+	restored = w.checkLostPermits(ledger, restored, whole)
 	had := map[string]*apiv1.Receipt{}
 	for _, row := range ledger {
 		had[row.Id] = row
@@ -169,6 +170,29 @@ func (w *world) checkRestore(point *archive.Point, ledger []*apiv1.Receipt, whol
 				g.Name, count, len(committed))
 		}
 	}
+}
+
+// checkLostPermits returns the restored rows without those that stand for open permits. Each of those must be an
+// attempt that has no other row. The ledger is from after every permit had closed, so a whole archive has none.
+func (w *world) checkLostPermits(ledger, restored []*apiv1.Receipt, whole bool) []*apiv1.Receipt {
+	isPermit := func(row *apiv1.Receipt) bool { return row.SettledBy == "restore" }
+	rows := map[string]int{}
+	for _, row := range restored {
+		rows[row.AttemptId]++
+	}
+	for _, row := range restored {
+		if !isPermit(row) {
+			continue
+		}
+		w.note("restored: an open permit")
+		differs := func(later *apiv1.Receipt) bool {
+			return later.AttemptId == row.AttemptId && (later.Carrier != row.Carrier || later.Key != row.Key)
+		}
+		if whole || row.Outcome != "abandoned" || rows[row.AttemptId] != 1 || slices.ContainsFunc(ledger, differs) {
+			history.Violate(history.P3, "the restored cluster has a permit that was not open: %v", row)
+		}
+	}
+	return slices.DeleteFunc(restored, isPermit)
 }
 
 // checkRestoredRows requires the root's partitions, and every row that its certificate counts or a word of the lack.

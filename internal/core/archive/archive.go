@@ -66,8 +66,10 @@ type Config struct {
 	// Setups says how the node runs each hosted service.
 	Setups map[string]*pb.ServiceSetup
 	// A sweep is due after SweepBytes of changes or SweepBatches batches at least, and a batch is full at BatchBytes.
+	// A piece of a recall is full at BatchBytes too, and an epoch stays if its children take more than ChildrenBytes.
 	// Zero is the default, which only tests shrink.
 	SweepBytes, SweepBatches, BatchBytes uint64
+	ChildrenBytes                        int
 	// Go runs a job that may wait for the store, beside the groups.
 	Go func(job func())
 	// Together runs n parts of such a job at once, and waits for them. Without it they take turns.

@@ -61,7 +61,7 @@ func (w *Worker) Position(reply replica.Answer[*pb.Position]) {
 		}
 		s := w.host.Stream
 		want := &pb.Position{Batch: s.state.Sealed}
-		if s.openBytes() > 0 || w.sweeper.unsealed {
+		if s.hasNews(w.host.Leader.Version()) || w.sweeper.unsealed {
 			want.Batch, w.seal.dueAt = s.Open(), 0
 		} else {
 			want.KnownUntilMs = s.knownAt(w.host.Leader.WallTime().UnixMilli())

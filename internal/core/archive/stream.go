@@ -47,6 +47,16 @@ type Stream struct {
 	version topology.Version
 	// mirrored has the tables whose writes are noted, by prefix.
 	mirrored map[byte]Table
+	// Late, if set, is asked for its notes at the end of each batch, from version 5 on.
+	Late LateNotes
+}
+
+// LateNotes are of things that mostly end before their batch does, and then need no note.
+type LateNotes interface {
+	// HasLateNotes reports that AddLateNotes may add one.
+	HasLateNotes() bool
+	// AddLateNotes notes what is new or, at the end of a sweep, all.
+	AddLateNotes(all bool)
 }
 
 // Table is a store.Table of any values.
@@ -220,7 +230,19 @@ func MayEndInsideEntry(info *pb.BatchInfo) bool {
 	return info.WholeFrom == 0 && info.NotesBytes+info.RowsBytes >= batchBytes
 }
 
+func (s *Stream) addLateNotes(all bool) {
+	if s.Late != nil && s.version >= topology.FifthVersion {
+		s.Late.AddLateNotes(all)
+	}
+}
+
+// hasNews reports that the group has done something, at that version, which the sealed batches lack.
+func (s *Stream) hasNews(version topology.Version) bool {
+	return s.openBytes() > 0 || s.Late != nil && version >= topology.FifthVersion && s.Late.HasLateNotes()
+}
+
 func (s *Stream) seal() {
+	s.addLateNotes(false)
 	s.saveOpen()
 	s.state.Sealed++
 	s.touched = false
@@ -258,7 +280,7 @@ func (s *Stream) Start(generation uint32, empty bool) {
 		s.state.RestoreFrom = 1
 	}
 	if empty && s.version >= topology.FourthVersion {
-		s.state.WholeFrom = 1
+		s.state.WholeFrom, s.state.HasFifthNotes = 1, s.version >= topology.FifthVersion
 	}
 }
 
@@ -282,11 +304,12 @@ func (s *Stream) Apply(e *pb.ArchiveEntry, empty bool, noteAgain func(ident.Root
 			noteAgain(ident.Root(key[1:]))
 		}
 	}
-	s.sweeping = false
 	if e.SweptFrom != 0 {
-		s.state.RestoreFrom = e.SweptFrom
+		s.addLateNotes(true)
+		s.state.RestoreFrom, s.state.HasFifthNotes = e.SweptFrom, s.version >= topology.FifthVersion
 		s.state.SweptBytes, s.state.SweepingBytes, s.state.ChangedBytes = s.state.SweepingBytes, 0, 0
 	}
+	s.sweeping = false
 	if e.Whole {
 		s.state.WholeFrom = e.SweptFrom
 	}

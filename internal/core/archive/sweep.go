@@ -13,6 +13,7 @@ import (
 )
 
 // A sweep notes again all that a restore needs, a few keys at a time, so that a restore can begin at a recent batch.
+// One is due at once when a group rises to version 5, since earlier versions left some of that out.
 //
 // A full sweep relies on nothing that the store was given before: it also copies to packs the rows and the
 // certificates that the group still has. It is due when a group that is not empty begins to archive, or rises to
@@ -45,7 +46,7 @@ type sweeper struct {
 
 func (w *Worker) sweepIsDue() bool {
 	s := w.host.Stream.state
-	return s.RestoreFrom == 0 ||
+	return s.RestoreFrom == 0 || !s.HasFifthNotes && w.host.Leader.Version() >= topology.FifthVersion ||
 		s.ChangedBytes >= changesPerSweep*s.SweptBytes+cmp.Or(w.config.SweepBytes, minChangedBytes) ||
 		s.Sealed >= s.RestoreFrom+s.SweptBytes/batchCostBytes+cmp.Or(w.config.SweepBatches, minSweptBatches)
 }
@@ -82,6 +83,9 @@ func (w *Worker) sweepSome(full bool) {
 	s, againPrefix := w.host.Stream.state, w.host.AgainPrefix
 	// The checkpoint that it begins at must follow the stream's start and any loss, and be recent.
 	earliest := max(s.LackedThrough, s.Sealed-min(s.Sealed, cmp.Or(w.config.SweepBatches, minSweptBatches)/2))
+	if !s.HasFifthNotes && w.sealedBefore > 0 && w.host.Leader.Version() >= topology.FifthVersion {
+		earliest = max(earliest, w.sealedBefore+1) // What was noted before the rise is not enough.
+	}
 	prefixes := slices.AppendSeq([]byte{w.host.RootsPrefix}, maps.Keys(w.host.Stream.mirrored))
 	if full {
 		prefixes = append(prefixes, againPrefix)

@@ -48,7 +48,9 @@ type Worker struct {
 	reads reads
 
 	// uploaded is the last batch that this leader knows to be in the archive.
-	uploaded           uint64
+	uploaded uint64
+	// sealedBefore is the last batch of the leaders before it. A rise of the version begins a new leadership.
+	sealedBefore       uint64
 	sealedAt           replica.Instant
 	seal, ship, sweep  task
 	move, check, audit task
@@ -74,7 +76,7 @@ type task struct {
 // NewWorker returns a new leader's worker.
 func NewWorker(config *Config, host Host) *Worker {
 	w := &Worker{host: host, uploaded: host.Stream.state.Shipped, sealedAt: host.Leader.Now()}
-	w.config = config
+	w.config, w.sealedBefore = config, host.Stream.state.Sealed
 	if w.census.restarted = host.Leader.Suspect(); w.census.restarted {
 		host.Stream.touched = false // Newer disks have all that these were started with.
 	}
@@ -149,7 +151,8 @@ func (w *Worker) sealBatch() {
 	switch {
 	case !s.Started():
 		entry.Start, entry.BatchBytes = w.folder.Generation, w.config.BatchBytes
-	case s.openBytes() == 0 && !w.sweeper.unsealed && !s.owes() && (now < w.sealedAt+idlePeriod || w.holdsBack()):
+	case !s.hasNews(w.host.Leader.Version()) && !w.sweeper.unsealed && !s.owes() &&
+		(now < w.sealedAt+idlePeriod || w.holdsBack()):
 		w.end(&w.seal, period, nil)
 		return
 	}

@@ -50,7 +50,8 @@ func Open(state store.Reader) *Log {
 	if stored := l.counts.Get(countKey); stored != nil {
 		l.count = binary.BigEndian.Uint64(stored)
 	}
-	l.counts.Scan(newestKey, func(_ string, timeMs []byte) bool {
+	l.counts.Scan(newestKey, func(key string, timeMs []byte) bool {
+		l.skipLostBlocks(binary.BigEndian.Uint64([]byte(key[len(newestKey):])))
 		l.newest = append(l.newest, int64(binary.BigEndian.Uint64(timeMs)))
 		return true
 	})
@@ -69,7 +70,7 @@ func encode(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 // index notes the time of the event that has the given number of events before it.
 func (l *Log) index(before uint64, timeMs int64) {
 	block := before / pageSize
-	switch {
+	switch l.skipLostBlocks(block); {
 	case block == uint64(len(l.newest)):
 		l.newest = append(l.newest, timeMs)
 	case timeMs > l.newest[block]:
@@ -80,6 +81,22 @@ func (l *Log) index(before uint64, timeMs int64) {
 	l.counts.Put(newestKey+string(encode(block)), encode(uint64(timeMs)))
 	l.counts.Trim()
 }
+
+// Version 4 could begin to archive without a log's first events. A log that was restored from such an archive lacks
+// them, and the others keep their numbers.
+
+func (l *Log) skipLostBlocks(block uint64) {
+	for uint64(len(l.newest)) < block {
+		l.newest = append(l.newest, 0)
+	}
+}
+
+func lostEvent() *apiv1.AuditEvent {
+	return &apiv1.AuditEvent{Actor: "restore", Action: "lost", Detail: "the archive did not have this event"}
+}
+
+// IsEmpty reports that it has never had an event.
+func (l *Log) IsEmpty() bool { return l.count == 0 }
 
 // Append records an event, which must not change afterwards.
 func (l *Log) Append(event *apiv1.AuditEvent) {
@@ -98,7 +115,11 @@ func (l *Log) List(request *pb.ListAudit) *pb.AuditPage {
 		return l.listMatches(request)
 	}
 	page := &pb.AuditPage{After: l.start(request)}
-	l.events.Scan(string(encode(page.After)), func(_ string, event *apiv1.AuditEvent) bool {
+	l.events.Scan(string(encode(page.After)), func(key string, event *apiv1.AuditEvent) bool {
+		before := binary.BigEndian.Uint64([]byte(key)) - 1
+		for uint64(len(page.Events)) < min(before-page.After, pageSize) {
+			page.Events = append(page.Events, lostEvent())
+		}
 		page.More = len(page.Events) == pageSize
 		if !page.More {
 			page.Events = append(page.Events, event)

@@ -49,7 +49,9 @@ func (l *Log) openTerms() {
 		l.startRuns(l.storedRuns(openCutsKey))
 	}
 	l.events.Scan(string(encode(l.indexed)), func(key string, event *apiv1.AuditEvent) bool {
-		l.indexTerms(binary.BigEndian.Uint64([]byte(key))-1, event)
+		before := binary.BigEndian.Uint64([]byte(key)) - 1
+		l.indexed = max(l.indexed, before/pageSize*pageSize) // The blocks before may have been lost.
+		l.indexTerms(before, event)
 		return true
 	})
 }

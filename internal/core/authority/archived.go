@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -45,6 +46,9 @@ func hasLeft(record *pb.RootRecord) bool {
 	return record.GetResidence() != pb.Residence_RESIDENCE_LOCAL
 }
 
+// isRecalled reports that an epoch which has left is back, in whole or in part.
+func isRecalled(record *pb.RootRecord) bool { return !isTombstone(record) || record.RecalledPieces > 0 }
+
 // checkHere refuses to go by a tombstone, and asks the leader to recall the epoch.
 func (m *machine) checkHere(root ident.Root, record *pb.RootRecord) error {
 	if !isTombstone(record) {
@@ -56,12 +60,15 @@ func (m *machine) checkHere(root ident.Root, record *pb.RootRecord) error {
 	return reason.Unavailable.Errorf("%s is in the archive, which has not given it back yet; try again", root)
 }
 
-// tombstoneOf keeps the counts that a status has, and which carriers have an abandoned permit.
-func tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
+// tombstoneOf keeps the creator, the counts that a status has, and which carriers have an abandoned permit.
+func (m *machine) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	t := &pb.RootRecord{
 		Cut: &pb.CutRecord{}, Final: true, Forced: record.Forced, Carriers: record.Carriers,
 		Archive: record.Archive, Residence: pb.Residence_RESIDENCE_ARCHIVED,
 		Observed: record.Observed, Loss: record.Loss,
+	}
+	if m.version >= topology.FifthVersion {
+		t.Issuer = record.Issuer
 	}
 	if s := record.Survivors; s.GetRebound()+s.GetIndeterminate() > 0 {
 		t.Survivors = &pb.Survivors{Rebound: s.Rebound, Indeterminate: s.Indeterminate}
@@ -95,11 +102,11 @@ func (m *machine) releaseOfEnded(carrier ident.Carrier) *pb.Release {
 }
 
 // noteRecord says what a restore needs of a record, but for its adoptions.
-func noteRecord(stream *archive.Stream, root ident.Root, record *pb.RootRecord) {
-	switch {
+func (m *machine) noteRecord(root ident.Root, record *pb.RootRecord) {
+	switch stream := m.stream; {
 	case !stream.Started():
 	case record.Archive != nil:
-		stream.NoteMessage(noteCopied, string(root), tombstoneOf(record))
+		stream.NoteMessage(noteCopied, string(root), m.tombstoneOf(record))
 	default:
 		stream.NoteMessage(noteUnfinished, string(root), &pb.RootRecord{
 			Services: record.Services, Labels: record.Labels, Issuer: record.Issuer, OtherIssuers: record.OtherIssuers,

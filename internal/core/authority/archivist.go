@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	copyPause     = 500 * time.Microsecond
 	// archiveDelay is how long the archive's commands wait for an entry that is made anyway.
 	archiveDelay = 20 * time.Millisecond
+	// An epoch stays if its children under other roots take more than maxChildrenBytes. A recall reads them at once.
+	maxChildrenBytes = 256 << 20
 )
 
 // archivist copies final epochs to the archive, and answers from there.
@@ -82,7 +85,11 @@ func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.A
 func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	record, waited := a.root(root), from == archive.Later
 	if hasLeft(record) {
-		if waited && !isTombstone(record) {
+		switch {
+		case !waited || !isRecalled(record):
+		case a.recalls[root] != nil:
+			c.entry.Deferred = append(c.entry.Deferred, []byte(root))
+		default:
 			c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: []byte(root), Drop: true})
 			c.items = append(c.items, nil)
 		}
@@ -94,7 +101,9 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	if revisions == 0 {
 		return
 	}
-	if held && copied {
+	// Before version 5 nothing files a root as it is copied, and a tombstone has no labels to file it by.
+	unfiled := a.leader.Version() < topology.FifthVersion && a.mustFileOlder()
+	if held && copied || unfiled {
 		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 		return
 	}
@@ -104,13 +113,19 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	if !drop && !amendable {
 		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 	}
+	// Only tokens of this generation ask for the children, so a copy that is only for a restore needs none.
+	var children []*pb.NamedChild
+	if drop {
+		room := cmp.Or(a.config.Archive.ChildrenBytes, maxChildrenBytes)
+		children, drop = mover{a.machine}.childrenWithin(root, record, room)
+	}
 	if copied && !drop {
 		return
 	}
 	m := a.leader.Map().Proto
 	item := &pb.ArchivedEpoch{
 		Root: []byte(root), Record: proto.CloneOf(record), Manifest: detail.Manifest,
-		Children: mover{a.machine}.childrenOf(root, record), Detail: detail,
+		Children: children, Detail: detail,
 	}
 	detail.Manifest, detail.Cluster, detail.Generation = nil, m.ClusterId, m.Generation
 	c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: item.Root, Revisions: revisions, Drop: drop})
@@ -201,79 +216,6 @@ func (a *archivist) completePage(page *pb.RootPage, filter *apiv1.ListRootsReque
 			finish(err)
 		})
 	}
-}
-
-// recall calls then once the epoch is back, or that has failed.
-func (a *archivist) recall(root ident.Root, then func()) {
-	record := a.root(root)
-	if !isTombstone(record) || len(a.recalls) >= maxWanted || len(a.recalls[root]) >= maxWanted {
-		then()
-		return
-	}
-	if a.recalls[root] = append(a.recalls[root], then); len(a.recalls[root]) > 1 {
-		return
-	}
-	finish := func() {
-		waiting := a.recalls[root]
-		delete(a.recalls, root)
-		for _, then := range waiting {
-			then()
-		}
-	}
-	a.read(record, func(epoch *pb.ArchivedEpoch, err error) {
-		if err != nil || a.leader.LowOnDisk() {
-			finish()
-			return
-		}
-		// Only an earlier generation's copy has holders, and those ended with it.
-		for _, h := range epoch.Record.Holdings {
-			h.ReboundTo, h.Holders = append(h.ReboundTo, h.Holders...), nil
-		}
-		epoch.Detail = nil
-		a.Propose(&pb.ArchiveEntry{Recalled: [][]byte{store.Encode(epoch)}}, finish)
-	})
-}
-
-// recallFor reports whether the request meets tombstones. The role then serves it once they are recalled, or that
-// has failed. A request with several callers' calls never waits: the live ones must not wait for the archive.
-func (a *archivist) recallFor(request proto.Message, reply replica.Reply, r *role) bool {
-	if !a.stream.Started() {
-		return false
-	}
-	roots := slices.DeleteFunc(rootsNeededBy(request), func(root ident.Root) bool { return !isTombstone(a.root(root)) })
-	if len(roots) == 0 {
-		return false
-	}
-	recalled := archive.Gather(len(roots), func(error) { r.serve(request, reply) })
-	for _, root := range roots {
-		a.recall(root, func() { recalled(nil) })
-	}
-	return true
-}
-
-func rootsNeededBy(request proto.Message) (roots []ident.Root) {
-	switch r := request.(type) {
-	case *pb.Authorize:
-		// An epoch's issuer may use it without the first epoch, which only checkHere asks for.
-		return []ident.Root{ident.NewRoot(r.Root, r.AfterEpoch), ident.NewRoot(r.Root, r.AfterEpoch+1)}
-	case *pb.Enroll:
-		return []ident.Root{ident.Root(r.Root)}
-	case *pb.Spawns:
-		if len(r.Spawns) == 1 {
-			return []ident.Root{ident.CarrierFromKey(r.Spawns[0].Parent).Birth}
-		}
-	case *pb.Adopts:
-		if len(r.Adopts) == 1 {
-			return []ident.Root{ident.Root(r.Adopts[0].Root)}
-		}
-	case *pb.Rebinds:
-		if len(r.Rebinds) == 1 {
-			for _, key := range r.Rebinds[0].Carriers {
-				roots = append(roots, ident.CarrierFromKey(key).Birth)
-			}
-		}
-	}
-	return slices.Compact(roots)
 }
 
 // RowsOf returns the cluster whose partitions recorded an epoch's rows and, if that is not this one, its generation.

@@ -60,5 +60,8 @@ func (m *machine) isNewIssuer(c caller, record *pb.RootRecord) bool {
 func (m *machine) addIssuer(c caller, root ident.Root, record *pb.RootRecord, timeMs int64, how string) {
 	record.OtherIssuers = append(record.OtherIssuers, c.GetActor())
 	m.save(root, record)
+	if m.version >= topology.FifthVersion {
+		m.noteRecord(root, record)
+	}
 	m.note(timeMs, c.GetActor(), "use-root", root.String(), how+"; issued by "+record.Issuer)
 }

@@ -38,16 +38,17 @@ type leadership struct {
 // role is a shard's leader. It passes each request to the job that it belongs to.
 type role struct {
 	*leadership
-	admitter  *admitter
-	spawner   spawner
-	rebinder  *rebinder
-	revoker   *revoker
-	releaser  releaser
-	reporter  reporter
-	links     *links
-	notary    *notary
-	announcer *announcer
-	expirer   *expirer
+	admitter   *admitter
+	spawner    spawner
+	rebinder   *rebinder
+	revoker    *revoker
+	releaser   releaser
+	reporter   reporter
+	links      *links
+	notary     *notary
+	amendables *amendables
+	announcer  *announcer
+	expirer    *expirer
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -64,10 +65,11 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.expirer = &expirer{leadership: l}
 	r.rebinder = &rebinder{leadership: l, links: r.links}
 	r.revoker = &revoker{
-		leadership: l, links: r.links, ended: r.notary.watch,
+		leadership: l, links: r.links, ended: r.watchFinal,
 		revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{},
 	}
 	r.releaser, r.reporter = releaser{l, r.revoker.revokes}, reporter{r.revoker}
+	r.amendables = &amendables{reporter: r.reporter}
 	r.links.revoker, r.links.rebinder = r.revoker, r.rebinder
 	l.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
 	l.archivist = newArchivist(l, r.reporter)
@@ -77,6 +79,11 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	l.after(0, func() { l.loadLiveRoots("") })
 	l.after(filingAfter, l.keepFiling)
 	return r
+}
+
+func (r *role) watchFinal(root ident.Root) {
+	r.notary.watch(root)
+	r.amendables.watch(root)
 }
 
 func (r *role) Request(request proto.Message, reply replica.Reply) {
@@ -133,6 +140,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.notary.takeRevisions(request, replica.AnswerTo(request, reply))
 	case *pb.ListUnsigned:
 		r.notary.listUnsigned(request, replica.AnswerTo(request, reply))
+	case *pb.ListAmendable:
+		r.amendables.list(replica.AnswerTo(request, reply))
 	case *pb.SignalDone:
 		r.takeSignalDone(request, replica.AnswerTo(request, reply))
 	case *pb.ClaimSignal:

@@ -82,6 +82,8 @@ type machine struct {
 
 	stored store.Reader
 	stream *archive.Stream
+	// recalledParts has those of the recalls that are under way, by root and number.
+	recalledParts *store.Table[[]byte]
 	// wanted has tombstones that requests have met. It is a hint for the leader, and decides nothing.
 	wanted []ident.Root
 	// serviceLists has the lists of services that records share.
@@ -122,6 +124,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		signals:        openSignals(state),
 		observed:       openObservedMarks(state),
 		signatures:     openSignatures(state),
+		recalledParts:  store.NewBytesTable(state, 'g', 0),
 	}
 	m.roots.Passing(isTombstone)
 	m.fitCaches()
@@ -136,9 +139,9 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [18]table {
+func (m *machine) tables() [19]table {
 	return [...]table{
-		m.outbox, m.signals.table, m.observed.table,
+		m.outbox, m.signals.table, m.observed.table, m.recalledParts,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
 		m.revisions, m.unsigned, m.signing, m.history, m.expiries, m.blocks,
 	}
@@ -239,6 +242,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_FileOlderRoots:
 		m.history.FileOlder(m.roots, m.version)
+		return result{}
+	case *pb.ShardEntry_Refile:
+		m.history.Refile(c.Refile, m.version)
 		return result{}
 	case *pb.ShardEntry_Archive:
 		mover{m}.applyArchive(c.Archive)

@@ -1,8 +1,13 @@
 package authority
 
 import (
+	"encoding/binary"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
@@ -17,7 +22,7 @@ type mover struct{ *machine }
 // noteAgain is a root's part of a sweep. It also finds those that became final before the shard had an archive.
 func (m mover) noteAgain(root ident.Root) {
 	record := m.root(root)
-	noteRecord(m.stream, root, record)
+	m.noteRecord(root, record)
 	if record.Archive != nil {
 		return
 	}
@@ -40,6 +45,10 @@ func (m mover) isCopied(root ident.Root) bool {
 
 func (m mover) applyArchive(e *pb.ArchiveEntry) {
 	empty := m.neverHadARoot() && !m.blocks.Any() && len(m.observed.Services) == 0
+	if e.Start != 0 && m.version >= topology.FifthVersion {
+		// A block that was lifted has left its record, and its events.
+		empty = empty && m.audit.IsEmpty() && !hasKeys(m.blocks.Table)
+	}
 	m.stream.Apply(e, empty, m.noteAgain)
 	for _, a := range e.Roots {
 		m.takeCopy(a)
@@ -49,12 +58,26 @@ func (m mover) applyArchive(e *pb.ArchiveEntry) {
 		m.audit.DropBlock(e.AuditBlockNumber, e.AuditBlock)
 	}
 	for _, encoded := range e.Recalled {
-		epoch := &pb.ArchivedEpoch{}
-		if err := store.Decode(encoded, epoch); err != nil {
-			panic(fmt.Sprintf("authority: a recalled epoch is unreadable: %v", err))
-		}
-		m.takeRecalled(epoch)
+		m.takeRecalled(decodeRecalled(encoded, &pb.ArchivedEpoch{}))
 	}
+	if e.RecallPiece != nil {
+		m.takePiece(decodeRecalled(e.RecallPiece, &pb.RecallPiece{}))
+	}
+}
+
+func hasKeys[V any](table *store.Table[V]) (found bool) {
+	table.Scan("", func(string, V) bool {
+		found = true
+		return false
+	})
+	return found
+}
+
+func decodeRecalled[M proto.Message](encoded []byte, into M) M {
+	if err := store.Decode(encoded, into); err != nil {
+		panic(fmt.Sprintf("authority: a recalled epoch is unreadable: %v", err))
+	}
+	return into
 }
 
 // takeCopy records where an epoch is in the archive, and may drop it. A copy that lacks a revision is passed
@@ -63,7 +86,7 @@ func (m mover) takeCopy(a *pb.ArchivedRoot) {
 	root := ident.Root(a.Root)
 	record := m.root(root)
 	if hasLeft(record) {
-		if a.Drop && !isTombstone(record) {
+		if a.Drop && isRecalled(record) {
 			m.bury(root, record)
 		}
 		return
@@ -74,9 +97,12 @@ func (m mover) takeCopy(a *pb.ArchivedRoot) {
 	if mustReadEvidence(record) {
 		record.Survivors = m.findSurvivors(root, record, m.evidenceOf(root))
 	}
+	if m.version >= topology.FifthVersion && m.mustFileOlder() {
+		m.history.File(root, record, m.version) // Its tombstone, here or after a restore, has no labels.
+	}
 	record.Archive, record.ArchivedRevisions = a.Epoch, a.Revisions
 	m.save(root, record)
-	noteRecord(m.stream, root, record)
+	m.noteRecord(root, record)
 	if !a.Drop {
 		return
 	}
@@ -93,29 +119,78 @@ func (m mover) takeCopy(a *pb.ArchivedRoot) {
 }
 
 func (m mover) bury(root ident.Root, record *pb.RootRecord) {
-	for _, named := range m.childrenOf(root, record) {
+	for _, named := range slices.Collect(m.childrenOf(root, record)) {
 		m.children.Delete(string(named.Key))
 	}
-	tombstone := tombstoneOf(record)
+	m.removeParts(root, record.RecalledPieces)
+	tombstone := m.tombstoneOf(record)
 	if m.version >= topology.FourthVersion && root.Epoch() == 1 && m.newestEpoch(root.Name()) > 1 {
 		tombstone.Issuer = record.Issuer // For creatorOf.
 	}
 	m.save(root, tombstone)
 }
 
-// childrenOf returns what the root's carriers have in the table of children.
-func (m mover) childrenOf(root ident.Root, record *pb.RootRecord) (children []*pb.NamedChild) {
-	if len(record.Holdings) == 0 {
-		return nil
-	}
-	m.children.Scan(string(root), func(key string, child *pb.Child) bool {
-		ours := strings.HasPrefix(key, string(root))
-		if ours {
-			children = append(children, &pb.NamedChild{Key: []byte(key), Child: child})
+// childrenOf yields what the root's carriers have in the table of children.
+func (m mover) childrenOf(root ident.Root, record *pb.RootRecord) iter.Seq[*pb.NamedChild] {
+	return func(yield func(*pb.NamedChild) bool) {
+		if len(record.Holdings) == 0 && record.RecalledPieces == 0 {
+			return
 		}
-		return ours
-	})
-	return children
+		m.children.Scan(string(root), func(key string, child *pb.Child) bool {
+			return strings.HasPrefix(key, string(root)) && yield(&pb.NamedChild{Key: []byte(key), Child: child})
+		})
+	}
+}
+
+// childrenWithin returns none if they take more than that many bytes.
+func (m mover) childrenWithin(root ident.Root, record *pb.RootRecord, room int) (all []*pb.NamedChild, fit bool) {
+	for named := range m.childrenOf(root, record) {
+		if room -= proto.Size(named); room < 0 {
+			return nil, false
+		}
+		all = append(all, named)
+	}
+	return all, true
+}
+
+// takePiece leaves a tombstone as it is to requests, until the last piece has come. A piece is passed over if
+// the ones before it have been buried.
+func (m mover) takePiece(piece *pb.RecallPiece) {
+	root := ident.Root(piece.Root)
+	tombstone := m.root(root)
+	if !isTombstone(tombstone) || piece.Number != 0 && piece.Number != tombstone.RecalledPieces {
+		return
+	}
+	if piece.Number == 0 {
+		m.removeParts(root, tombstone.RecalledPieces)
+	}
+	for _, named := range piece.Children {
+		m.children.Put(string(named.Key), named.Child)
+	}
+	if piece.Last {
+		encoded := append(m.removeParts(root, piece.Number), piece.Part...)
+		m.takeRecalled(decodeRecalled(encoded, &pb.ArchivedEpoch{}))
+		return
+	}
+	if tombstone.RecalledPieces == 0 {
+		m.stream.Push(archive.Later, root) // The rest may never come.
+	}
+	m.recalledParts.Put(partKey(root, piece.Number), append([]byte{}, piece.Part...))
+	tombstone.RecalledPieces = piece.Number + 1
+	m.save(root, tombstone)
+}
+
+func partKey(root ident.Root, number uint32) string {
+	return string(binary.BigEndian.AppendUint32([]byte(root), number))
+}
+
+// removeParts returns those of a recall's first pieces, joined.
+func (m mover) removeParts(root ident.Root, pieces uint32) (joined []byte) {
+	for number := range pieces {
+		joined = append(joined, m.recalledParts.Get(partKey(root, number))...)
+		m.recalledParts.Delete(partKey(root, number))
+	}
+	return joined
 }
 
 func (m mover) takeRecalled(epoch *pb.ArchivedEpoch) {

@@ -92,7 +92,7 @@ func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest
 		answer()
 		return
 	}
-	stored := r.history.FinalRoots(filter, string(after), pageReads)
+	stored := r.history.FinalRoots(filter, string(after), pageReads, r.leader.Version())
 	if stored == nil {
 		stored = r.roots.Keys("", string(after), pageReads)
 	}

@@ -75,7 +75,7 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 		if u.record.Loss == nil {
 			u.record.Observed = p.observed.during(u.record)
 		}
-		m.lose(root, u, from)
+		m.lose(root, u, from, layout.ClusterVersion())
 		delete(p.unfinished, root)
 		if (i+1)%lostPerCheckpoint == 0 {
 			if err := archive.Save(db, m.Checkpoint()); err != nil {
@@ -174,8 +174,8 @@ func (u *unfinished) addAdopted(value []byte) error {
 	return nil
 }
 
-// lose ends an epoch without evidence.
-func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past) {
+// lose ends an epoch without evidence, and files it as a cluster of that version would.
+func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, version topology.Version) {
 	record, cut := u.record, u.record.Cut
 	m.manifests.create(root)
 	f := m.manifests.get(root, record)
@@ -211,7 +211,7 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past) {
 	})
 	m.addUnsigned(root, m.config.SigningKeyID)
 	m.unacknowledged.add(root)
-	m.history.File(root, record, m.version)
+	m.history.File(root, record, version)
 	m.manifests.retire(root)
 }
 

@@ -71,11 +71,16 @@ func newArchivingRig(t *testing.T) archivingRig {
 }
 
 func (g archivingRig) beginArchiving() {
+	g.lead()
+	g.pass(5 * time.Second)
+}
+
+// lead gives each shard a new leader, which has the archive.
+func (g archivingRig) lead() {
 	for _, s := range g.shards {
 		s.machine.config.Archive = g.config
 		s.role = s.machine.Lead(s)
 	}
-	g.pass(5 * time.Second)
 }
 
 // pass lets the shards work, and checkpoint, for a while.

@@ -33,6 +33,8 @@ type rig struct {
 	// version is that of the next entries, and entries counts those so far.
 	version topology.Version
 	entries int
+	// largestEntry is in bytes.
+	largestEntry int
 	// reads counts the keys that have been read from the stores.
 	reads int
 	// confirms has the partitions confirm every fence.
@@ -120,6 +122,7 @@ func (s *shard) Offload(_ replica.Priority, job, done func()) {
 
 func (s *shard) Propose(data []byte, applied func(any)) {
 	s.rig.entries++
+	s.rig.largestEntry = max(s.rig.largestEntry, len(data))
 	entry := replica.Entry{Index: uint64(s.rig.entries), Term: 1, Version: s.rig.version, Data: data, Awaited: true}
 	s.Read(func() { applied(s.machine.Apply(entry)) })
 }

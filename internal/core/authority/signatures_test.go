@@ -113,3 +113,35 @@ func TestOfTwoRevisionsWithOneNumberTheFirstStands(t *testing.T) {
 		w.Check(earlier.Envelope == want, "revision %d has changed its bytes", number)
 	}
 }
+
+func TestAShardNamesARootWithAnUnknownOutcomeUntilItIsAmended(t *testing.T) {
+	w := coretest.NewWorld(t)
+	r, settled := w.Root("r", 0, coretest.Both...), w.Root("settled", 0, coretest.Both...)
+	c := w.Carrier(r, "c", coretest.Both...)
+	w.Expect(w.Permit(c, "k", ident.Unknown), sink.Recorded)
+	w.Expect(w.Permit(w.Carrier(settled, "c", coretest.Both...), "k", ident.Committed), sink.Recorded)
+	named := func() (roots []ident.Root) {
+		for range 6 {
+			for _, key := range w.Ask(w.Shard(r), &pb.ListAmendable{}).(*pb.AmendablePage).Roots {
+				roots = append(roots, ident.Root(key))
+			}
+			w.Run(time.Second)
+		}
+		return slices.Compact(roots)
+	}
+	w.Check(len(named()) == 0, "a live root is named")
+	w.Acknowledge(r)
+	w.Acknowledge(settled)
+	for round := range 3 {
+		if round == 2 {
+			w.Restart()
+		}
+		got := named()
+		w.Check(slices.Equal(got, []ident.Root{r}), "round %d names %v", round, got)
+	}
+	w.Expect(sink.Op{
+		Kind: sink.Amend, Carrier: c, Key: []byte("k"), Outcome: ident.Failed, SettledBy: []byte("ann"),
+	}, sink.Recorded)
+	w.Ask(w.Shard(r), revise(w, r, 1))
+	w.Check(len(named()) == 0, "it is named with nothing left to amend")
+}

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
@@ -54,3 +56,14 @@ func (c *cache) forget(root ident.Root) {
 
 // RootsPrefix is that of a table in the store whose keys are the roots that have stored rows.
 const RootsPrefix = headPrefix
+
+// StartAfter is what an empty store needs, for its ledger to give only sequences above that one.
+type StartAfter uint64
+
+// Write implements store.Checkpoint.
+func (s StartAfter) Write(w store.Writer) {
+	w.Set(startKey, binary.BigEndian.AppendUint64(nil, uint64(s)))
+}
+
+// Done implements store.Checkpoint.
+func (StartAfter) Done() {}

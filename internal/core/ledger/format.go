@@ -15,6 +15,7 @@ import (
 // formatVersion opens the meta record, and covers every other record:
 //
 //	L                    meta
+//	Lstart               in a restored ledger, the sequence before its first
 //	D bucket number      record of the directory
 //	F run group          filters of a group of pages
 //	H root               head
@@ -34,7 +35,7 @@ const (
 	pagePrefix      = 'X'
 )
 
-var metaKey = []byte{'L'}
+var metaKey, startKey = []byte{'L'}, []byte("Lstart")
 
 func rootKey(prefix byte, root ident.Root) []byte {
 	return appendRootKey(make([]byte, 0, 1+len(root)), prefix, root)

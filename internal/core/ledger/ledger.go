@@ -19,6 +19,7 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"strings"
 
 	"github.com/rootfence/rootfence/ident"
@@ -57,7 +58,8 @@ type Ledger struct {
 	history
 	tuning tuning
 	hasher hasher
-	rows   uint64
+	// rows is the last sequence, and start the one before the first.
+	rows, start uint64
 	// meta and directory are as of the last checkpoint that is done.
 	meta      meta
 	directory directorySizes
@@ -86,11 +88,15 @@ func Open(state store.Reader, memoryLimit int64, secret []byte) *Ledger {
 
 func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledger {
 	l := &Ledger{tuning: t, cache: newCache(memoryLimit, t.hashMask)}
+	if value, found := state.Get(startKey); found {
+		l.start = binary.BigEndian.Uint64(value)
+	}
 	if value, found := state.Get(metaKey); found {
 		l.meta = decodeMeta(value)
 	} else {
 		sum := sha256.Sum256(append([]byte("rootfence ledger index\x00"), secret...))
 		copy(l.meta.hashKey[:], sum[:])
+		l.meta.rows = l.start
 	}
 	l.rows = l.meta.rows
 	l.hasher = newHasher(l.meta.hashKey, t.hashMask)
@@ -101,8 +107,11 @@ func open(state store.Reader, memoryLimit int64, secret []byte, t tuning) *Ledge
 	return l
 }
 
-// Rows returns the last sequence, which is the number of rows.
+// Rows returns the last sequence.
 func (l *Ledger) Rows() uint64 { return l.rows }
+
+// Count returns the number of rows that it has had.
+func (l *Ledger) Count() uint64 { return l.rows - l.start }
 
 // Root returns the rows filed under a root, which may point into a buffer. The
 // result is valid until the next call of Root, Checkpoint or a checkpoint's Done.

@@ -8,7 +8,7 @@ import (
 
 // Row is one settled effect or attempt. It never changes once appended.
 type Row struct {
-	// Sequence is set by Append. It counts the partition's rows from 1.
+	// Sequence is set by Append. It counts the partition's rows from 1, or from StartAfter.
 	Sequence      uint64
 	Carrier       ident.Carrier
 	Key           []byte

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -23,6 +24,8 @@ const (
 	termBytes = 8
 	// progressKey is no term's.
 	progressKey = "progress"
+	// refiledKey is among the terms, and too short to be one. So a restore knows how far Refile had come.
+	refiledKey = "refiled"
 	// RootsPerFiling is how many roots FileOlder looks at.
 	RootsPerFiling = 128
 )
@@ -67,16 +70,44 @@ func canonicalLabels(labels map[string]string) map[string]string {
 
 // File indexes a final root, by the rules of a version.
 func (h Index) File(root ident.Root, record *pb.RootRecord, version topology.Version) {
+	for _, term := range termsOfRecord(record, version) {
+		h.Terms.Put(term+string(root), []byte{1})
+	}
+}
+
+func termsOfRecord(record *pb.RootRecord, version topology.Version) []string {
 	if version < topology.ThirdVersion {
-		return
+		return nil
 	}
 	labels := record.Labels
 	if version >= topology.FourthVersion {
 		labels = canonicalLabels(labels)
 	}
-	for _, term := range termsOf(labels, append([]string{record.Issuer}, record.OtherIssuers...)...) {
-		h.Terms.Put(term+string(root), []byte{1})
+	return termsOf(labels, append([]string{record.Issuer}, record.OtherIssuers...)...)
+}
+
+// Lacks reports that File would add a term.
+func (h Index) Lacks(root ident.Root, record *pb.RootRecord, version topology.Version) bool {
+	return slices.ContainsFunc(termsOfRecord(record, version), func(term string) bool {
+		return !h.Terms.Has(term + string(root))
+	})
+}
+
+// Refile files roots that an earlier version filed only as they were spelled, or let leave for the archive unfiled.
+func (h Index) Refile(command *pb.Refile, version topology.Version) {
+	for _, r := range command.Roots {
+		h.File(ident.Root(r.Root), r.Record, version)
 	}
+	h.Terms.Put(refiledKey, store.AppendEncoded([]byte{}, command.Progress))
+}
+
+// Refiled says how far Refile has come.
+func (h Index) Refiled() *pb.Filing {
+	progress := &pb.Filing{}
+	if err := store.Decode(h.Terms.Get(refiledKey), progress); err != nil {
+		panic(&store.ReadError{Err: err})
+	}
+	return progress
 }
 
 // FileOlder looks at the next few roots for those that became final before version 3.
@@ -112,7 +143,9 @@ func (h Index) Checkpoint() store.Checkpoint {
 
 // FinalRoots returns a job for any goroutine, or nil if the index cannot say. The job returns up to limit roots that
 // follow the given one, among which are all final ones that match the filter up to the last of them.
-func (h Index) FinalRoots(filter *apiv1.ListRootsRequest, after string, limit int) func() []string {
+func (h Index) FinalRoots(
+	filter *apiv1.ListRootsRequest, after string, limit int, version topology.Version,
+) func() []string {
 	var jobs []func() []string
 	spelled := termsOf(filter.GetLabels(), filter.GetIssuer())
 	for i, term := range termsOf(canonicalLabels(filter.GetLabels()), filter.GetIssuer()) {
@@ -126,7 +159,11 @@ func (h Index) FinalRoots(filter *apiv1.ListRootsRequest, after string, limit in
 		}
 		jobs = append(jobs, job)
 	}
-	if len(jobs) == 0 || !h.Complete() {
+	// Until Refile is done, a root may be filed only under another spelling of an address.
+	isAddress := func(value string) bool { return strings.Contains(value, "@") }
+	unsure := version >= topology.FifthVersion && !h.Refiled().Done &&
+		slices.ContainsFunc(slices.Collect(maps.Values(filter.GetLabels())), isAddress)
+	if len(jobs) == 0 || !h.Complete() || unsure {
 		return nil
 	}
 	// The rarest term is the one whose roots end, or else reach furthest.

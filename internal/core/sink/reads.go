@@ -56,7 +56,7 @@ func (r *role) gauges() *pb.Gauges {
 	age, current := r.view.age(r.leader.Now())
 	g := &pb.Gauges{
 		ViewCurrent: current, ViewAgeMs: uint64(age.Milliseconds()), OpenPermits: uint64(r.permits.order.open),
-		LedgerRows: r.ledger.Rows(),
+		LedgerRows: r.ledger.Count(),
 	}
 	now := r.moment()
 	for p := range r.oldPermits(now) {

@@ -19,6 +19,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 	}
 	if op = open.asRead(op); op.Outcome == ident.Open {
 		m.permits.markStopped(open, op, at.version)
+		m.noteOpen(open)
 		m.result.Root, m.result.Row = open.root, open.row()
 		return Recorded
 	}
@@ -80,6 +81,7 @@ func (m *machine) close(s carrierRoots, open *permit, row *ledger.Row, out *appl
 	if (row.Outcome == ident.Unknown || row.Outcome == ident.Abandoned) && !m.ledger.FirstVersion {
 		m.editRoot(open.root).Indeterminate = true
 	}
+	m.noteClosed(open)
 	if last := m.permits.close(open); last && m.fencedFor(s, open.root) {
 		out.drained = append(out.drained, open.root)
 	}

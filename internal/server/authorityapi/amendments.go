@@ -6,6 +6,9 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // A revision is a whole certificate, so one for each of a root's amendments would cost their number squared.
@@ -53,7 +56,7 @@ func (a *Server) reviseCertificate(ctx context.Context, epoch *apiv1.RootEpoch) 
 }
 
 // revise returns the epoch's status with all its amendments, or nil. If it fails, or the epoch has
-// no final certificate yet, the next request for its certificate makes the revision.
+// no final certificate yet, reviseUnasked makes the revision.
 func (a *Server) revise(ctx context.Context, epoch *apiv1.RootEpoch) *apiv1.Revocation {
 	detail, err := a.read(ctx, inspectAll(epoch))
 	if err == nil {
@@ -63,4 +66,37 @@ func (a *Server) revise(ctx context.Context, epoch *apiv1.RootEpoch) *apiv1.Revo
 		a.config.Log.Warn("an amendment may not be in its certificate yet", "root", epoch.Root, "error", err)
 	}
 	return detail.GetRoot().GetRevocation()
+}
+
+// reviseUnasked makes the revisions that are missing in the shards which this node leads, a few for each call.
+func (a *Server) reviseUnasked(ctx context.Context) {
+	shards := a.config.Caller.Map().Shards
+	relay.Concurrently(len(shards), func(i int) error {
+		if err := a.reviseUnaskedIn(ctx, shards[i]); err != nil && ctx.Err() == nil {
+			a.config.Log.Debug("amendments will be looked for later", "error", err)
+		}
+		return nil
+	})
+}
+
+func (a *Server) reviseUnaskedIn(ctx context.Context, shard *topology.Group) error {
+	if a.config.Caller.LeaderOf(shard.ID) != a.config.Self {
+		return nil
+	}
+	page, err := relay.Ask(ctx, a.config.Caller, &pb.ListAmendable{}, inBackground(shard))
+	if err != nil {
+		return err
+	}
+	return relay.LeastSettled(relay.Concurrently(len(page.Roots), func(i int) error {
+		epoch := epochOf(ident.Root(page.Roots[i]))
+		// Most have no amendment, and need no manifest.
+		detail, err := relay.Ask(ctx, a.config.Caller, &pb.Inspect{Root: epoch, Evidence: true}, inBackground(shard))
+		if err != nil {
+			return err
+		}
+		if news, _ := a.newAmendments(ctx, detail); len(news) > 0 {
+			a.revise(ctx, epoch)
+		}
+		return nil
+	}))
 }

@@ -51,6 +51,10 @@ func (a *Server) KeepSignatures(ctx context.Context) {
 	if !a.config.Authority {
 		return
 	}
+	var revising sync.WaitGroup
+	defer revising.Wait()
+	// A partition that is down slows this, and must not delay the signatures.
+	revising.Go(func() { pause.Every(ctx, storeSignaturesEvery, func() { a.reviseUnasked(ctx) }) })
 	pause.Every(ctx, storeSignaturesEvery, func() {
 		for _, root := range a.amended.tick() {
 			a.revise(ctx, epochOf(root))

@@ -80,6 +80,9 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust) (
 			c.note(fmt.Errorf("generation %d: %w", generation, err))
 		}
 	}
+	if p := points[newest]; p != nil {
+		c.note(folder{store, newest}.checkMove(p))
+	}
 	for _, p := range points {
 		if p != nil {
 			c.checkGeneration(p)

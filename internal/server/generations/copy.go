@@ -12,7 +12,6 @@ import (
 
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
@@ -74,25 +73,4 @@ func isObject(name string) bool {
 	parts := strings.Split(name, "/")
 	return len(parts) == maxDepth || path.Ext(name) == ".json" ||
 		len(parts) == maxDepth-1 && parts[1] == archive.PointsFolder
-}
-
-// finishMove copies the packs that the node's groups wrote to the old place after the operator had copied that.
-// The last member of a group to restart finds them all. Batches need no copy, since a group that misses one sweeps.
-func (k *Keeper) finishMove(ctx context.Context, m *topology.Map) error {
-	old, err := objectstore.OpenForNode(ctx, k.node.Archive.MovedFrom)
-	if err != nil {
-		return err
-	}
-	switch r, err := (folder{old, k.folder.generation}).record(); {
-	case errors.Is(err, archive.ErrMissing), err == nil && r.Cluster != m.Proto.ClusterId:
-		return nil // The old place has been given up.
-	case err != nil:
-		return err
-	}
-	for _, g := range k.node.Groups(m) {
-		if err := copyFolder(ctx, old, k.groups.Store, k.folder.name(g.Name, "packs")); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -132,14 +132,7 @@ func (k *Keeper) Run(ctx context.Context, current func() *topology.Map, log *slo
 	defer watching.Wait()
 	watching.Go(func() { pause.Every(ctx, watchInterval, k.checkSuccessor) })
 	watching.Go(func() { k.uploadMaps(ctx, current) })
-	for from := k.node.Archive.MovedFrom; from != "" && ctx.Err() == nil; pause.For(ctx, moveRetry) {
-		err := k.finishMove(ctx, current())
-		if err == nil {
-			log.Info("this node needs nothing more from the archive's old place")
-			return
-		}
-		log.Warn("cannot copy the last packs from the archive's old place", "error", err)
-	}
+	k.followMove(ctx, current, log)
 }
 
 // claimed writes only where the archive says that the folder is this cluster's.

@@ -192,7 +192,7 @@ func Seeds(ctx context.Context, c *config.Node) (func(*topology.Group, store.DB)
 		case past == nil:
 			return nil
 		case g.Kind == topology.KindSink:
-			return sink.Restore(db, past, c.Map.Proto.Generation)
+			return sink.Restore(db, c.Map, past)
 		default:
 			_, keyID := c.Keys.Signers(certificate.Authority)
 			return authority.Restore(db, c.Map, g, past, keyID)
@@ -244,17 +244,23 @@ func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *con
 	if err != nil {
 		return err
 	}
-	if old := plan.Description.Archive; old != nil {
+	f, old := folder{store, plan.Map.Generation}, plan.Description.Archive
+	if old != nil {
 		if setting.MovedFrom = old.MovedFrom; old.Location != setting.Location {
 			setting.MovedFrom = old.Location
 		}
-		if _, err := (folder{store, plan.Map.Generation}).record(); err != nil {
+		if _, err := f.record(); err != nil {
 			return fmt.Errorf("the cluster's history is in %s, and not at the new location: %w; copy all of it first",
 				old.Location, err)
 		}
 	}
 	if err := Claim(store, plan, nil); err != nil {
 		return err
+	}
+	if old != nil && old.Location != setting.Location {
+		if err := f.recordMove(setting, plan); err != nil {
+			return fmt.Errorf("the archive cannot be written: %w", err)
+		}
 	}
 	return plan.SetArchive(dir, setting)
 }

@@ -1,6 +1,7 @@
 package generations
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,18 +52,35 @@ func (k *Keeper) uploadMaps(ctx context.Context, current func() *topology.Map) {
 	})
 }
 
-// readNewest reads the file of a folder that has the highest number.
-func (f folder) readNewest(kind string) ([]byte, error) {
+// highestNumber returns that of a folder's numbered files, or 0.
+func (f folder) highestNumber(kind string) (uint64, error) {
+	name, err := f.newestName(kind)
+	number, _ := numberOf(name)
+	return number, err
+}
+
+func numberOf(name string) (uint64, error) {
+	return strconv.ParseUint(strings.TrimSuffix(name, ".json"), 10, 64)
+}
+
+// newestName returns that of the folder's file with the highest number, or "".
+func (f folder) newestName(kind string) (string, error) {
 	names, err := f.store.List(f.name(kind))
-	if err != nil {
-		return nil, err
-	}
 	for _, name := range slices.Backward(names) {
-		if _, err := strconv.ParseUint(strings.TrimSuffix(name, ".json"), 10, 64); err == nil {
-			return f.store.Get(f.name(kind, name), 0, maxFileBytes)
+		if _, malformed := numberOf(name); malformed == nil {
+			return name, err
 		}
 	}
-	return nil, archive.ErrNoPoint
+	return "", err
+}
+
+// readNewest reads the file of a folder that has the highest number.
+func (f folder) readNewest(kind string) ([]byte, error) {
+	name, err := f.newestName(kind)
+	if err != nil || name == "" {
+		return nil, cmp.Or(err, archive.ErrNoPoint)
+	}
+	return f.store.Get(f.name(kind, name), 0, maxFileBytes)
 }
 
 func (f folder) unsignedKeys() (*certificate.Trust, error) {

@@ -15,19 +15,20 @@ func (*RecordEvent) ReplyType() *Empty          { return nil }
 
 // Requests to an authority shard, from an API.
 
-func (*Authorize) ReplyType() *apiv1.RootEpoch  { return nil }
-func (*Spawns) ReplyType() *SpawnReplies        { return nil }
-func (*Rebinds) ReplyType() *CarrierResultsList { return nil }
-func (*CheckRoots) ReplyType() *Empty           { return nil }
-func (*Cut) ReplyType() *Revocations            { return nil }
-func (*Await) ReplyType() *Revocations          { return nil }
-func (*Pin) ReplyType() *Pin                    { return nil }
-func (*SelectRoots) ReplyType() *RootPage       { return nil }
-func (*ListRoots) ReplyType() *RootPage         { return nil }
-func (*Inspect) ReplyType() *RootDetail         { return nil }
-func (*AwaitFinal) ReplyType() *RootDetails     { return nil }
-func (*StoreRevisions) ReplyType() *Empty       { return nil }
-func (*ListUnsigned) ReplyType() *UnsignedPage  { return nil }
+func (*Authorize) ReplyType() *apiv1.RootEpoch   { return nil }
+func (*Spawns) ReplyType() *SpawnReplies         { return nil }
+func (*Rebinds) ReplyType() *CarrierResultsList  { return nil }
+func (*CheckRoots) ReplyType() *Empty            { return nil }
+func (*Cut) ReplyType() *Revocations             { return nil }
+func (*Await) ReplyType() *Revocations           { return nil }
+func (*Pin) ReplyType() *Pin                     { return nil }
+func (*SelectRoots) ReplyType() *RootPage        { return nil }
+func (*ListRoots) ReplyType() *RootPage          { return nil }
+func (*Inspect) ReplyType() *RootDetail          { return nil }
+func (*AwaitFinal) ReplyType() *RootDetails      { return nil }
+func (*StoreRevisions) ReplyType() *Empty        { return nil }
+func (*ListUnsigned) ReplyType() *UnsignedPage   { return nil }
+func (*ListAmendable) ReplyType() *AmendablePage { return nil }
 
 // Requests that renew, finish, block and suspend roots. The last goes to a partition.
 

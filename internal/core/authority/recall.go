@@ -1,0 +1,133 @@
+package authority
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// This file is the leader's side of a recall. Rebinds, and spawns under other roots, make an epoch larger than any
+// entry, so it comes back in pieces. Each waits for the one before it, which leaves room for cuts.
+
+const (
+	recallPieceBytes = 512 << 10
+	// maxWholeRecall is the most that one entry takes. Before version 5 a larger epoch cannot be recalled.
+	maxWholeRecall = replica.MaxFrame - 8<<20
+)
+
+// recall calls then once the epoch is back, or that has failed.
+func (a *archivist) recall(root ident.Root, then func()) {
+	record := a.root(root)
+	if !isTombstone(record) || len(a.recalls) >= maxWanted || len(a.recalls[root]) >= maxWanted {
+		then()
+		return
+	}
+	if a.recalls[root] = append(a.recalls[root], then); len(a.recalls[root]) > 1 {
+		return
+	}
+	finish := func() {
+		waiting := a.recalls[root]
+		delete(a.recalls, root)
+		for _, then := range waiting {
+			then()
+		}
+	}
+	a.read(record, func(epoch *pb.ArchivedEpoch, err error) {
+		if err != nil {
+			finish()
+			return
+		}
+		var entries []*pb.ArchiveEntry
+		version, pieceBytes := a.leader.Version(), cmp.Or(int(a.config.Archive.BatchBytes), recallPieceBytes)
+		a.leader.Offload(replica.Normal, func() { entries = recallEntries(epoch, version, pieceBytes) }, func() {
+			a.proposeInTurn(entries, finish)
+		})
+	})
+}
+
+func (a *archivist) proposeInTurn(entries []*pb.ArchiveEntry, done func()) {
+	if len(entries) == 0 || a.leader.LowOnDisk() {
+		done()
+		return
+	}
+	a.Propose(entries[0], func() { a.proposeInTurn(entries[1:], done) })
+}
+
+// recallEntries returns the entries that bring an epoch back, or none if the version has no way to. It uses it up.
+func recallEntries(epoch *pb.ArchivedEpoch, version topology.Version, pieceBytes int) (entries []*pb.ArchiveEntry) {
+	for _, h := range epoch.Record.Holdings {
+		// Only an earlier generation's copy has holders, and those ended with it. releaseOfEnded answers releases.
+		h.ReboundTo, h.Holders, h.Released, h.Named = append(h.ReboundTo, h.Holders...), nil, nil, nil
+	}
+	epoch.Detail = nil
+	if version < topology.FifthVersion {
+		if proto.Size(epoch) > maxWholeRecall {
+			return nil
+		}
+		return []*pb.ArchiveEntry{{Recalled: [][]byte{store.Encode(epoch)}}}
+	}
+	children := epoch.Children
+	epoch.Children = nil
+	for rest, last := store.Encode(epoch), false; !last; {
+		piece := &pb.RecallPiece{Root: epoch.Root, Number: uint32(len(entries))}
+		size := min(len(rest), pieceBytes)
+		piece.Part, rest = rest[:size], rest[size:]
+		for ; len(children) > 0 && size < pieceBytes; children = children[1:] {
+			piece.Children, size = append(piece.Children, children[0]), size+proto.Size(children[0])
+		}
+		last = len(rest)+len(children) == 0
+		piece.Last = last
+		entries = append(entries, &pb.ArchiveEntry{RecallPiece: store.Encode(piece)})
+	}
+	return entries
+}
+
+// recallFor reports whether the request meets tombstones. The role then serves it once they are recalled, or that
+// has failed. A request with several callers' calls never waits: the live ones must not wait for the archive.
+func (a *archivist) recallFor(request proto.Message, reply replica.Reply, r *role) bool {
+	if !a.stream.Started() {
+		return false
+	}
+	roots := slices.DeleteFunc(rootsNeededBy(request), func(root ident.Root) bool { return !isTombstone(a.root(root)) })
+	if len(roots) == 0 {
+		return false
+	}
+	recalled := archive.Gather(len(roots), func(error) { r.serve(request, reply) })
+	for _, root := range roots {
+		a.recall(root, func() { recalled(nil) })
+	}
+	return true
+}
+
+func rootsNeededBy(request proto.Message) (roots []ident.Root) {
+	switch r := request.(type) {
+	case *pb.Authorize:
+		// An epoch's issuer may use it without the first epoch, which only checkHere asks for.
+		return []ident.Root{ident.NewRoot(r.Root, r.AfterEpoch), ident.NewRoot(r.Root, r.AfterEpoch+1)}
+	case *pb.Enroll:
+		return []ident.Root{ident.Root(r.Root)}
+	case *pb.Spawns:
+		if len(r.Spawns) == 1 {
+			return []ident.Root{ident.CarrierFromKey(r.Spawns[0].Parent).Birth}
+		}
+	case *pb.Adopts:
+		if len(r.Adopts) == 1 {
+			return []ident.Root{ident.Root(r.Adopts[0].Root)}
+		}
+	case *pb.Rebinds:
+		if len(r.Rebinds) == 1 {
+			for _, key := range r.Rebinds[0].Carriers {
+				roots = append(roots, ident.CarrierFromKey(key).Birth)
+			}
+		}
+	}
+	return slices.Compact(roots)
+}

@@ -1,0 +1,168 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// These tests ask a shard the same before and after a restore, an upgrade or its roots' leaving.
+
+// replace puts the restored shard in the place of the root's.
+func (g archivingRig) replace(root ident.Root) {
+	s := g.shardOf(root)
+	s.machine, _ = g.restore(root)
+	s.DB, s.machine.config.Archive = s.machine.stored.(store.DB), g.config
+	g.config.Stop = func(error) {} // The rig stays in its first generation.
+	s.role = s.machine.Lead(s)
+}
+
+func (g archivingRig) rise(to topology.Version) {
+	g.version = to
+	g.lead()
+}
+
+func (g archivingRig) finds(root ident.Root, filter *apiv1.ListRootsRequest) {
+	g.t.Helper()
+	if got := g.listed(root, &pb.ListRoots{Filter: filter}); !slices.Contains(got, root) {
+		g.t.Fatalf("a list by %v has %v, and not %s", filter, got, root)
+	}
+}
+
+func (g archivingRig) labelled(name, user string) ident.Root {
+	root := g.nameIn(name, 0)
+	_, err := g.ask(root, &pb.Authorize{
+		Root: root.Name(), Services: mail, Actor: issuer.name, Labels: map[string]string{"user": user},
+	})
+	g.want(err, "")
+	return root
+}
+
+func (g archivingRig) end(root ident.Root) {
+	g.want(g.cut(root), "")
+	g.pass(200 * time.Millisecond)
+	g.storeRevision(root, 0)
+}
+
+func byUser(user string) *apiv1.ListRootsRequest {
+	return &apiv1.ListRootsRequest{Labels: map[string]string{"user": user}}
+}
+
+// atBothVersions also runs a story at version 4, whose omissions the rise to version 5 must make up for.
+func atBothVersions(t *testing.T, story func(g archivingRig) (check func())) {
+	for name, version := range map[string]topology.Version{"4": topology.FourthVersion, "5": topology.FifthVersion} {
+		t.Run(name, func(t *testing.T) {
+			g := newArchivingRig(t)
+			g.version = version
+			check := story(g)
+			g.rise(topology.FifthVersion)
+			g.pass(10 * time.Second)
+			check()
+		})
+	}
+}
+
+func TestARestoreKnowsEveryKeyThatUsedALiveRoot(t *testing.T) {
+	atBothVersions(t, func(g archivingRig) func() {
+		g.beginArchiving()
+		root := g.root(issuer, "run", 0)
+		g.want(g.authorize(operator, root), "")
+		return func() {
+			g.replace(root)
+			g.finds(root, &apiv1.ListRootsRequest{Issuer: operator.name})
+		}
+	})
+}
+
+func TestARestoreHasTheAuditLogFromBeforeTheArchive(t *testing.T) {
+	atBothVersions(t, func(g archivingRig) func() {
+		near := g.nameIn("run", 0)
+		g.shardOf(near).machine.note(1, "ann", "unblock", "user=ada", "a drill")
+		g.beginArchiving()
+		g.certify("run")
+		return func() {
+			before, err := g.ask(near, &pb.ListAudit{})
+			g.want(err, "")
+			restored, _ := g.restore(near)
+			after := restored.audit.List(&pb.ListAudit{})
+			if after.Events = after.Events[:len(after.Events)-1]; !proto.Equal(before, after) {
+				g.t.Fatalf("the log was %v, and is %v", before, after)
+			}
+		}
+	})
+}
+
+func TestAnIncidentNamesItsRootWhenAnOldArchiveLacksEvents(t *testing.T) {
+	for _, lost := range []int{2, 2500} {
+		g := newArchivingRig(t)
+		g.version = topology.FourthVersion
+		for range lost {
+			g.shardOf(g.nameIn("run", 0)).machine.note(1, "ann", "unblock", "user=ada", "a drill")
+		}
+		g.beginArchiving()
+		root, _ := g.certify("run")
+		g.pass(5 * time.Second)
+		g.replace(root)
+		reply, err := g.ask(root, &pb.ListCuts{Epochs: true})
+		g.want(err, "")
+		if runs := reply.(*pb.CutRuns).Runs; len(runs) != 1 || runs[0].Epochs[0].Root != root.Name() {
+			t.Errorf("with %d events lost, the cuts are %v", lost, runs)
+		}
+	}
+}
+
+func TestARootFromBeforeTheIndexIsFiledBeforeItLeaves(t *testing.T) {
+	for _, version := range []topology.Version{topology.FourthVersion, topology.FifthVersion} {
+		g := newArchivingRig(t)
+		g.version, g.config.After = topology.SecondVersion, 100*time.Millisecond
+		root := g.labelled("old", "ada")
+		g.end(root)
+		g.rise(version)
+		for m := g.shardOf(root).machine; !isTombstone(m.root(root)) || !m.history.Complete(); {
+			if g.pass(50 * time.Millisecond); g.now > time.Minute {
+				t.Fatal("the root has not left")
+			}
+		}
+		g.finds(root, byUser("ada"))
+		g.finds(root, &apiv1.ListRootsRequest{Issuer: issuer.name})
+	}
+}
+
+func TestAnAddressFindsOldRootsInAnyCase(t *testing.T) {
+	g := newArchivingRig(t)
+	g.version, g.config.After = topology.ThirdVersion, time.Second
+	g.beginArchiving()
+	var roots []ident.Root
+	for n := range 2*rootsPerRefiling + 1 {
+		roots = append(roots, g.labelled(fmt.Sprint("old", n), "Ada@Example.com"))
+		if g.want(g.cut(roots[n]), ""); n%2 == 0 { // The others stay, since they are not signed.
+			g.end(roots[n])
+		}
+	}
+	g.pass(5 * time.Second)
+	g.rise(topology.FifthVersion)
+	for range 2 {
+		for _, root := range roots {
+			g.finds(root, byUser("ada@example.com"))
+		}
+		g.pass(10 * time.Second)
+	}
+	if m := g.shardOf(roots[0]).machine; !m.history.Refiled().Done || !isTombstone(m.root(roots[0])) {
+		t.Fatal("the lists have not gone by the index, or no root has left")
+	}
+
+	lost := g.labelled("live", "Ada@Example.com")
+	g.pass(5 * time.Second)
+	g.replace(lost)
+	g.root(issuer, "next", 0)
+	g.finds(lost, byUser("ada@example.com"))
+}

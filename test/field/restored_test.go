@@ -1,0 +1,143 @@
+package field
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/generations"
+	"github.com/rootfence/rootfence/test/archivestory"
+	"github.com/rootfence/rootfence/test/fleet"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func admitBill(s *archivestory.Story, carrier *apiv1.SpawnedCarrier, key string) (permit string) {
+	digest := sha256.Sum256(nil)
+	return must.Get(s.Client.Sink("billing", client.Options{}).Admit(s.Ctx,
+		&apiv1.AdmitRequest{Token: carrier.Token, Key: key, PayloadDigest: digest[:], Holder: "holder"})).Permit
+}
+
+func settleBill(s *archivestory.Story, permit, outcome string) {
+	_, err := s.Client.Sink("billing", client.Options{}).Settle(s.Ctx,
+		&apiv1.SettleRequest{Permit: permit, Outcome: outcome, UpstreamFinished: outcome == "unknown"})
+	s.Must(err)
+}
+
+func awaitKnown(s *archivestory.Story) {
+	now := time.Now().UnixMilli()
+	s.Until("the archive knows this moment", func() bool { return s.Check().KnownUntilMs > now })
+}
+
+// loseAndRestore leaves the story with the next generation.
+func loseAndRestore(s *archivestory.Story) {
+	awaitKnown(s)
+	trust := s.Cluster.File.TrustFile
+	s.Must(s.Cluster.Stop())
+	location := s.Spec.Archive
+	s.Spec = local.Spec{Dir: s.TempDir(), RestoreFrom: location, RestoreTrust: trust}
+	s.Fleet = fleet.Start(s.T, s.Spec)
+	s.Spec.Archive = location
+}
+
+func rowsOf(s *archivestory.Story, root string, epoch uint32) (rows []*apiv1.Receipt) {
+	for row, err := range s.Client.Acceptances(s.Ctx, &apiv1.RootEpoch{Root: root, Epoch: epoch}) {
+		s.Must(err)
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func TestARestoreHasARowForEachPermitThatWasOpenAndRepeatsNoID(t *testing.T) {
+	t.Parallel()
+	s := archivestory.Begin(t, t.TempDir())
+	s.Restart()
+	idle := s.Root("idle", 1, "billing")[0]
+	want := map[string][]string{"live": {"closed committed", "one committed", "open abandoned"}}
+	for n := range 1200 { // More than a page.
+		admitBill(s, idle, fmt.Sprint("open", n))
+		want["idle"] = append(want["idle"], fmt.Sprint("open", n, " abandoned"))
+	}
+	admitBill(s, s.Live, "open")
+	closed, failed := admitBill(s, s.Live, "closed"), admitBill(s, s.Live, "failed")
+	awaitKnown(s)
+	settleBill(s, closed, "committed")
+	settleBill(s, failed, "failed")
+
+	ids := map[string]bool{}
+	for epoch := uint32(1); epoch <= 2; epoch++ {
+		loseAndRestore(s)
+		grant := must.Get(s.Client.Reauthorize(s.Ctx, &apiv1.ReauthorizeRequest{Root: "live", AfterEpoch: epoch}))
+		specs := []*apiv1.CarrierSpec{{Name: "heir", Kind: "task", Services: []string{"payments"}}}
+		heir := must.Get(s.Client.Spawn(s.Ctx, &apiv1.SpawnRequest{Token: grant.Token, Carriers: specs})).Carriers[0]
+		for root, rows := range want {
+			var got []string
+			for _, row := range rowsOf(s, root, 1) {
+				got, ids[row.Id] = append(got, row.Key+" "+row.Outcome), true
+			}
+			if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(rows))) {
+				t.Fatalf("after restore %d, %s has %d rows: %.200s", epoch, root, len(got), fmt.Sprint(got))
+			}
+		}
+		for _, key := range []string{"one", "two", "three"} {
+			id := s.Commit("payments", archivestory.Deposit(heir, key)).Receipt.Id
+			if ids[id] {
+				t.Errorf("restore %d gives the id %s again", epoch, id)
+			}
+			ids[id] = true
+		}
+	}
+}
+
+func TestAnAmendmentUnderALiveRootReachesTheArchiveUnasked(t *testing.T) {
+	t.Parallel()
+	s := archivestory.Begin(t, t.TempDir())
+	s.Restart()
+	settleBill(s, admitBill(s, s.Small, "bill"), "unknown")
+	_, err := s.Client.AmendOutcome(s.Ctx, &apiv1.AmendOutcomeRequest{
+		Service: "billing", Carrier: s.Small.Id, Key: "bill", Outcome: "failed", Note: "it is not in their log",
+	})
+	s.Must(err)
+	_, err = s.Client.Revoke(s.Ctx, fleet.Revocation("small"))
+	s.Must(err)
+	s.AwaitArchived(1)
+	loseAndRestore(s)
+	if got := s.Certificate("small"); got.Revision != 1 {
+		t.Errorf("the restored certificate is revision %d", got.Revision)
+	}
+}
+
+func TestAMovedArchiveIsSoundOnlyOnceItHasWhatWasWrittenSinceTheCopy(t *testing.T) {
+	t.Parallel()
+	from, to := t.TempDir(), filepath.Join(t.TempDir(), "new")
+	s := archivestory.Begin(t, from)
+	awaitKnown(s)
+	s.Must(errors.Join(s.Cluster.Stop(), os.CopyFS(to, os.DirFS(from))))
+	s.Restart()
+	s.Acknowledge("small")
+	envelope := s.Envelope("small")
+	s.AwaitArchived(1)
+	s.Must(s.Cluster.Stop())
+
+	setting := must.Get(config.NewArchive(to, archivestory.Soon))
+	s.Must(generations.SetArchive(s.Ctx, must.Get(config.ReadPlan(s.Spec.Dir)), s.Spec.Dir, setting))
+	s.Spec.Archive = to
+	if problems := s.Check().Problems; len(problems) != 1 || !strings.Contains(problems[0], "is not finished") {
+		t.Fatalf("before any node has restarted, the check finds %v", problems)
+	}
+	s.Restart()
+	s.Until("the new place is sound", func() bool { return s.Check().ProblemCount == 0 })
+	s.Must(os.RemoveAll(from))
+	if s.Check().Ledgers != 1 || s.Envelope("small") != envelope || len(rowsOf(s, "small", 1)) != 1 {
+		t.Error("the root that left after the copy is not whole")
+	}
+}
