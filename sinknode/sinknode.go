@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/node"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/service"
 )
 
@@ -41,7 +42,7 @@ type Service struct {
 	Settings func() *apiv1.ProxySettings
 	// Current reports that Settings has every change so far. It may wait a second to find out.
 	Current func() bool
-	// Edited reports that Upstream is not the one that the service's declarations were made for.
+	// Edited reports that Upstream is not the one that the service began with.
 	Edited func() bool
 	// Peers sends a note to Implementation.Hear on the service's other nodes.
 	Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
@@ -82,7 +83,14 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 	var cache atomic.Pointer[control.Cache]
 	var peers atomic.Pointer[admin.Server]
 	codes := map[string]Implementation{}
+	proxies := map[string]*configuredUpstream{}
 	services := node.Services{
+		Proxy: func(name string) *pb.ConfiguredProxy {
+			if upstream := proxies[name]; upstream != nil {
+				return upstream.describe(cache.Load())
+			}
+			return nil
+		},
 		CheckSettings: func(name string, settings *apiv1.ProxySettings) error {
 			if check := codes[name].CheckSettings; check != nil {
 				return check(settings)
@@ -103,11 +111,11 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 		Resolvers: map[string]guard.Resolver{},
 	}
 	for _, listed := range c.Services {
-		stamp := newUpstreamStamp(c.DataDir, listed.Name, listed.Upstream)
+		upstream := newConfiguredUpstream(c.DataDir, listed)
 		s := Service{
 			Name: listed.Name, External: listed.External, Handler: listed.Handler, Upstream: listed.Upstream,
 			Resolver: listed.Resolver, CredentialFile: listed.CredentialFile, Listens: listed.Listen != "",
-			Proxy: listed.Proxy, Edited: func() bool { return stamp.isOutdated(cache.Load()) },
+			Proxy: listed.Proxy, Edited: func() bool { return upstream.isEdited(cache.Load()) },
 			Peers: func(ctx context.Context, note []byte) ([][]byte, bool) {
 				if running := peers.Load(); running != nil {
 					return running.TellPeers(ctx, listed.Name, note)
@@ -131,6 +139,9 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 		}
 		code.addTo(services, s.Name)
 		codes[s.Name] = code
+		if code.CheckSettings != nil && s.Upstream != "" {
+			proxies[s.Name] = upstream
+		}
 	}
 	return node.Run(ctx, c, services, slog.Default().With("node", c.Name))
 }

@@ -14,47 +14,63 @@ import (
 
 	"github.com/rootfence/rootfence/internal/base/atomicfile"
 	"github.com/rootfence/rootfence/internal/core/control"
-	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// upstreamStamp notices that a service's upstream has been edited in node.json, which the cluster cannot see.
-// It is a file in the data directory, with a digest of the upstream that the declarations were made for.
-type upstreamStamp struct {
-	service, path, digest string
-
-	mu       sync.Mutex
-	isStored bool
+// configuredUpstream notices that a service's upstream has been edited in node.json.
+//
+// The control state has the digest of the one that the service began with. Until it does, which takes cluster
+// version 5, a file in the data directory has the first that this node was given.
+type configuredUpstream struct {
+	service      config.Service
+	digest, host string
+	// stamped returns the digest in that file.
+	stamped func() string
 }
 
-func newUpstreamStamp(dataDir, service, upstream string) *upstreamStamp {
-	if u, err := url.Parse(upstream); err == nil {
-		u.User = nil // A new password is no new upstream.
-		upstream = strings.TrimSuffix(u.String(), "/")
+func newConfiguredUpstream(dataDir string, service config.Service) *configuredUpstream {
+	u, address := &configuredUpstream{service: service}, service.Upstream
+	if parsed, err := url.Parse(address); err == nil {
+		parsed.User = nil // A new password is no new upstream.
+		address, u.host = strings.TrimSuffix(parsed.String(), "/"), parsed.Hostname()
 	}
-	return &upstreamStamp{
-		service: service, path: filepath.Join(dataDir, service+".upstream"),
-		digest: fmt.Sprintf("%x\n", sha256.Sum256([]byte(upstream))), isStored: upstream == "",
-	}
+	u.digest = fmt.Sprintf("%x", sha256.Sum256([]byte(address)))
+	u.stamped = sync.OnceValue(func() string { return u.stamp(filepath.Join(dataDir, service.Name+".upstream")) })
+	return u
 }
 
-// isOutdated reports whether the service has declarations about an earlier upstream of node.json.
-func (u *upstreamStamp) isOutdated(cache *control.Cache) bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.isStored || cache == nil {
-		return false
+// stamp reads the file, or makes it. It returns "" for one that cannot be read, which is no upstream's digest.
+func (u *configuredUpstream) stamp(path string) string {
+	stored, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		stored = []byte(u.digest + "\n")
+		err = atomicfile.Write(path, stored, 0o600)
 	}
-	stored, err := os.ReadFile(u.path)
-	if string(stored) != u.digest && !errors.Is(err, fs.ErrNotExist) {
-		if declared.Any(declared.At(cache.Map().Declarations(u.service), "")) || !cache.Current() {
-			return true
-		}
+	if err != nil {
+		slog.Warn("could not note the service's upstream", "service", u.service.Name, "err", err)
 	}
-	if string(stored) != u.digest {
-		if err := atomicfile.Write(u.path, []byte(u.digest), 0o600); err != nil {
-			slog.Warn("could not note the service's upstream", "service", u.service, "err", err)
-		}
+	if digest := strings.TrimSpace(string(stored)); len(digest) == len(u.digest) {
+		return digest
 	}
-	u.isStored = true
-	return false
+	return ""
+}
+
+func (u *configuredUpstream) first(cache *control.Cache) string {
+	if noted := control.FindFirstUpstream(cache.State(), u.service.Name); noted != "" {
+		return noted
+	}
+	return u.stamped()
+}
+
+// isEdited is false until the node runs, and has a cache.
+func (u *configuredUpstream) isEdited(cache *control.Cache) bool {
+	return cache != nil && u.service.Upstream != "" && u.first(cache) != u.digest
+}
+
+func (u *configuredUpstream) describe(cache *control.Cache) *pb.ConfiguredProxy {
+	return &pb.ConfiguredProxy{
+		First:  &pb.FirstUpstream{Service: u.service.Name, Digest: u.first(cache)},
+		Edited: u.isEdited(cache), Host: u.host, HasCredentialFile: u.service.CredentialFile != "",
+	}
 }

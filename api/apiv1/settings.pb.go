@@ -42,7 +42,10 @@ type ProxySettings struct {
 	Former []*ProxySettings `protobuf:"bytes,10,rep,name=former,proto3" json:"former,omitempty"`
 	// From version 4. If there are any, the sink admits only the calls that match one of these patterns, such as
 	// "POST /v1/mail/*" or "tool:read_*". This alone is also for a service that is no proxy.
-	Allow         []string `protobuf:"bytes,11,rep,name=allow,proto3" json:"allow,omitempty"`
+	Allow []string `protobuf:"bytes,11,rep,name=allow,proto3" json:"allow,omitempty"`
+	// The cluster sets this, from version 5: the allow_headers and varying_headers that the service had before,
+	// oldest first. They keep a key's meaning the same across a change.
+	FormerHeaders []*ProxySettings `protobuf:"bytes,12,rep,name=former_headers,json=formerHeaders,proto3" json:"former_headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +157,13 @@ func (x *ProxySettings) GetAllow() []string {
 	return nil
 }
 
+func (x *ProxySettings) GetFormerHeaders() []*ProxySettings {
+	if x != nil {
+		return x.FormerHeaders
+	}
+	return nil
+}
+
 // How to follow the job that an answer starts. A status that is in none of the lists ends nothing.
 type Jobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -162,7 +172,7 @@ type Jobs struct {
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// The status's field in the JSON at that URL, such as "status" or "job.state".
 	Field string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
-	// The final statuses, by the outcome that each gives the permit.
+	// The final statuses, by the outcome that each gives the permit. From version 5, a new upstream inherits none.
 	Committed     []string `protobuf:"bytes,3,rep,name=committed,proto3" json:"committed,omitempty"`
 	Refused       []string `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
 	Unknown       []string `protobuf:"bytes,5,rep,name=unknown,proto3" json:"unknown,omitempty"`
@@ -354,7 +364,7 @@ var File_rootfence_v1_settings_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x1brootfence/v1/settings.proto\x12\frootfence.v1\"\x9a\x03\n" +
+	"\x1brootfence/v1/settings.proto\x12\frootfence.v1\"\xde\x03\n" +
 	"\rProxySettings\x12#\n" +
 	"\rallow_headers\x18\x01 \x03(\tR\fallowHeaders\x12'\n" +
 	"\x0fvarying_headers\x18\x02 \x03(\tR\x0evaryingHeaders\x12)\n" +
@@ -369,7 +379,8 @@ const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\x04jobs\x18\t \x01(\v2\x12.rootfence.v1.JobsR\x04jobs\x123\n" +
 	"\x06former\x18\n" +
 	" \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x06former\x12\x14\n" +
-	"\x05allow\x18\v \x03(\tR\x05allow\"\x80\x01\n" +
+	"\x05allow\x18\v \x03(\tR\x05allow\x12B\n" +
+	"\x0eformer_headers\x18\f \x03(\v2\x1b.rootfence.v1.ProxySettingsR\rformerHeaders\"\x80\x01\n" +
 	"\x04Jobs\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x1c\n" +
@@ -406,13 +417,14 @@ var file_rootfence_v1_settings_proto_goTypes = []any{
 var file_rootfence_v1_settings_proto_depIdxs = []int32{
 	1, // 0: rootfence.v1.ProxySettings.jobs:type_name -> rootfence.v1.Jobs
 	0, // 1: rootfence.v1.ProxySettings.former:type_name -> rootfence.v1.ProxySettings
-	0, // 2: rootfence.v1.SetServiceRequest.settings:type_name -> rootfence.v1.ProxySettings
-	0, // 3: rootfence.v1.SetServiceResponse.settings:type_name -> rootfence.v1.ProxySettings
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 2: rootfence.v1.ProxySettings.former_headers:type_name -> rootfence.v1.ProxySettings
+	0, // 3: rootfence.v1.SetServiceRequest.settings:type_name -> rootfence.v1.ProxySettings
+	0, // 4: rootfence.v1.SetServiceResponse.settings:type_name -> rootfence.v1.ProxySettings
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_settings_proto_init() }

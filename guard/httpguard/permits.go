@@ -1,6 +1,7 @@
 package httpguard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -26,8 +27,6 @@ const (
 	keylessScope = "no key"
 	// jobScope marks a permit that was admitted with no resolver, so the upstream may have no record of its attempt.
 	jobScope = "job only"
-	// upstreamField has the upstream's fingerprint, beside the tenant's headers, whose names are never in lower case.
-	upstreamField = "at"
 )
 
 var (
@@ -35,15 +34,38 @@ var (
 		"and no other can tell what became of it; set that upstream again, or settle the permit")
 	errEditedSince = errors.New("the upstream in node.json, or a line of the credential file that may choose " +
 		"a tenant, has changed since the request; put that back, or settle the permit")
+	errOtherCredential = errors.New("the credential has changed since the request, and may be another tenant's, " +
+		"and the earlier one is forgotten or no longer works; put that back, or settle the permit")
 )
+
+// addressee is the private part of a void scope.
+type addressee struct {
+	// fingerprint and identity are those of the request's rules. An earlier release's permit may lack them.
+	fingerprint, identity string
+	tenant                http.Header
+}
+
+// upstreamField stands beside the tenant's headers, whose names are never in lower case. An earlier release would
+// send any other field as a header. Of this one it reads the first value, and drops them all.
+const upstreamField = "at"
+
+func (a addressee) String() string {
+	fields := url.Values{upstreamField: {a.fingerprint, a.identity}}
+	maps.Copy(fields, a.tenant)
+	return fields.Encode()
+}
+
+func addresseeOf(voidScope string) (addressee, error) {
+	fields, err := url.ParseQuery(externalref.Private(voidScope))
+	at := slices.Concat(fields[upstreamField], []string{"", ""})
+	fields.Del(upstreamField)
+	return addressee{at[0], at[1], http.Header(fields)}, err
+}
 
 // bind says in the call's effect how its permit may be decided, whatever is set later.
 func (r *rules) bind(c *call) {
 	e := &c.effect
 	e.Voidable, e.VoidScope = r.canDecide(), r.scopeEnd
-	if r.place == "" && r.edited() {
-		e.VoidScope = declared.Moved + declared.Edited
-	}
 	switch {
 	case r.resolver == nil && r.jobs != nil:
 		e.VoidScope = jobScope + e.VoidScope
@@ -53,10 +75,9 @@ func (r *rules) bind(c *call) {
 	if !e.Voidable {
 		return
 	}
-	private := url.Values{upstreamField: {r.fingerprint}}
-	maps.Copy(private, r.headers.ofTenant(c.header))
+	private := addressee{r.fingerprint, r.identity, r.headers.ofTenant(c.header)}
 	// Asking without the tenant's headers would get another tenant's answer, so then nobody asks.
-	scope := externalref.WithPrivate(e.VoidScope, private.Encode())
+	scope := externalref.WithPrivate(e.VoidScope, private.String())
 	if e.Voidable = len(scope) <= limits.VoidScope; e.Voidable {
 		e.VoidScope = scope
 	}
@@ -66,7 +87,6 @@ func (r *rules) canDecide() bool { return r.resolver != nil || r.jobs != nil }
 
 // IsResting implements guard.Resting.
 func (l *liveRules) IsResting() bool {
-	l.config.Edited() // It must see a time without declarations, after which new ones apply.
 	r, err := l.current()
 	return (err != nil || !r.canDecide()) && len(l.last.Load().settings.GetFormer()) == 0
 }
@@ -77,30 +97,46 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 		return guard.Resolution{}, errStale
 	}
 	scope, place, _ := declared.CutPlace(attempt.VoidScope)
-	if place == declared.Edited {
-		place = ""
-	}
 	r, err := l.at(place)
-	if err != nil {
+	to, malformed := addresseeOf(attempt.VoidScope)
+	if err = cmp.Or(err, malformed); err != nil {
 		return guard.Resolution{}, err
 	}
-	tenant, err := url.ParseQuery(externalref.Private(attempt.VoidScope))
-	if err != nil {
-		return guard.Resolution{}, err
+	if to.identity == "" || to.identity == r.identity {
+		return r.decide(ctx, attempt, scope, to)
 	}
-	if tenant.Has(upstreamField) && tenant.Get(upstreamField) != r.fingerprint {
+	if own := l.withEarlierCredential(r, to.identity); own != nil {
+		if found, err := own.decide(ctx, attempt, scope, to); err == nil {
+			return found, nil
+		}
+	}
+	// Another tenant has never seen the attempt, and may have a job with the same id. It cannot find the attempt.
+	if _, isJob := jobOf(attempt.ExternalRef); isJob {
+		return guard.Resolution{}, errOtherCredential
+	}
+	found, err := r.decide(ctx, attempt, scope, to)
+	if found.Outcome == ident.Failed || found.Outcome == ident.Unknown {
+		return guard.Resolution{}, errOtherCredential
+	}
+	return found, err
+}
+
+// decide follows the attempt's job, or asks the resolver.
+func (r *rules) decide(
+	ctx context.Context, attempt guard.Attempt, scope string, to addressee,
+) (guard.Resolution, error) {
+	if to.fingerprint != "" && to.fingerprint != r.fingerprint {
 		return guard.Resolution{}, errEditedSince
 	}
-	tenant.Del(upstreamField)
 	if started, isJob := jobOf(attempt.ExternalRef); isJob && r.jobs != nil {
-		outcome, err := r.followJob(ctx, started, http.Header(tenant))
+		outcome, err := r.followJob(ctx, started, to.tenant.Clone())
 		return guard.Resolution{Outcome: outcome}, err
 	}
 	if r.resolver == nil || scope == jobScope {
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
 	keepsAnswer := scope == keylessScope || strings.HasPrefix(attempt.ExternalRef, startedRef)
-	return r.resolver.resolve(ctx, attempt, http.Header(tenant), !keepsAnswer)
+	return r.resolver.resolve(ctx, attempt, to.tenant.Clone(), !keepsAnswer)
 }
 
 // formerRules has the rules of the upstreams that the service has had, by place, for as long as it remembers them.
@@ -113,16 +149,20 @@ type formerRules struct {
 // at returns the rules of the upstream at a place.
 func (l *liveRules) at(place string) (*rules, error) {
 	r, err := l.current()
-	if err == nil && r.place == place {
+	if err == nil && (r.place == place || place == declared.Edited) {
 		return r, nil
 	}
 	settings := l.last.Load().settings
 	if former := l.former.find(l.config, settings, place); former != nil {
 		return former.current()
 	}
-	// Version 3 gave no place to an upstream that was set to the configuration's own.
-	if err != nil || place == "" && r.setUpstream == l.config.Upstream {
-		return r, err
+	switch {
+	case err != nil:
+		return nil, err
+	case place == "" && r.edited:
+		return nil, errEditedSince
+	case place == "" && r.settings.GetUpstream() == l.config.Upstream:
+		return r, nil // Version 3 gave no place to an upstream that was set to the configuration's own.
 	}
 	return nil, errUpstreamForgotten
 }

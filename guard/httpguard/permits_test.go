@@ -124,12 +124,7 @@ func TestAnUpstreamEditedInNodeJSONInheritsNoDeclaration(t *testing.T) {
 		t.Fatalf("a declared status is %s", got)
 	}
 
-	for _, node := range r.nodes {
-		path := filepath.Join(filepath.Dir(r.File.TrustFile), "nodes", node, "node.json")
-		edited := strings.ReplaceAll(string(must.Get(os.ReadFile(path))), r.upstream.URL+"/v1", r.upstream.URL+"/v2")
-		must.Do(t, os.WriteFile(path, []byte(edited), 0o600))
-	}
-	r.restartProxies(t)
+	r.editUpstream(t)
 	if got := outcome(); got != "open" {
 		t.Errorf("at the new upstream that status is %s", got)
 	}

@@ -42,7 +42,8 @@ type Config struct {
 	Settings func() *apiv1.ProxySettings
 	// Current, if set, reports that Settings has every change so far. No request is sent otherwise.
 	Current func() bool
-	// Edited, if set, reports that the service's declarations are about an earlier Upstream, so that none applies.
+	// Edited, if set, reports that Upstream is not the one that the service began with. What was said of that one,
+	// in declarations, a resolver or a job's statuses, then does not apply.
 	Edited func() bool
 	// Peers, if set, sends a secret note to Hear at the service's other proxies, and returns their answers, and
 	// whether all gave one. Proxies tell each other their OAuth tokens so, since each must mask them all.
@@ -105,12 +106,17 @@ func New(config Config) (*Proxy, error) {
 
 // Check returns why this proxy could not use the settings, or nil. It reads their credential file as that is now.
 func (p *Proxy) Check(settings *apiv1.ProxySettings) error {
-	config := p.live.config.with(settings)
-	err := cmp.Or(CheckSettings(settings), outbound.Check(config.Upstream, config.CredentialFile))
-	if err == nil && settings.GetUpstream() == "" && config.Edited() {
+	edited := p.live.config.Edited()
+	config, jobs := p.live.config.with(settings, edited)
+	switch err := cmp.Or(checkUsable(settings), outbound.Check(config.Upstream, config.CredentialFile)); {
+	case err != nil:
+		return err
+	case edited && settings.GetUpstream() == "":
 		return errEdited
+	case jobs != nil && len(jobs.Committed) == 0:
+		return errNoStatuses
 	}
-	return err
+	return checkJobs(jobs)
 }
 
 // Hear answers a note from Config.Peers at another proxy.

@@ -6,14 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
@@ -21,17 +16,15 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-const (
-	// MaxTimeout bounds the timeout that an operator may set.
-	MaxTimeout = 24 * time.Hour
-	// rebuildAfter is how soon settings that could not be used are tried again.
-	rebuildAfter = time.Second
-)
+// MaxTimeout bounds the timeout that an operator may set.
+const MaxTimeout = 24 * time.Hour
 
 var (
 	errQuery  = errors.New("the upstream's URL has a query, which is the agents' to set; give only the base URL")
-	errEdited = errors.New("its upstream was edited in node.json, so no declaration applies; " +
-		"give the new one to `rootfence service set --upstream`, and declare again what is true of it")
+	errEdited = errors.New("its upstream was edited in node.json, so no declaration, resolver or job's status " +
+		"applies; give the new one to `rootfence service set --upstream`, and say again what is true of it")
+	errNoStatuses = errors.New("its upstream has changed, so no job ends; give the --job flags to " +
+		"`rootfence service set` again, or withdraw them with --replace")
 	errUnusable = reason.Unavailable.Errorf("this node cannot use the settings that the service's owner has made; " +
 		"its log says why")
 	errStale = reason.StaleView.Errorf("this proxy cannot tell whether its settings have changed; " +
@@ -40,7 +33,7 @@ var (
 
 // rules is all of a proxy that settings can change. A request keeps the rules that it arrived under.
 type rules struct {
-	secrets    *outbound.Secrets
+	origin
 	upstream   *outbound.Upstream
 	bases      bases
 	headers    *headerRules
@@ -50,36 +43,49 @@ type rules struct {
 	// resolver and jobs may be nil.
 	resolver *resolver
 	jobs     *apiv1.Jobs
-	// setUpstream is the one that an operator has set, and place stands for it. Both are empty for the configuration's.
-	setUpstream, place string
+	// place stands for the upstream. It is empty for the one that the service's configuration began with.
+	place string
 	// scopeEnd is what declared.CutPlace cuts off each permit's void scope.
 	scopeEnd string
 	// fingerprint stands for the upstream's URL, wherever that came from, and the tenant that the credential names.
 	fingerprint string
-	edited      func() bool
+	// identity stands for the whole credential, and byIdentity has these *rules with each earlier one that was needed.
+	identity   string
+	byIdentity sync.Map
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
 	margin int64
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
 	buffers sync.Pool
 }
 
-// with returns the configuration as the settings change it.
-func (c Config) with(s *apiv1.ProxySettings) Config {
-	if set := s.GetUpstream(); set != "" && set != c.Upstream {
-		c.Resolver = "" // It knows only the configuration's upstream.
-	}
-	c.Upstream, c.PublicURL = cmp.Or(s.GetUpstream(), c.Upstream), cmp.Or(s.GetPublicUrl(), c.PublicURL)
-	c.Resolver, c.CredentialFile = cmp.Or(s.GetResolver(), c.Resolver), cmp.Or(s.GetCredentialFile(), c.CredentialFile)
-	c.AllowHeaders = slices.Concat(c.AllowHeaders, s.GetAllowHeaders())
-	c.VaryingHeaders = slices.Concat(c.VaryingHeaders, s.GetVaryingHeaders())
-	c.AllowParameters = slices.Concat(c.AllowParameters, s.GetAllowParameters())
-	c.Timeout = cmp.Or(time.Duration(s.GetTimeoutMs())*time.Millisecond, c.Timeout, DefaultTimeout)
-	return c
+// origin is what rules are made from, besides the configuration.
+type origin struct {
+	settings *apiv1.ProxySettings
+	// edited is what Config.Edited has said.
+	edited  bool
+	secrets *outbound.Secrets
+}
+
+// with returns the configuration as the settings change it, and the jobs.
+func (c Config) with(set *apiv1.ProxySettings, edited bool) (Config, *apiv1.Jobs) {
+	s := declared.InForce(&apiv1.ProxySettings{
+		Upstream: c.Upstream, PublicUrl: c.PublicURL, Resolver: c.Resolver, CredentialFile: c.CredentialFile,
+		AllowHeaders: c.AllowHeaders, VaryingHeaders: c.VaryingHeaders, AllowParameters: c.AllowParameters,
+	}, set, edited)
+	c.Upstream, c.PublicURL, c.Resolver, c.CredentialFile = s.Upstream, s.PublicUrl, s.Resolver, s.CredentialFile
+	c.AllowHeaders, c.VaryingHeaders, c.AllowParameters = s.AllowHeaders, s.VaryingHeaders, s.AllowParameters
+	c.Timeout = cmp.Or(time.Duration(s.TimeoutMs)*time.Millisecond, c.Timeout, DefaultTimeout)
+	return c, s.Jobs
 }
 
 // CheckSettings finds what no proxy could use. Only a proxy's own machine can check its credential file.
 func CheckSettings(s *apiv1.ProxySettings) error {
-	config := Config{}.with(s)
+	return cmp.Or(checkUsable(s), checkJobs(s.GetJobs()))
+}
+
+// checkUsable leaves out the jobs, since those that a new upstream inherits have no statuses.
+func checkUsable(s *apiv1.ProxySettings) error {
+	config, _ := Config{}.with(s, false)
 	for _, address := range []string{config.Upstream, config.Resolver, config.PublicURL} {
 		switch u, err := outbound.ParseURL(address); {
 		case address == "":
@@ -99,18 +105,21 @@ func CheckSettings(s *apiv1.ProxySettings) error {
 	}
 	_, badHeader := newHeaderRules(config, nil)
 	_, badParameter := newParameterRules(config.AllowParameters)
-	return cmp.Or(badHeader, badParameter, checkJobs(s.GetJobs()))
+	return cmp.Or(badHeader, badParameter)
 }
 
-func newRules(base Config, settings *apiv1.ProxySettings, keeper *outbound.Keeper) (*rules, error) {
-	if err := CheckSettings(settings); err != nil {
+func newRules(base Config, from origin) (*rules, error) {
+	settings, secrets := from.settings, from.secrets
+	if err := checkUsable(settings); err != nil {
 		return nil, err
 	}
-	config := base.with(settings)
-	secrets, err := keeper.Use(config.CredentialFile)
-	if err != nil {
-		return nil, fmt.Errorf("the upstream: %w", err)
+	config, jobs := base.with(settings, from.edited)
+	if len(jobs.GetCommitted()) > 0 {
+		if err := checkJobs(jobs); err != nil {
+			return nil, err
+		}
 	}
+	tenant := newNames(strings.Join(config.AllowHeaders, " "))
 	if secrets.Signs() {
 		config = config.withS3Headers()
 	}
@@ -122,20 +131,24 @@ func newRules(base Config, settings *apiv1.ProxySettings, keeper *outbound.Keepe
 		return nil, errQuery
 	}
 	r := &rules{
-		upstream: upstream, bases: bases{upstream.URL}, timeout: config.Timeout,
-		jobs: settings.GetJobs(), margin: int64(max(upstream.LongestSecret()-1, 0)), secrets: secrets,
-		setUpstream: settings.GetUpstream(), place: declared.Place(settings.GetUpstream()),
+		origin: from, upstream: upstream, bases: bases{upstream.URL}, timeout: config.Timeout, jobs: jobs,
+		margin: int64(max(upstream.LongestSecret()-1, 0)), place: declared.Place(settings.GetUpstream()),
 	}
 	address := strings.TrimSuffix(upstream.URL.String(), "/")
-	r.fingerprint, r.edited = fmt.Sprintf("%.6x", sha256.Sum256([]byte(address+secrets.Tenant()))), base.Edited
-	if r.scopeEnd = r.place; len(settings.GetFormer()) > 0 {
+	r.fingerprint = fmt.Sprintf("%.6x", sha256.Sum256([]byte(address+secrets.Tenant())))
+	r.identity = upstream.Identity()
+	moved := len(settings.GetFormer()) > 0
+	if r.place == "" && from.edited {
+		r.place, moved = declared.Place(address), true
+	}
+	if r.scopeEnd = r.place; moved {
 		r.scopeEnd = declared.Moved + r.place
 	}
 	r.buffers.New = func() any { return new(make([]byte, bufferSize+r.margin)) }
 	if r.headers, err = newHeaderRules(config, upstream.Credential); err != nil {
 		return nil, err
 	}
-	r.headers.tenant = newNames(strings.Join(base.with(settings).AllowHeaders, " "))
+	r.headers.tenant = tenant
 	if r.unfenced, err = newUnfenced(upstream.URL, config); err != nil {
 		return nil, err
 	}
@@ -150,68 +163,11 @@ func newRules(base Config, settings *apiv1.ProxySettings, keeper *outbound.Keepe
 		r.bases = append(r.bases, public)
 	}
 	if config.Resolver != "" {
-		endpoint, err := outbound.NewWith(config.Resolver, secrets, config.Log)
+		endpoint, err := upstream.Beside(config.Resolver)
 		if err != nil {
 			return nil, fmt.Errorf("the resolver: %w", err)
 		}
 		r.resolver = &resolver{endpoint, upstream.Credential}
 	}
 	return r, nil
-}
-
-// liveRules follows the settings. While it cannot use them it refuses, so that no replica serves by older ones.
-type liveRules struct {
-	config     Config
-	keeper     *outbound.Keeper
-	building   sync.Mutex
-	complaints rate.Sometimes
-	last       atomic.Pointer[build]
-	former     formerRules
-}
-
-// build is what came of some settings. Its rules are nil if they could not be used.
-type build struct {
-	settings *apiv1.ProxySettings
-	rules    *rules
-	at       time.Time
-}
-
-func newLiveRules(config Config) *liveRules {
-	l := &liveRules{
-		config: config, keeper: outbound.NewKeeper(config.Log.With("service", config.Service), config.Peers),
-		complaints: rate.Sometimes{Interval: time.Minute},
-	}
-	l.last.Store(&build{})
-	return l
-}
-
-// start builds the rules of the configuration alone.
-func (l *liveRules) start() error {
-	first, err := newRules(l.config, nil, l.keeper)
-	l.last.Store(&build{rules: first})
-	return err
-}
-
-func (l *liveRules) bySettings() (*rules, error) {
-	if last := l.last.Load(); l.config.Settings == nil || last.rules != nil && last.settings == l.config.Settings() {
-		return last.rules, nil
-	}
-	l.building.Lock()
-	defer l.building.Unlock()
-	next, settings := *l.last.Load(), l.config.Settings()
-	changed := !proto.Equal(next.settings, settings)
-	if changed || next.rules == nil && time.Since(next.at) >= rebuildAfter {
-		var err error
-		if next.rules, err = newRules(l.config, settings, l.keeper); err != nil && changed {
-			l.config.Log.Error("the proxy refuses every request until it can use its settings",
-				"service", l.config.Service, "err", err)
-		}
-		next.at = time.Now()
-	}
-	next.settings = settings
-	l.last.Store(&next)
-	if next.rules == nil {
-		return nil, errUnusable
-	}
-	return next.rules, nil
 }

@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/generations"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/stopreport"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -120,17 +120,7 @@ func setupCommands(p *pb.RestorePoint) (commands [][]string) {
 		}
 	}
 	for _, service := range p.Map.Services {
-		settings := &apiv1.ProxySettings{}
-		for _, setup := range p.Services {
-			if setup.Service == service.Name && setup.Handler == local.HandlerHTTP {
-				proto.Merge(settings, setup.Settings)
-			}
-		}
-		for _, changes := range p.Changes {
-			if changes.Service == service.Name {
-				proto.Merge(settings, changes.Settings)
-			}
-		}
+		settings := settingsIn(p, service.Name)
 		// A new upstream inherits no declaration, so those come second.
 		add(flagsOf(settings.ProtoReflect()), "service", "set", service.Name)
 		add(flagsOf(service.Declarations.ProtoReflect()), "service", "declare", service.Name)
@@ -144,10 +134,27 @@ func setupCommands(p *pb.RestorePoint) (commands [][]string) {
 	return commands
 }
 
+// settingsIn returns the settings that were in force for a service.
+func settingsIn(p *pb.RestorePoint, service string) *apiv1.ProxySettings {
+	var configured, set *apiv1.ProxySettings
+	for _, setup := range p.Services {
+		if setup.Service == service && setup.Handler == local.HandlerHTTP {
+			configured = setup.Settings
+		}
+	}
+	for _, changes := range p.Changes {
+		if changes.Service == service {
+			set = changes.Settings
+		}
+	}
+	// Two upstreams may differ in just what is hidden.
+	return declared.InForce(configured, set, strings.Contains(set.GetUpstream(), secreturl.Hidden))
+}
+
 // otherFlags has the fields whose flag is not spelled as they are. One without a flag has "".
 var otherFlags = map[protoreflect.Name]string{
 	"name": "", "former": "", "final_statuses": "final-status", "not_processed_statuses": "not-processed-status",
-	"audiences": "audience", "events": "event",
+	"former_headers": "", "audiences": "audience", "events": "event",
 }
 
 func flagOf(field protoreflect.FieldDescriptor) string {

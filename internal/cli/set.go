@@ -29,7 +29,8 @@ func newServiceSetCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 
 A list adds to what was set before, and to the nodes' configuration. Any other flag takes the place
 of their value. Give the --job flags together. Calls that are under way keep the old settings.
-A new upstream inherits no resolver and no declaration. --allow is for any external service.`,
+A new upstream inherits no resolver, no final status of a job and no declaration, and at another host
+it needs --credential-file. --allow is for any external service.`,
 		Example: `  rootfence service set llm --allow-headers OpenAI-Project --timeout 30m
   rootfence service set search --job-url '/tasks/{taskUid}' --job-field status --job-committed succeeded
   rootfence service set llm --replace     # back to the nodes' configuration`,
@@ -60,7 +61,7 @@ A new upstream inherits no resolver and no declaration. --allow is for any exter
 			return output.print(command, reply, func(w io.Writer) error {
 				say(w, "Set for %s: %s.", request.Service, control.SpellSettings(reply.Settings))
 				if settings.Upstream != "" && len(reply.Settings.GetFormer()) > 0 {
-					say(w, "An earlier upstream keeps its resolver and declarations. "+
+					say(w, "An earlier upstream keeps its resolver, its jobs' statuses and its declarations. "+
 						"`rootfence service declare %s` shows this one's.", request.Service)
 				}
 				if len(reply.Unconfirmed) > 0 {

@@ -42,6 +42,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.raiseVersion(request, replica.AnswerTo(request, reply))
 	case *pb.Founded:
 		r.founded(request, replica.AnswerTo(request, reply))
+	case *pb.FirstUpstream:
+		r.noteFirstUpstream(request, replica.AnswerTo(request, reply))
 	case *pb.Observation:
 		r.advanceObservation(request, replica.AnswerTo(request, reply))
 	case *pb.RecordEvent:

@@ -58,8 +58,11 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	}
 	after.Former = before.GetFormer()
 	declaredBefore := declared.Spell(service.Declarations)
-	if after.Upstream != before.GetUpstream() && d.clusterVersion() >= topology.FourthVersion {
-		changeUpstream(service, before, after, request)
+	if after.Upstream != before.GetUpstream() {
+		if err := d.clusterVersion().Require(topology.FourthVersion, "another upstream"); err != nil {
+			return nil, err
+		}
+		d.changeUpstream(service, before, after, request)
 	}
 	if proto.Size(after) == 0 {
 		after = nil
@@ -93,17 +96,26 @@ func (d *draft) setAllowed(service *apiv1.Service, after *apiv1.ProxySettings, r
 	return err
 }
 
-// changeUpstream leaves the resolver and the declarations with the old upstream, whose open permits still need them.
-// They say nothing about the new one: a resolver would call an attempt that it has never seen failed.
-func changeUpstream(service *apiv1.Service, before, after *apiv1.ProxySettings, request *apiv1.SetServiceRequest) {
-	after.Resolver = request.Settings.GetResolver()
+// changeUpstream leaves the resolver, the jobs' statuses and the declarations with the old upstream, whose open permits
+// still need them. They say nothing about the new one: a resolver would call an attempt that it has never seen failed.
+// An upstream that the service has had gets back what it had.
+func (d *draft) changeUpstream(
+	service *apiv1.Service, before, after *apiv1.ProxySettings, request *apiv1.SetServiceRequest,
+) {
+	given := request.Settings
+	after.Resolver = given.GetResolver()
+	if given.GetJobs() == nil && d.clusterVersion() >= topology.FifthVersion {
+		after.Jobs = declared.WithoutStatuses(after.Jobs)
+	}
 	after.Former = []*apiv1.ProxySettings{{
 		Upstream: before.GetUpstream(), Resolver: before.GetResolver(),
 		CredentialFile: before.GetCredentialFile(), Jobs: before.GetJobs(),
 	}}
 	for _, former := range before.GetFormer() {
 		if former.Upstream == after.Upstream && !request.Replace {
-			after.Resolver = cmp.Or(after.Resolver, former.Resolver)
+			after.Resolver = cmp.Or(given.GetResolver(), former.Resolver)
+			after.CredentialFile = cmp.Or(given.GetCredentialFile(), former.CredentialFile)
+			after.Jobs = cmp.Or(given.GetJobs(), former.Jobs)
 		} else if former.Upstream != after.Upstream && len(after.Former) < declared.MaxFormer {
 			after.Former = append(after.Former, former)
 		}

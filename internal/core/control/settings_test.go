@@ -109,3 +109,43 @@ func TestANewUpstreamInheritsNoResolverAndNoDeclaration(t *testing.T) {
 	}
 	check("", map[string]string{"": "nothing", first: "nothing", second: "nothing", second + "/v0": "nothing"})
 }
+
+func TestEachUpstreamKeepsItsOwnCredentialAndJobs(t *testing.T) {
+	const first, second = "https://first.example", "https://second.example"
+	set := func(state *pb.ControlState, settings *apiv1.ProxySettings) (*pb.ControlState, error) {
+		request := &apiv1.SetServiceRequest{Service: "crm", Settings: settings}
+		change := &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}}
+		next, _, err := Decide(state, by(operatorKey, change), time.Time{})
+		return next, err
+	}
+	state := withProxy(t, topology.FifthVersion)
+	jobs := &apiv1.Jobs{Url: "Location", Field: "state", Committed: []string{"done"}}
+	for _, step := range []struct {
+		given *apiv1.ProxySettings
+		want  string
+	}{
+		{
+			&apiv1.ProxySettings{Upstream: first, CredentialFile: "/a", Jobs: jobs},
+			"credential-file=/a job-url=Location job-field=state job-committed=done",
+		},
+		{
+			&apiv1.ProxySettings{Upstream: second, CredentialFile: "/b"},
+			"credential-file=/b job-url=Location job-field=state",
+		},
+		{
+			&apiv1.ProxySettings{Upstream: first},
+			"credential-file=/a job-url=Location job-field=state job-committed=done",
+		},
+	} {
+		var err error
+		state, err = set(state, step.given)
+		want := "upstream=" + step.given.Upstream + " " + step.want
+		if got := SpellSettings(FindSettings(state, "crm")); err != nil || got != want {
+			t.Fatalf("got %s, %v, want %s", got, err, want)
+		}
+	}
+	_, err := set(withProxy(t, topology.ThirdVersion), &apiv1.ProxySettings{Upstream: first})
+	if !errors.Is(err, reason.Invalid) {
+		t.Errorf("at version 3, where it would inherit everything, a new upstream got %v", err)
+	}
+}

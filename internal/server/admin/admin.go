@@ -65,6 +65,8 @@ type Config struct {
 	Problems func() []string
 	// CheckSettings returns why the node's proxy for a service could not use the settings. It may be nil.
 	CheckSettings func(service string, settings *apiv1.ProxySettings) error
+	// Proxy describes the node's proxy for a service, or returns nil. It may be nil.
+	Proxy func(service string) *pb.ConfiguredProxy
 	// Hear gives a service's handler a note from TellPeers, and returns its answer. It may be nil.
 	Hear func(service string, note []byte) []byte
 	// Archives says that the node has an archive. DiskDaysLeft may be nil, and may return nil.
@@ -101,7 +103,10 @@ func (s *Server) Run(ctx context.Context) {
 	pause.Every(ctx, upkeepInterval, func() {
 		if !s.config.Cache.Current() {
 			s.gossip()
-		} else if err := s.deliverEvents(ctx); err != nil && ctx.Err() == nil {
+			return
+		}
+		s.reportUpstreams(ctx)
+		if err := s.deliverEvents(ctx); err != nil && ctx.Err() == nil {
 			s.config.Log.Warn("an audit event is still waiting on this node's disk", "error", err)
 		}
 	})

@@ -101,7 +101,7 @@ func (s *Server) answer(asked *pb.Probe) *pb.Probe {
 		answer.Version--
 	}
 	if trial := asked.Trial; trial != nil {
-		answer.Refusal = s.refusalOf(trial.Service, trial.Settings)
+		answer.Refusal, answer.Proxy = s.refusalOf(trial.Service, trial.Settings), s.proxyOf(trial.Service)
 	}
 	if asked.Version < state.Version && s.config.Authority {
 		answer.State = state

@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -43,6 +44,15 @@ func (s *Server) SetService(ctx context.Context, request *apiv1.SetServiceReques
 
 // Declare implements apiv1.ClusterServer.
 func (s *Server) Declare(ctx context.Context, request *apiv1.DeclareRequest) (*apiv1.MapChange, error) {
+	if err := s.require(ctx, access.Operator); err != nil {
+		return nil, err
+	}
+	hasUpstream := control.FindSettings(s.config.Cache.State(), request.Service).GetUpstream() != ""
+	if declared.Any(request.Declarations) && !hasUpstream {
+		if err := s.checkNotEdited(request.Service, s.askProxies(ctx, request.Service, nil)); err != nil {
+			return nil, err
+		}
+	}
 	change, err := s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_Declare{Declare: request}}, nil)
 	// A node that has missed an addition relies on nothing that was withdrawn.
 	if err == nil && !request.Add {
@@ -54,18 +64,27 @@ func (s *Server) Declare(ctx context.Context, request *apiv1.DeclareRequest) (*a
 	return change, nil
 }
 
-// trySettings refuses a credential file that some node cannot use, before any request depends on it.
+// trySettings refuses what only the nodes can find wrong, such as a credential file, before any request depends on it.
 func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceRequest) error {
-	if request.Settings.GetCredentialFile() == "" && !request.Replace {
+	given, before := request.Settings, control.FindSettings(s.config.Cache.State(), request.Service)
+	decides := given.GetResolver() != "" || given.GetJobs() != nil
+	changesFile := given.GetCredentialFile() != "" || request.Replace
+	if !decides && !changesFile && given.GetUpstream() == "" {
 		return nil
 	}
-	trial := &pb.ServiceSettings{Service: request.Service, Settings: &apiv1.ProxySettings{}}
+	trial := &apiv1.ProxySettings{}
 	if !request.Replace {
-		trial.Settings.Upstream = control.FindSettings(s.config.Cache.State(), request.Service).GetUpstream()
+		trial.Upstream = before.GetUpstream()
 	}
-	proto.Merge(trial.Settings, request.Settings)
+	proto.Merge(trial, given)
+	answers := s.askProxies(ctx, request.Service, trial)
+	if err := s.checkNotEdited(request.Service, answers); err != nil && trial.Upstream == "" {
+		return err
+	}
+	if err := checkCredentialStays(before, request, answers); err != nil || !changesFile {
+		return err
+	}
 	var nodes []topology.NodeID
-	answers := s.askAll(ctx, &pb.Probe{Trial: trial})
 	for _, id := range slices.Sorted(maps.Keys(answers)) {
 		if answers[id].Refusal != "" {
 			nodes = append(nodes, id)

@@ -33,6 +33,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/front"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/server/providers"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/service"
@@ -48,6 +49,8 @@ type Services struct {
 	Resolvers map[string]guard.Resolver
 	// CheckSettings, if set, returns why a service's handler could not use the settings.
 	CheckSettings func(service string, settings *apiv1.ProxySettings) error
+	// Proxy, if set, describes a service's proxy, or returns nil.
+	Proxy func(service string) *pb.ConfiguredProxy
 	// Hear, if set, takes a note from a service's handler on another node, and returns the answer.
 	Hear func(service string, note []byte) []byte
 	// Connect, if set, is given the way to send such notes before any handler serves.
@@ -225,7 +228,7 @@ func (n *node) startFront(services Services) error {
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
-		CheckSettings: services.CheckSettings, Hear: services.Hear,
+		CheckSettings: services.CheckSettings, Proxy: services.Proxy, Hear: services.Hear,
 		Unfenced: func() map[string]uint64 { return n.front.Unfenced() },
 		Archives: c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
 	})

@@ -23,7 +23,7 @@ const (
 	// Moved comes before the place once the service has been given another upstream.
 	Moved = "~moved"
 
-	// Edited is the place of an upstream that has taken another's in a node's configuration. No declaration names it.
+	// Edited is the place that release 0.4.0 gave an upstream that was edited in node.json. No declaration names it.
 	Edited = "@0000000000000000"
 
 	placeMark, placeDigits = "@", 16

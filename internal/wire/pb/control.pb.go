@@ -37,9 +37,11 @@ type ControlState struct {
 	Providers        []*apiv1.Provider `protobuf:"bytes,122,rep,name=providers,proto3" json:"providers,omitempty"`
 	Observations     []*Observation    `protobuf:"bytes,123,rep,name=observations,proto3" json:"observations,omitempty"`
 	// They are not in the map, which agents may read.
-	Settings      []*ServiceSettings `protobuf:"bytes,150,rep,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings []*ServiceSettings `protobuf:"bytes,150,rep,name=settings,proto3" json:"settings,omitempty"`
+	// From version 5.
+	FirstUpstreams []*FirstUpstream `protobuf:"bytes,151,rep,name=first_upstreams,json=firstUpstreams,proto3" json:"first_upstreams,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -135,6 +137,138 @@ func (x *ControlState) GetSettings() []*ServiceSettings {
 	return nil
 }
 
+func (x *ControlState) GetFirstUpstreams() []*FirstUpstream {
+	if x != nil {
+		return x.FirstUpstreams
+	}
+	return nil
+}
+
+// The upstream that a proxy's nodes were first configured with. Until an operator sets another, the service's
+// declarations, resolver and jobs are about this one. As a request it is taken once for each service. Reply: Empty.
+type FirstUpstream struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The SHA-256 of its URL, in hex.
+	Digest        string `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstUpstream) Reset() {
+	*x = FirstUpstream{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstUpstream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstUpstream) ProtoMessage() {}
+
+func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstUpstream.ProtoReflect.Descriptor instead.
+func (*FirstUpstream) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FirstUpstream) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *FirstUpstream) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+// What a node's configuration says of one of its proxies.
+type ConfiguredProxy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First *FirstUpstream         `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	// Its upstream is not the first.
+	Edited            bool   `protobuf:"varint,2,opt,name=edited,proto3" json:"edited,omitempty"`
+	Host              string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	HasCredentialFile bool   `protobuf:"varint,4,opt,name=has_credential_file,json=hasCredentialFile,proto3" json:"has_credential_file,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ConfiguredProxy) Reset() {
+	*x = ConfiguredProxy{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfiguredProxy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfiguredProxy) ProtoMessage() {}
+
+func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfiguredProxy.ProtoReflect.Descriptor instead.
+func (*ConfiguredProxy) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConfiguredProxy) GetFirst() *FirstUpstream {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *ConfiguredProxy) GetEdited() bool {
+	if x != nil {
+		return x.Edited
+	}
+	return false
+}
+
+func (x *ConfiguredProxy) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ConfiguredProxy) GetHasCredentialFile() bool {
+	if x != nil {
+		return x.HasCredentialFile
+	}
+	return false
+}
+
 type ServiceSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -145,7 +279,7 @@ type ServiceSettings struct {
 
 func (x *ServiceSettings) Reset() {
 	*x = ServiceSettings{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +291,7 @@ func (x *ServiceSettings) String() string {
 func (*ServiceSettings) ProtoMessage() {}
 
 func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +304,7 @@ func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSettings.ProtoReflect.Descriptor instead.
 func (*ServiceSettings) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServiceSettings) GetService() string {
@@ -198,7 +332,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +344,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +357,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredKey) GetKey() *apiv1.Key {
@@ -252,7 +386,7 @@ type WatchControl struct {
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +398,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +411,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchControl) GetVersion() uint64 {
@@ -327,7 +461,7 @@ type ChangeControl struct {
 
 func (x *ChangeControl) Reset() {
 	*x = ChangeControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +473,7 @@ func (x *ChangeControl) String() string {
 func (*ChangeControl) ProtoMessage() {}
 
 func (x *ChangeControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +486,7 @@ func (x *ChangeControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControl.ProtoReflect.Descriptor instead.
 func (*ChangeControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeControl) GetSecret() string {
@@ -646,7 +780,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +792,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +805,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -698,7 +832,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +844,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +857,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -745,7 +879,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +891,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +904,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -800,7 +934,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +946,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +959,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -869,14 +1003,16 @@ type Probe struct {
 	Trial   *ServiceSettings `protobuf:"bytes,5,opt,name=trial,proto3" json:"trial,omitempty"`
 	Refusal string           `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// From a service's handler to that on another node, and in the answer back.
-	Note          *ServiceNote `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
+	Note *ServiceNote `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
+	// In the answer to a trial: the node's proxy for that service, if it has one.
+	Proxy         *ConfiguredProxy `protobuf:"bytes,150,opt,name=proxy,proto3" json:"proxy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1024,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1037,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -953,6 +1089,13 @@ func (x *Probe) GetNote() *ServiceNote {
 	return nil
 }
 
+func (x *Probe) GetProxy() *ConfiguredProxy {
+	if x != nil {
+		return x.Proxy
+	}
+	return nil
+}
+
 type ServiceNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -963,7 +1106,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1118,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1131,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -1018,7 +1161,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1173,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1186,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -1071,7 +1214,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xc5\x03\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\x95\x04\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -1081,7 +1224,16 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\x124\n" +
 	"\tproviders\x18z \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12F\n" +
 	"\fobservations\x18{ \x03(\v2\".rootfence.internal.v1.ObservationR\fobservations\x12C\n" +
-	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\"d\n" +
+	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\x12N\n" +
+	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\"A\n" +
+	"\rFirstUpstream\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"\xa9\x01\n" +
+	"\x0fConfiguredProxy\x12:\n" +
+	"\x05first\x18\x01 \x01(\v2$.rootfence.internal.v1.FirstUpstreamR\x05first\x12\x16\n" +
+	"\x06edited\x18\x02 \x01(\bR\x06edited\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12.\n" +
+	"\x13has_credential_file\x18\x04 \x01(\bR\x11hasCredentialFile\"d\n" +
 	"\x0fServiceSettings\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\"D\n" +
@@ -1133,7 +1285,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\x05state\x18\x02 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x12.\n" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
-	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xb4\x02\n" +
+	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xf3\x02\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
@@ -1141,7 +1293,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\x12<\n" +
 	"\x05trial\x18\x05 \x01(\v2&.rootfence.internal.v1.ServiceSettingsR\x05trial\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x126\n" +
-	"\x04note\x18\a \x01(\v2\".rootfence.internal.v1.ServiceNoteR\x04note\";\n" +
+	"\x04note\x18\a \x01(\v2\".rootfence.internal.v1.ServiceNoteR\x04note\x12=\n" +
+	"\x05proxy\x18\x96\x01 \x01(\v2&.rootfence.internal.v1.ConfiguredProxyR\x05proxy\";\n" +
 	"\vServiceNote\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\"\xc2\x01\n" +
@@ -1165,85 +1318,90 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
-	(*ServiceSettings)(nil),             // 1: rootfence.internal.v1.ServiceSettings
-	(*StoredKey)(nil),                   // 2: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 3: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 4: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 5: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                     // 6: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 7: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 8: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 9: rootfence.internal.v1.Probe
-	(*ServiceNote)(nil),                 // 10: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 11: rootfence.internal.v1.AuditCursor
-	nil,                                 // 12: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 13: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),               // 14: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 15: rootfence.v1.Provider
-	(*Observation)(nil),                 // 16: rootfence.internal.v1.Observation
-	(*apiv1.ProxySettings)(nil),         // 17: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 18: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 19: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 20: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 21: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 22: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 23: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 24: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 25: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 26: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 27: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 28: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 29: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 30: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 31: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 32: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 33: rootfence.v1.ObserveRequest
-	(*apiv1.SetServiceRequest)(nil),     // 34: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 35: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 36: rootfence.v1.NodeStatus
+	(*FirstUpstream)(nil),               // 1: rootfence.internal.v1.FirstUpstream
+	(*ConfiguredProxy)(nil),             // 2: rootfence.internal.v1.ConfiguredProxy
+	(*ServiceSettings)(nil),             // 3: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 4: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 5: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 6: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 7: rootfence.internal.v1.RaiseVersion
+	(*Founded)(nil),                     // 8: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 9: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 10: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 11: rootfence.internal.v1.Probe
+	(*ServiceNote)(nil),                 // 12: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 13: rootfence.internal.v1.AuditCursor
+	nil,                                 // 14: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 15: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),               // 16: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 17: rootfence.v1.Provider
+	(*Observation)(nil),                 // 18: rootfence.internal.v1.Observation
+	(*apiv1.ProxySettings)(nil),         // 19: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 20: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 21: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 22: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 23: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 24: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 25: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 26: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 27: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 28: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 29: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 30: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 31: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 32: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 33: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 34: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 35: rootfence.v1.ObserveRequest
+	(*apiv1.SetServiceRequest)(nil),     // 36: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 37: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 38: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	13, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	2,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	14, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	15, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	16, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	1,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
-	17, // 6: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	18, // 7: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	19, // 8: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	20, // 9: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	21, // 10: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	22, // 11: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	23, // 12: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	24, // 13: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	25, // 14: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	2,  // 15: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	26, // 16: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	27, // 17: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	28, // 18: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	29, // 19: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	30, // 20: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	31, // 21: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	32, // 22: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	33, // 23: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	34, // 24: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	35, // 25: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 26: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	35, // 27: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 28: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	36, // 29: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	1,  // 30: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	10, // 31: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	12, // 32: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	4,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	16, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	17, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	18, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	3,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	1,  // 6: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
+	1,  // 7: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	19, // 8: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	20, // 9: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	21, // 10: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	22, // 11: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	23, // 12: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	24, // 13: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	25, // 14: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	26, // 15: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	27, // 16: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	4,  // 17: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	28, // 18: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	29, // 19: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	30, // 20: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	31, // 21: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	32, // 22: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	33, // 23: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	34, // 24: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	35, // 25: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	36, // 26: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	37, // 27: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 28: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	37, // 29: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 30: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	38, // 31: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	3,  // 32: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	12, // 33: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	2,  // 34: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	14, // 35: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1252,7 +1410,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_observe_proto_init()
-	file_rootfence_internal_v1_control_proto_msgTypes[4].OneofWrappers = []any{
+	file_rootfence_internal_v1_control_proto_msgTypes[6].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
 		(*ChangeControl_ReplaceNode)(nil),
@@ -1277,7 +1435,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,168 @@
+package httpguard
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
+)
+
+const (
+	// rebuildAfter is how soon settings that could not be used are tried again.
+	rebuildAfter = time.Second
+	// maxCredentials is how many credentials a proxy remembers, for the open permits of their time.
+	maxCredentials = 16
+)
+
+// liveRules follows the settings and the credential. While it cannot use the settings it refuses,
+// so that no replica serves by older ones.
+type liveRules struct {
+	config     Config
+	keeper     *outbound.Keeper
+	complaints rate.Sometimes
+	last       atomic.Pointer[build]
+	former     formerRules
+
+	building sync.Mutex
+	// credentials has the ones that have been in force, newest first. It needs building.
+	credentials []usedCredential
+}
+
+type usedCredential struct {
+	identity string
+	secrets  *outbound.Secrets
+}
+
+// build is what came of some settings. Its rules are nil if they could not be used.
+type build struct {
+	settings *apiv1.ProxySettings
+	edited   bool
+	rules    *rules
+	at       time.Time
+}
+
+func newLiveRules(config Config) *liveRules {
+	l := &liveRules{
+		config: config, keeper: outbound.NewKeeper(config.Log.With("service", config.Service), config.Peers),
+		complaints: rate.Sometimes{Interval: time.Minute},
+	}
+	l.last.Store(&build{})
+	return l
+}
+
+// start builds the rules of the configuration alone.
+func (l *liveRules) start() error {
+	first, err := l.newRules(nil, false)
+	l.last.Store(&build{rules: first})
+	if err == nil || l.config.Settings == nil {
+		return err
+	}
+	// The settings, which are not known yet, may have replaced the credential file. The rest must be right.
+	if _, err := newRules(l.config, origin{secrets: &outbound.Secrets{}}); err != nil {
+		return err
+	}
+	l.config.Log.Warn("the proxy refuses every request, unless its settings name another credential file",
+		"service", l.config.Service, "err", err)
+	return nil
+}
+
+// newRules reads the credential file that the settings name. Its caller is the only one that builds.
+func (l *liveRules) newRules(settings *apiv1.ProxySettings, edited bool) (*rules, error) {
+	config, _ := l.config.with(settings, edited)
+	secrets, err := l.keeper.Use(config.CredentialFile)
+	if err != nil {
+		return nil, fmt.Errorf("the upstream: %w", err)
+	}
+	r, err := newRules(l.config, origin{settings, edited, secrets})
+	if err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(l.credentials, func(c usedCredential) bool { return c.identity == r.identity })
+	l.credentials = slices.Insert(others[:min(len(others), maxCredentials-1)], 0, usedCredential{r.identity, secrets})
+	return r, nil
+}
+
+// current returns the rules for the present settings and credential.
+func (l *liveRules) current() (*rules, error) {
+	r, err := l.bySettings()
+	if err != nil || r.secrets == l.keeper.Current() {
+		return r, err
+	}
+	l.building.Lock()
+	defer l.building.Unlock()
+	next := *l.last.Load()
+	if next.rules != nil && next.rules.secrets == r.secrets {
+		renewed, err := l.newRules(next.settings, next.edited)
+		if err != nil {
+			l.complaints.Do(func() {
+				l.config.Log.Error("the changed credential cannot be used, so the last stays in force",
+					"service", l.config.Service, "err", err)
+			})
+			return next.rules, nil
+		}
+		next.rules = renewed
+		l.last.Store(&next)
+	}
+	if next.rules == nil {
+		return nil, errUnusable
+	}
+	return next.rules, nil
+}
+
+func (l *liveRules) bySettings() (*rules, error) {
+	last := l.last.Load()
+	if last.rules != nil && last.settings == l.settings() && last.edited == l.config.Edited() {
+		return last.rules, nil
+	}
+	l.building.Lock()
+	defer l.building.Unlock()
+	next, settings, edited := *l.last.Load(), l.settings(), l.config.Edited()
+	changed := !proto.Equal(next.settings, settings) || next.edited != edited
+	if changed || next.rules == nil && time.Since(next.at) >= rebuildAfter {
+		var err error
+		if next.rules, err = l.newRules(settings, edited); err != nil && changed {
+			l.config.Log.Error("the proxy refuses every request until it can use its settings",
+				"service", l.config.Service, "err", err)
+		}
+		next.at = time.Now()
+	}
+	next.settings, next.edited = settings, edited
+	l.last.Store(&next)
+	if next.rules == nil {
+		return nil, errUnusable
+	}
+	return next.rules, nil
+}
+
+func (l *liveRules) settings() *apiv1.ProxySettings {
+	if l.config.Settings == nil {
+		return nil
+	}
+	return l.config.Settings()
+}
+
+// withEarlierCredential returns some rules as they are with a credential that this process has used, or nil.
+func (l *liveRules) withEarlierCredential(r *rules, identity string) *rules {
+	l.building.Lock()
+	defer l.building.Unlock()
+	if made, ok := r.byIdentity.Load(identity); ok {
+		return made.(*rules)
+	}
+	at := slices.IndexFunc(l.credentials, func(c usedCredential) bool { return c.identity == identity })
+	if at < 0 {
+		return nil
+	}
+	made, err := newRules(l.config, origin{r.settings, r.edited, l.credentials[at].secrets})
+	if err != nil {
+		return nil
+	}
+	r.byIdentity.Store(identity, made)
+	return made
+}

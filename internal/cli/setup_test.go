@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+func TestARestorePrintsAResolverOnlyForItsOwnUpstream(t *testing.T) {
+	const resolver = "https://old.test/resolve"
+	for _, c := range []struct {
+		configured, set string
+		isPrinted       bool
+	}{
+		{"https://old.test", "", true},
+		{"https://old.test", "https://old.test", true},
+		{"https://old.test", "https://new.test", false},
+		{"https://old.test/HIDDEN", "https://old.test/HIDDEN", false},
+	} {
+		commands := setupCommands(&pb.RestorePoint{
+			Map: &apiv1.ClusterMap{Services: []*apiv1.Service{{Name: "bank"}}},
+			Services: []*pb.ServiceSetup{{
+				Service: "bank", Handler: local.HandlerHTTP,
+				Settings: &apiv1.ProxySettings{Upstream: c.configured, Resolver: resolver},
+			}},
+			Changes: []*pb.ServiceSetup{{Service: "bank", Settings: &apiv1.ProxySettings{Upstream: c.set}}},
+		})
+		if slices.Contains(commands[0], resolver) != c.isPrinted {
+			t.Errorf("%+v prints %s", c, strings.Join(commands[0], " "))
+		}
+	}
+}

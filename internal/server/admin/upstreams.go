@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"context"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// What an operator says of a proxy is about one upstream. Only the proxy's nodes know the one in their configuration.
+
+// proxyOf returns nil unless this node has a proxy for the service.
+func (s *Server) proxyOf(service string) *pb.ConfiguredProxy {
+	if s.config.Proxy == nil {
+		return nil
+	}
+	return s.config.Proxy(service)
+}
+
+// reportUpstreams tells the control group of each first upstream that it lacks. A failure is tried again later.
+func (s *Server) reportUpstreams(ctx context.Context) {
+	for _, service := range s.config.Services {
+		first := s.proxyOf(service).GetFirst()
+		if first.GetDigest() == "" || s.config.Cache.Map().ClusterVersion() < topology.FifthVersion ||
+			control.FindFirstUpstream(s.config.Cache.State(), service) != "" {
+			continue
+		}
+		if _, err := control.Ask(ctx, s.config.Host, topology.Control, first, urgent(callTimeout)); err != nil {
+			s.config.Log.Debug("the control group has not noted an upstream yet", "service", service, "error", err)
+		}
+	}
+}
+
+// askProxies has every node try some settings, and describe its proxy.
+func (s *Server) askProxies(
+	ctx context.Context, service string, trial *apiv1.ProxySettings,
+) map[topology.NodeID]*pb.Probe {
+	return s.askAll(ctx, &pb.Probe{Trial: &pb.ServiceSettings{Service: service, Settings: trial}})
+}
+
+// checkNotEdited is for a statement about a service that has no upstream set. It would be taken for one about the first
+// upstream, and decide that one's open permits, while the operator means the one that the nodes now have.
+func (s *Server) checkNotEdited(service string, answers map[topology.NodeID]*pb.Probe) error {
+	for id, answer := range answers {
+		if answer.GetProxy().GetEdited() {
+			return reason.Invalid.Errorf("nothing was changed, since the upstream of %s was edited in the node.json "+
+				"of %s; first say which one is meant, with `rootfence service set %[1]s --upstream URL`",
+				service, s.config.Cache.Map().NodeName(id))
+		}
+	}
+	return nil
+}
+
+// checkCredentialStays refuses to send one host's credential to another, unless the operator names it again.
+func checkCredentialStays(
+	before *apiv1.ProxySettings, request *apiv1.SetServiceRequest, answers map[topology.NodeID]*pb.Probe,
+) error {
+	to := request.Settings.GetUpstream()
+	goesBack := slices.ContainsFunc(before.GetFormer(), func(f *apiv1.ProxySettings) bool { return f.Upstream == to })
+	if to == "" || request.Settings.GetCredentialFile() != "" || goesBack && !request.Replace {
+		return nil
+	}
+	if request.Replace {
+		before = nil
+	}
+	for _, answer := range answers {
+		from := answer.GetProxy().GetHost()
+		if from == "" || before.GetCredentialFile() == "" && !answer.Proxy.HasCredentialFile {
+			continue
+		}
+		if before.GetUpstream() != "" {
+			from = hostOf(before.Upstream)
+		}
+		if !strings.EqualFold(from, hostOf(to)) {
+			return reason.Invalid.Errorf("nothing was set, since %s would get the credential of %s; "+
+				"add --credential-file, which may name the same file", hostOf(to), from)
+		}
+	}
+	return nil
+}
+
+func hostOf(address string) string {
+	if u, err := url.Parse(address); err == nil {
+		return u.Hostname()
+	}
+	return ""
+}
