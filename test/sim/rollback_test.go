@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
@@ -52,26 +54,56 @@ func TestControlRollbackScripts(t *testing.T) {
 		p.archive.after, p.control = 100*ms, []uint64{5}
 		return p
 	}
-	runScriptsOn(t, apart, []script{{"only the control group is rolled back", three, controlIsRolledBack}})
+	runScriptsOn(t, apart, []script{
+		{"only the control group is rolled back", three, controlIsRolledBack},
+		{"an old disk revokes a key in place of a lost revoke", three, revokeFollowsALostChange(revokeKey("leaked"))},
+		{"an old disk revokes a key in place of a lost key", three,
+			revokeFollowsALostChange(createKey(operatorKey, "new"))},
+	})
+}
+
+func createKey(secret, name string) *pb.ChangeControl {
+	hash := access.Hash(name)
+	key := &pb.StoredKey{Key: &apiv1.Key{Name: name, Roles: []string{string(access.Operator)}}, Hash: hash[:]}
+	return &pb.ChangeControl{Secret: secret, Change: &pb.ChangeControl_CreateKey{CreateKey: key}}
+}
+
+func revokeKey(name string) *pb.ChangeControl {
+	return &pb.ChangeControl{
+		Secret: operatorKey, Change: &pb.ChangeControl_RevokeKey{RevokeKey: &apiv1.RevokeKeyRequest{Name: name}},
+	}
+}
+
+// The revoke gives the old disk the version that the lost change had.
+func revokeFollowsALostChange(lost *pb.ChangeControl) func(*world) {
+	return func(w *world) {
+		insist(w, topology.Control, createKey(operatorKey, "leaked"))
+		insist(w, topology.Control, createKey(operatorKey, "other"))
+		w.sleep(time.Second)
+		old := w.restartAll(nodes(5), nil)
+		insist(w, topology.Control, proto.CloneOf(lost))
+		w.sleep(3 * time.Second)
+		w.storeIsDown(true)
+		w.onOldDisks(nodes(5), old, func() {
+			insist(w, topology.Control, revokeKey("other"))
+			w.storeIsDown(false)
+			if w.sleep(3 * time.Second); !w.refusals[5] {
+				history.Violate(history.P1, "the control group serves from a disk that lacks a change")
+			}
+		})
+	}
 }
 
 // The holder of the revoked key tries to make itself another, while the store is down.
 func controlIsRolledBack(w *world) {
-	create := func(secret, name string) *pb.ChangeControl {
-		hash := access.Hash(name)
-		key := &pb.StoredKey{Key: &apiv1.Key{Name: name, Roles: []string{string(access.Operator)}}, Hash: hash[:]}
-		return &pb.ChangeControl{Secret: secret, Change: &pb.ChangeControl_CreateKey{CreateKey: key}}
-	}
-	insist(w, topology.Control, create(operatorKey, "leaked"))
+	insist(w, topology.Control, createKey(operatorKey, "leaked"))
 	old := w.restartAll(nodes(5), nil)
-	insist(w, topology.Control, &pb.ChangeControl{
-		Secret: operatorKey, Change: &pb.ChangeControl_RevokeKey{RevokeKey: &apiv1.RevokeKeyRequest{Name: "leaked"}},
-	})
+	insist(w, topology.Control, revokeKey("leaked"))
 	w.sleep(3 * time.Second)
 	w.storeIsDown(true)
 	w.onOldDisks(nodes(5), old, func() {
 		for range 5 {
-			if _, err := call(w, topology.Control, create("leaked", "another")); err == nil {
+			if _, err := call(w, topology.Control, createKey("leaked", "another")); err == nil {
 				history.Violate(history.P1, "a revoked key has made another")
 			}
 			w.sleep(time.Second)

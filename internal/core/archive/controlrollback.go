@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -50,7 +51,7 @@ func (m *pointMaker) releaseChanges(now replica.Instant) replica.Instant {
 func (m *pointMaker) ruleOutRollback(newest *Point, then func()) {
 	options := replica.CallOptions{Timeout: positionTimeout}
 	replica.Call(m.leader, topology.Control, &pb.WatchControl{}, options, func(state *pb.ControlState, err error) {
-		if err == nil && newest != nil && newest.ControlVersion > state.Version {
+		if err == nil && newest != nil && lacksChanges(state, newest.RestorePoint) {
 			err = fmt.Errorf("restore point %d has changes that the control group's replicas lack, so their disks "+
 				"were rolled back and revoked API keys would work again; %s", newest.Number, rollbackAdvice)
 			m.config.Stop(err)
@@ -62,4 +63,33 @@ func (m *pointMaker) ruleOutRollback(newest *Point, then func()) {
 		m.leader.ClearSuspicion()
 		then()
 	})
+}
+
+// lacksChanges leaves the revokes of keys out of both versions, and compares them by name. A suspect group makes
+// those, and each would otherwise raise its version past one change that it has lost.
+func lacksChanges(state *pb.ControlState, point *pb.RestorePoint) bool {
+	if !namesRevokedKeys(point) {
+		return point.ControlVersion > state.Version
+	}
+	revoked := revokedKeys(state)
+	return point.ControlVersion+uint64(len(revoked)) > state.Version+uint64(len(point.RevokedKeys)) ||
+		slices.ContainsFunc(point.RevokedKeys, func(name string) bool {
+			_, found := slices.BinarySearch(revoked, name)
+			return !found
+		})
+}
+
+func namesRevokedKeys(point *pb.RestorePoint) bool {
+	return topology.Version(point.Map.GetClusterVersion()) >= topology.FifthVersion
+}
+
+// revokedKeys returns the names, sorted.
+func revokedKeys(state *pb.ControlState) (names []string) {
+	for _, stored := range state.Keys {
+		if stored.Key.RevokedBy != "" {
+			names = append(names, stored.Key.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }

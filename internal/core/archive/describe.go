@@ -13,6 +13,9 @@ import (
 // describeCluster returns a restore point's share of the control state, without the secrets of its URLs.
 func describeCluster(state *pb.ControlState) *pb.RestorePoint {
 	p := &pb.RestorePoint{Map: proto.CloneOf(state.Map), ControlVersion: state.Version}
+	if namesRevokedKeys(p) {
+		p.RevokedKeys = revokedKeys(state)
+	}
 	for _, s := range p.Map.Services {
 		if d := s.Declarations; d != nil {
 			d.Upstream, d.Former = "", nil

@@ -105,8 +105,10 @@ type RestorePoint struct {
 	Providers []*apiv1.Provider `protobuf:"bytes,10,rep,name=providers,proto3" json:"providers,omitempty"`
 	// ControlState.version. A control group that has a lower one was rolled back.
 	ControlVersion uint64 `protobuf:"varint,11,opt,name=control_version,json=controlVersion,proto3" json:"control_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 5: the names of the API keys that are revoked.
+	RevokedKeys   []string `protobuf:"bytes,40,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePoint) Reset() {
@@ -214,6 +216,13 @@ func (x *RestorePoint) GetControlVersion() uint64 {
 		return x.ControlVersion
 	}
 	return 0
+}
+
+func (x *RestorePoint) GetRevokedKeys() []string {
+	if x != nil {
+		return x.RevokedKeys
+	}
+	return nil
 }
 
 // A new key of the authority, signed by the one before it.
@@ -664,7 +673,7 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\vSignedPoint\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9a\x04\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xbd\x04\n" +
 	"\fRestorePoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12*\n" +
@@ -678,7 +687,8 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\bwebhooks\x18\t \x03(\v2\x15.rootfence.v1.WebhookR\bwebhooks\x124\n" +
 	"\tproviders\x18\n" +
 	" \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12'\n" +
-	"\x0fcontrol_version\x18\v \x01(\x04R\x0econtrolVersion\"|\n" +
+	"\x0fcontrol_version\x18\v \x01(\x04R\x0econtrolVersion\x12!\n" +
+	"\frevoked_keys\x18( \x03(\tR\vrevokedKeys\"|\n" +
 	"\tKeyChange\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +

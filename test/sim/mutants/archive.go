@@ -43,7 +43,10 @@ var archiveMutants = []mutant{
 	{"CLEARED_SEALS_AT_ONCE", []edit{{archive + "rollback.go", "w.sealedAt = w.host.Leader.Now()", ""}}},
 	{"IDLE_SEALS", []edit{{archive + "rollback.go", "w.host.Stream.touched || w.allAreCleared()", "true"}}},
 	{"IDLE_SWEEPS", []edit{{archive + "sweep.go", "case w.census.restarted &&", "case false &&"}}},
-	{"NO_CONTROL_CHECK", []edit{{archive + "controlrollback.go", "newest.ControlVersion > state.Version", "false"}}},
+	{"NO_CONTROL_CHECK", []edit{
+		{archive + "controlrollback.go", "lacksChanges(state, newest.RestorePoint)", "false"},
+	}},
+	{"REVOKE_HIDES_ROLLBACK", []edit{{archive + "controlrollback.go", "if !namesRevokedKeys(point) {", "if true {"}}},
 	{"SUSPECT_CHANGES", []edit{{archive + "pointmaker.go", "needsCurrentKeys(request)", "false"}}},
 	{"CHANGED_IS_IDLE", []edit{{archive + "rollback.go", "w.host.Stream.touched || ", ""}}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
