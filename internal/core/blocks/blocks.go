@@ -128,9 +128,10 @@ func (b *Blocks) Check(root string, labels map[string]string, version topology.V
 	}
 	for _, l := range sortedLabels(labels) {
 		for _, block := range b.standing[l.canonical()] {
-			spelledOtherwise := func(l label) bool { return labels[l.name] != l.value }
-			if selector.Matches(labels, block.Labels) && (version >= topology.FourthVersion ||
-				!slices.ContainsFunc(sortedLabels(block.Labels), spelledOtherwise)) {
+			differs := func(l label) bool {
+				return selector.CanonicalAt(version, labels[l.name]) != selector.CanonicalAt(version, l.value)
+			}
+			if selector.Matches(labels, block.Labels) && !slices.ContainsFunc(sortedLabels(block.Labels), differs) {
 				return reason.Forbidden.Errorf(
 					"root %q has the labels %s, which are blocked since %s; an operator can lift that with Unblock",
 					root, selector.Spell(block.Labels), revocation.Time(block.TimeMs))

@@ -7,6 +7,17 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
+// An entry of version 4 must replay as it first applied, when the two forms of an accent were two values.
+func TestABlockTakesBothFormsOfAnAccentSinceVersion5(t *testing.T) {
+	b := &Blocks{standing: map[label][]*pb.BlockRecord{}}
+	b.index(&pb.BlockRecord{Labels: map[string]string{"user": "zoe\u0301"}, Stands: true})
+	labels := map[string]string{"user": "zo\u00e9"}
+	fourth, fifth := b.Check("r", labels, topology.FourthVersion), b.Check("r", labels, topology.FifthVersion)
+	if fourth != nil || fifth == nil {
+		t.Errorf("version 4 says %v, and version 5 %v", fourth, fifth)
+	}
+}
+
 // An entry of version 3 must replay as it first applied, when a block took only its own spelling.
 func TestABlockTakesOtherSpellingsSinceVersion4(t *testing.T) {
 	b := &Blocks{standing: map[label][]*pb.BlockRecord{}}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -59,11 +60,11 @@ func termsOf(labels map[string]string, issuers ...string) (terms []string) {
 	return terms
 }
 
-// canonicalLabels are what a root is filed under since version 4. Before, it was filed under them as they are spelled.
-func canonicalLabels(labels map[string]string) map[string]string {
+// canonicalLabels are what a version files a root under. Before version 4, that is the labels as they are spelled.
+func canonicalLabels(labels map[string]string, version topology.Version) map[string]string {
 	canonical := make(map[string]string, len(labels))
 	for name, value := range labels {
-		canonical[name] = selector.Canonical(value)
+		canonical[name] = selector.CanonicalAt(version, value)
 	}
 	return canonical
 }
@@ -79,11 +80,7 @@ func termsOfRecord(record *pb.RootRecord, version topology.Version) []string {
 	if version < topology.ThirdVersion {
 		return nil
 	}
-	labels := record.Labels
-	if version >= topology.FourthVersion {
-		labels = canonicalLabels(labels)
-	}
-	return termsOf(labels, append([]string{record.Issuer}, record.OtherIssuers...)...)
+	return termsOf(canonicalLabels(record.Labels, version), append([]string{record.Issuer}, record.OtherIssuers...)...)
 }
 
 // Lacks reports that File would add a term.
@@ -148,7 +145,7 @@ func (h Index) FinalRoots(
 ) func() []string {
 	var jobs []func() []string
 	spelled := termsOf(filter.GetLabels(), filter.GetIssuer())
-	for i, term := range termsOf(canonicalLabels(filter.GetLabels()), filter.GetIssuer()) {
+	for i, term := range termsOf(canonicalLabels(filter.GetLabels(), topology.HighestVersion), filter.GetIssuer()) {
 		job := h.Terms.Keys(term, after, limit)
 		if newer := job; spelled[i] != term {
 			older := h.Terms.Keys(spelled[i], after, limit)
@@ -159,10 +156,12 @@ func (h Index) FinalRoots(
 		}
 		jobs = append(jobs, job)
 	}
-	// Until Refile is done, a root may be filed only under another spelling of an address.
-	isAddress := func(value string) bool { return strings.Contains(value, "@") }
+	// Until Refile is done, a root may be filed only under another spelling of an address or of an accent.
+	hasSpellings := func(value string) bool {
+		return strings.ContainsFunc(value, func(r rune) bool { return r == '@' || r > unicode.MaxASCII })
+	}
 	unsure := version >= topology.FifthVersion && !h.Refiled().Done &&
-		slices.ContainsFunc(slices.Collect(maps.Values(filter.GetLabels())), isAddress)
+		slices.ContainsFunc(slices.Collect(maps.Values(filter.GetLabels())), hasSpellings)
 	if len(jobs) == 0 || !h.Complete() || unsure {
 		return nil
 	}

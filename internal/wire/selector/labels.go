@@ -8,6 +8,10 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 var (
@@ -100,13 +104,22 @@ func Spell(labels map[string]string) string {
 	return strings.Join(pairs, ",")
 }
 
-// Canonical is the same for two values that match. Blanks at the ends never count, nor does the case of an address.
-// Shards apply blocks and file roots by it, so a change needs a new version.
-func Canonical(value string) string {
-	if value = Trim(value); strings.Contains(value, "@") {
-		return strings.ToLower(value)
+// Canonical is the same for two values that match. Blanks at the ends never count, nor does the case of an address,
+// nor how Unicode spells an accent. Shards apply blocks and file roots by it, so a change needs a new version.
+func Canonical(value string) string { return CanonicalAt(topology.HighestVersion, value) }
+
+// CanonicalAt is Canonical by the rules of a version.
+func CanonicalAt(version topology.Version, value string) string {
+	if version < topology.FourthVersion {
+		return value
 	}
-	return value
+	if value = Trim(value); strings.Contains(value, "@") {
+		value = strings.ToLower(value)
+	}
+	if version < topology.FifthVersion {
+		return value
+	}
+	return norm.NFC.String(value)
 }
 
 // Matches reports whether labels has every one of the wanted.
@@ -151,7 +164,7 @@ func containsInOrder(text string, pieces []string) (found bool) {
 
 // words returns the parts of a text in small letters, with a space before and after each.
 func words(text string) string {
-	parts := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool {
+	parts := strings.FieldsFunc(norm.NFC.String(strings.ToLower(text)), func(r rune) bool {
 		return unicode.IsSpace(r) || strings.ContainsRune(quoteMarks+",:;|&=<>[]{}()", r)
 	})
 	return " " + strings.Join(append(parts, ""), " ")
