@@ -1719,7 +1719,9 @@ type ListAcceptancesResponse struct {
 	// For an epoch from before a restore: which of its rows did not reach the archive, in words.
 	MissingRows []string `protobuf:"bytes,200,rep,name=missing_rows,json=missingRows,proto3" json:"missing_rows,omitempty"`
 	// For an epoch that a restore ended: rows from after this time may be missing too. RFC 3339.
-	KnownUntil    string `protobuf:"bytes,201,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
+	KnownUntil string `protobuf:"bytes,201,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
+	// The attempt ids of this page's rows that say "unknown", and that a person has amended since.
+	Amended       []string `protobuf:"bytes,260,rep,name=amended,proto3" json:"amended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1780,6 +1782,13 @@ func (x *ListAcceptancesResponse) GetKnownUntil() string {
 		return x.KnownUntil
 	}
 	return ""
+}
+
+func (x *ListAcceptancesResponse) GetAmended() []string {
+	if x != nil {
+		return x.Amended
+	}
+	return nil
 }
 
 type Root struct {
@@ -2341,13 +2350,14 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xc0\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xdb\x01\n" +
 	"\x17ListAcceptancesResponse\x127\n" +
 	"\vacceptances\x18\x01 \x03(\v2\x15.rootfence.v1.ReceiptR\vacceptances\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\"\n" +
 	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\x12 \n" +
 	"\vknown_until\x18\xc9\x01 \x01(\tR\n" +
-	"knownUntil\"\x88\x03\n" +
+	"knownUntil\x12\x19\n" +
+	"\aamended\x18\x84\x02 \x03(\tR\aamended\"\x88\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +

@@ -486,6 +486,17 @@ func (m *ListAcceptancesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Amended) > 0 {
+		for iNdEx := len(m.Amended) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Amended[iNdEx])
+			copy(dAtA[i:], m.Amended[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Amended[iNdEx])))
+			i--
+			dAtA[i] = 0x10
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.KnownUntil) > 0 {
 		i -= len(m.KnownUntil)
 		copy(dAtA[i:], m.KnownUntil)
@@ -725,6 +736,12 @@ func (m *ListAcceptancesResponse) SizeVT() (n int) {
 	l = len(m.KnownUntil)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Amended) > 0 {
+		for _, s := range m.Amended {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2010,6 +2027,42 @@ func (m *ListAcceptancesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.KnownUntil = stringValue
+			iNdEx = postIndex
+		case 260:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Amended", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Amended = append(m.Amended, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

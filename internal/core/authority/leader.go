@@ -175,7 +175,7 @@ func servedWhileSuspect(request proto.Message) bool {
 	switch request.(type) {
 	case *pb.Cut, *pb.Finish, *pb.CheckRoots, *pb.Pin, *pb.SelectRoots, *pb.SelectSubject, *pb.FindSignal,
 		*pb.SetBlock, *pb.BlockRecord, *pb.ListBlocks, *pb.Await, *pb.AwaitFinal, *pb.ListRoots, *pb.Inspect,
-		*pb.ListCuts, *pb.ListAudit, *pb.GetGauges, *pb.RenewRoot:
+		*pb.ListCuts, *pb.ListAudit, *pb.GetGauges, *pb.RenewRoot, *pb.GetOwners:
 		return true
 	}
 	return false

@@ -29,12 +29,18 @@ func (r reporter) listShared(request *pb.ListShared, reply replica.Answer[*pb.Sh
 
 func (m *machine) sharedOf(root ident.Root, most int) *pb.SharedList {
 	record := m.peek(root)
-	if hasLeft(record) {
-		left := record.Survivors.GetRebound() + record.Survivors.GetIndeterminate()
-		return &pb.SharedList{Archived: true, Partial: left > 0}
+	list := &pb.SharedList{Archived: hasLeft(record)}
+	for _, h := range record.Holdings {
+		if h.Abandoned {
+			list.Abandoned = append(list.Abandoned, h.Ordinal)
+		}
+	}
+	if list.Archived {
+		list.Partial = record.Survivors.GetRebound()+record.Survivors.GetIndeterminate() > 0
+		return list
 	}
 	born := sharedOrdinals(record)
-	list := &pb.SharedList{Partial: len(born)+len(record.Adopted) > most}
+	list.Partial = len(born)+len(record.Adopted) > most
 	for _, ordinal := range born[:min(len(born), most)] {
 		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
 		list.Carriers = append(list.Carriers, &pb.SharedEntry{

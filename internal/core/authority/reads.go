@@ -35,6 +35,8 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 		reply(r.blocks.List(), nil)
 	case *pb.ListShared:
 		r.listShared(request, replica.AnswerTo(request, reply))
+	case *pb.GetOwners:
+		r.getOwners(request, replica.AnswerTo(request, reply))
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:

@@ -71,8 +71,12 @@ func (s signals) add(digest, value []byte, timeMs int64) {
 
 // findSignal needs the leadership to be confirmed.
 func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb.SignalState]) {
-	r.readAhead(replica.Urgent, r.signals.table.Fetch(nil, signalDigest+string(request.Digest)), func() {
-		reply(&pb.SignalState{Done: r.signals.isDone(request.Digest)}, nil)
+	token := signalDigest + string(request.Token)
+	fetch := r.signals.table.Fetch(r.signals.table.Fetch(nil, token), signalDigest+string(request.Digest))
+	r.readAhead(replica.Urgent, fetch, func() {
+		// A token that is only claimed has a digest as its value.
+		doneAtThird := bytes.Equal(r.signals.table.Get(token), member)
+		reply(&pb.SignalState{Done: doneAtThird || r.signals.isDone(request.Digest)}, nil)
 	})
 }
 

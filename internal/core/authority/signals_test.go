@@ -70,3 +70,15 @@ func TestAnOldSignalReachesOnlyOlderRoots(t *testing.T) {
 		t.Errorf("it reaches %q", roots)
 	}
 }
+
+func TestASignalThatVersion3HasDoneStaysDone(t *testing.T) {
+	g := newRig(t)
+	done, claimed, whole := sha256.Sum256([]byte("done")), sha256.Sum256([]byte("claimed")), sha256.Sum256(nil)
+	g.tell(&pb.SignalDone{Digest: done[:]})
+	g.tell(&pb.ClaimSignal{Token: claimed[:], Digest: whole[:]})
+	for token, want := range map[[sha256.Size]byte]bool{done: true, claimed: false} {
+		if got := g.tell(&pb.FindSignal{Digest: whole[:], Token: token[:]}).(*pb.SignalState).Done; got != want {
+			t.Errorf("a signal whose token is done: %t; the shard says %t", want, got)
+		}
+	}
+}

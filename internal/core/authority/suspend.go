@@ -40,7 +40,15 @@ func standing(record *pb.RootRecord) []*pb.StandingSuspension {
 	if !isSuspended(record) {
 		return nil
 	}
+	return unresumed(record)
+}
+
+// unresumed is standing, but also has those that a revoke has overtaken.
+func unresumed(record *pb.RootRecord) []*pb.StandingSuspension {
 	s := record.Suspension
+	if s.GetStep()%2 == 0 {
+		return nil
+	}
 	if len(s.Standing) > 0 {
 		return slices.Clone(s.Standing)
 	}
@@ -217,6 +225,10 @@ func (r *role) takeResume(request *pb.Resume, reply replica.Answer[*pb.Suspensio
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Resume{Resume: request}}
 	// A partition that the root first reached after its resume was never told of it, and must not be waited for.
 	var unheard map[ident.Root][]uint32
+	numbers := map[ident.Root]uint32{}
+	for i, root := range asRoots(request.Roots) {
+		numbers[root] = request.Numbers[i]
+	}
 	adjust := func(root ident.Root, state *pb.SuspensionState) {
 		if unheard == nil {
 			unheard = r.unheardSteps()
@@ -224,6 +236,9 @@ func (r *role) takeResume(request *pb.Resume, reply replica.Answer[*pb.Suspensio
 		if state.Step%2 == 0 {
 			state.Partitions = unheard[root]
 		}
+		record, number := r.peek(root), numbers[root]
+		state.NotResumed = !isTombstone(record) && number > suspensionNumber(record) ||
+			slices.ContainsFunc(unresumed(record), func(s *pb.StandingSuspension) bool { return s.Number == number })
 	}
 	plan := func() (result, bool) { return r.planResume(request) }
 	r.changeSuspensions(request.Roots, plan, entry, adjust, reply)

@@ -33,6 +33,9 @@ func (a *Server) ListPermits(
 		return nil, err
 	}
 	page, err := a.config.Sinks.Permits(ctx, r, partitions)
+	if err := cmp.Or(err, a.checkKey(ctx)); err != nil { // It may have waited.
+		return nil, err
+	}
 	for i, permit := range page.GetPermits() {
 		ref, scope := externalref.Public(permit.ExternalRef), externalref.Public(permit.VoidScope)
 		if ref != permit.ExternalRef || scope != permit.VoidScope {
@@ -41,7 +44,7 @@ func (a *Server) ListPermits(
 			page.Permits[i].ExternalRef, page.Permits[i].VoidScope = ref, scope
 		}
 	}
-	return page, err
+	return page, nil
 }
 
 // AbandonPermits implements apiv1.AuthorityServer.

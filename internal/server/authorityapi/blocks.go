@@ -4,28 +4,36 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
+	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/blocks"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
 )
 
-// noRoot is pinned for a block that matches nothing, so that a retry cannot hit a root created after an Unblock.
-var noRoot = ident.NewRoot("", 0)
-
 // targetsOrBlock is targets, after it has set the block that the revoke asks for. Every shard has the block before
 // any is searched, so a root that matches is either found or never created.
-func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, actor string) ([]ident.Root, error) {
+func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, actor string) (reached, error) {
 	if !r.Block {
 		return a.targets(ctx, r)
 	}
+	roots, err := a.blockAndMatch(ctx, r, actor)
+	return reached{own: roots}, err
+}
+
+func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, actor string) ([]ident.Root, error) {
 	if limit := a.reachOf(ctx); limit != nil {
 		return nil, limit.refuse("a block, which holds for every issuer,")
 	}
@@ -37,18 +45,18 @@ func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, act
 		return a.match(ctx, r.Labels, "")
 	}
 	selector := append(digestSelector(r, nil), 'B')
-	roots, whole, err := a.pinSet(ctx, r.RequestId, selector, nil)
+	roots, whole, err := a.pinned(ctx, r.RequestId, selector)
 	if err == nil && !whole {
-		block := &pb.BlockRecord{Labels: r.Labels, Stands: true, Actor: actor, Reason: r.Reason}
+		block := &pb.BlockRecord{Labels: r.Labels, Stands: true, Actor: actor, Reason: revocation.Reason(r.Reason)}
 		if err := a.setBlock(ctx, block, r.RequestId); err != nil {
 			return nil, err
 		}
 		if roots, err = a.match(ctx, r.Labels, ""); err == nil {
-			roots, _, err = a.pinSet(ctx, r.RequestId, selector, append(roots, noRoot))
+			roots, err = a.fix(ctx, r.RequestId, selector, roots)
 		}
 		err = afterBlock(err)
 	}
-	return slices.DeleteFunc(roots, func(root ident.Root) bool { return root == noRoot }), err
+	return roots, err
 }
 
 // setBlock has the labels' owner take the request, and then hands the owner's state to every shard.
@@ -69,7 +77,7 @@ func (a *Server) setBlock(ctx context.Context, block *pb.BlockRecord, requestID 
 
 // afterBlock keeps an error from saying that nothing was done.
 func afterBlock(err error) error {
-	if r := reason.Of(err); !r.Temporary() && !r.Uncertain() {
+	if !mayPass(err) {
 		return err
 	}
 	return reason.OutcomeUnknown.Errorf("the change to the block may not have reached every shard, and no root "+
@@ -86,8 +94,7 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 	if len(r.Labels) == 0 {
 		return nil, reason.Invalid.Errorf("labels is empty; send those of the block, as ListBlocks has them")
 	}
-	lifted := &pb.BlockRecord{Labels: r.Labels, Actor: actor}
-	if err := a.setBlock(ctx, lifted, cmp.Or(r.RequestId, rand.Text())); err != nil {
+	if err := a.lift(ctx, r, actor); err != nil {
 		return nil, err
 	}
 	remaining, err := a.standingBlocks(ctx, r.Labels)
@@ -95,6 +102,55 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 		return nil, afterBlock(err)
 	}
 	return &apiv1.UnblockResponse{Remaining: remaining}, nil
+}
+
+// lift lifts the blocks that have the labels in any spelling. A request id pins those spellings, or that there was
+// none, so that a retry lifts no block that was set since.
+func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string) error {
+	id, pinID, asked := cmp.Or(r.RequestId, rand.Text()), "", digestSelector(&apiv1.RevokeRequest{Labels: r.Labels}, nil)
+	if r.RequestId != "" {
+		pinID = r.RequestId + "\nunblock"
+	}
+	spellings, whole, err := a.pinned(ctx, pinID, asked)
+	if err == nil && !whole {
+		if spellings = a.spellingsOf(ctx, r.Labels); len(spellings) == 0 {
+			// The block may be one that has been lifted, or one that only a silent shard has.
+			err = a.setBlock(ctx, &pb.BlockRecord{Labels: r.Labels, Actor: actor}, id)
+			if reason.Of(err) != reason.NotFound {
+				return err
+			}
+		}
+		spellings, err = a.fix(ctx, pinID, asked, spellings)
+	}
+	if err == nil && len(spellings) == 0 {
+		err = reason.NotFound.Errorf("no block has exactly the labels %s, or none had when this requestId was first "+
+			"used, so nothing was lifted; see ListBlocks", selector.Spell(r.Labels))
+	}
+	for i := 0; err == nil && i < len(spellings); i++ {
+		lifted, own := &pb.BlockRecord{}, id
+		if err := proto.Unmarshal([]byte(spellings[i]), lifted); err != nil {
+			return err
+		}
+		if lifted.Actor = actor; !maps.Equal(lifted.Labels, r.Labels) {
+			own = fmt.Sprintf("%s\nspelling %d", id, i)
+		}
+		if err = a.setBlock(ctx, lifted, own); i > 0 {
+			err = afterBlock(err)
+		}
+	}
+	return err
+}
+
+// spellingsOf returns the labels of each standing block that has just these, encoded as keys of a pin.
+// It returns none if a shard does not answer.
+func (a *Server) spellingsOf(ctx context.Context, labels map[string]string) (spellings []ident.Root) {
+	standing, _ := a.standingBlocks(ctx, labels)
+	for _, block := range standing {
+		if len(block.Labels) == len(labels) {
+			spellings = append(spellings, ident.Root(store.Encode(&pb.BlockRecord{Labels: block.Labels})))
+		}
+	}
+	return spellings
 }
 
 // ListBlocks implements apiv1.AuthorityServer.

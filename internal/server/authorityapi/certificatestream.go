@@ -45,19 +45,20 @@ func (a *Server) StreamCertificates(
 	defer cancel()
 
 	stream := &certificateStream{Server: a, out: s}
-	heartbeats.Go(func() {
-		// A failure shows in the context.
-		pause.Every(ctx, limits.StreamHeartbeat, func() { _ = stream.send(&apiv1.StreamedCertificate{}) })
-	})
-	roots := distinct(rootsOf(r.Roots))
-	return eachChunk(m, roots, ident.Root.Slot, len(roots), func(c chunk[ident.Root]) error {
-		err := stream.follow(ctx, c.shard, c.items)
+	end := func(err error) error {
 		if err != nil {
 			stream.failure.Do(func() { stream.err = err })
 			cancel()
 			return stream.err
 		}
 		return nil
+	}
+	heartbeats.Go(func() {
+		pause.Every(ctx, limits.StreamHeartbeat, func() { _ = end(stream.send(&apiv1.StreamedCertificate{})) })
+	})
+	roots := distinct(rootsOf(r.Roots))
+	return eachChunk(m, roots, ident.Root.Slot, len(roots), func(c chunk[ident.Root]) error {
+		return end(stream.follow(ctx, c.shard, c.items))
 	})
 }
 
@@ -76,9 +77,13 @@ var (
 	errStreamEnded = reason.Unavailable.Errorf("the stream ended early; ask again for the missing certificates")
 )
 
+// send checks the key each time, so that revoking it reaches open streams.
 func (s *certificateStream) send(c *apiv1.StreamedCertificate) error {
 	s.sending.Lock()
 	defer s.sending.Unlock()
+	if err := s.checkKey(s.out.Context()); err != nil {
+		return err
+	}
 	if s.out.Send(c) != nil {
 		return errStreamEnded
 	}

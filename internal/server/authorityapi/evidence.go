@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -87,10 +88,43 @@ func (a *Server) ListAcceptances(
 		if err != nil {
 			return nil, err
 		}
+		if generation == 0 { // A row from before a restore cannot be amended.
+			amended, err := a.amendedAmong(ctx, partitions[0], root, receipts)
+			if err != nil {
+				return nil, err
+			}
+			out.Amended = append(out.Amended, amended...)
+		}
 		at = relay.Cursor{Number: page.Next, Listed: at.Listed + uint64(len(receipts))}
 		out.Acceptances, out.NextPageToken = append(out.Acceptances, receipts...), list.Advance(&partitions, at)
 	}
 	return out, nil
+}
+
+// amendedAmong returns the attempt ids of those of a partition's rows that have an amendment.
+func (a *Server) amendedAmong(
+	ctx context.Context, partition *topology.Group, root ident.Root, rows []*apiv1.Receipt,
+) (amended []string, _ error) {
+	unknown := map[string]bool{}
+	for _, row := range rows {
+		if row.Outcome == ident.Unknown.String() {
+			unknown[row.AttemptId] = true
+		}
+	}
+	for after := uint64(0); len(amended) < len(unknown); {
+		request, body := &pb.GetAmendments{Root: []byte(root), After: after}, &leafv1.Amendments{}
+		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(partition))
+		if err := cmp.Or(err, proto.Unmarshal(page.GetSigned().GetBody(), body)); err != nil || page.Signed == nil {
+			return amended, err
+		}
+		for _, amendment := range body.Amendments {
+			if unknown[amendment.AttemptId] {
+				amended = append(amended, amendment.AttemptId)
+			}
+		}
+		after = page.Through
+	}
+	return amended, nil
 }
 
 func (a *Server) groups(ids []uint32) ([]*topology.Group, error) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -40,6 +41,8 @@ func (a *Server) ListIncidents(
 	if err != nil {
 		return nil, err
 	}
+	r = proto.CloneOf(r)
+	r.SinceMs = max(r.SinceMs, 0) // No cut is older, and readCuts gives 0 for a list that is complete.
 	limit := int(min(cmp.Or(r.Limit, defaultIncidents), relay.FullPage))
 	// A shard may have cuts of incidents that earlier pages had, so reading enough of each may give an empty page.
 	for wanted := limit; ; wanted *= 2 {
@@ -119,7 +122,8 @@ func (a *Server) pageOfIncidents(
 	return out, nil
 }
 
-// incidentsOfRoot returns those that cut the newest epochs of the root whose id is searched for, or that epoch.
+// incidentsOfRoot returns those that cut the newest epochs of the root whose id is searched for, or that epoch,
+// or that carrier's.
 // It leaves out those that the search finds by their words.
 func (a *Server) incidentsOfRoot(
 	ctx context.Context, r *apiv1.ListIncidentsRequest,
@@ -130,6 +134,9 @@ func (a *Server) incidentsOfRoot(
 		if number, err := strconv.ParseUint(r.Contains[at+1:], 10, 32); err == nil && number > 0 {
 			epochs = append(epochs, &apiv1.RootEpoch{Root: r.Contains[:at], Epoch: uint32(number)})
 		}
+	}
+	if carrier, err := ident.ParseCarrier(r.Contains); err == nil {
+		epochs = append(epochs, epochOf(carrier.Birth))
 	}
 	for i := 0; i < len(epochs) && i < newestEpochs && checkRoot(epochs[i].Root) == nil; i++ {
 		detail, err := a.read(ctx, &pb.Inspect{Root: epochs[i]})

@@ -1,11 +1,14 @@
 package authorityapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -13,11 +16,17 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-// ownerLookups bounds the roots whose issuers one call asks for at once.
-const ownerLookups = 64
+const (
+	// ownerLookups bounds the roots whose issuers one call reads from the archive at once.
+	ownerLookups = 64
+	// ownerTimeout is how long the archive may hold up the roots that do not need it.
+	// It is below the time after which the command line takes a shard for silent.
+	ownerTimeout = 1500 * time.Millisecond
+)
 
 // reach has the issuers to whose roots a call is limited. It is nil for a key with no such limit.
 // An epoch is the issuer's who created it or its root's first, and that never changes, so no check can go stale.
@@ -56,89 +65,168 @@ func (limit reach) refuse(what string) error {
 		"use a key with the role %s", strings.Join(limit, ", "), what, access.Revoker)
 }
 
-// checkReach refuses all of the epochs if one is beyond the limit.
+// checkReach refuses all of the epochs if one is beyond the limit, or may be.
 func (a *Server) checkReach(ctx context.Context, limit reach, roots []ident.Root) error {
-	own, err := a.withinReach(ctx, limit, roots)
-	if err != nil || len(own) == len(roots) {
-		return err
-	}
-	// Own keeps the order of roots.
-	at := 0
-	for at < len(own) && own[at] == roots[at] {
-		at++
-	}
-	return limit.refuse("the root " + roots[at].Name())
+	sorted, err := a.sortByReach(ctx, limit, roots)
+	return cmp.Or(err, sorted.refusal(limit), sorted.doubt)
 }
 
-// withinReach returns the epochs that the limit covers.
-func (a *Server) withinReach(ctx context.Context, limit reach, roots []ident.Root) ([]ident.Root, error) {
+// reached is epochs, sorted by a limit.
+type reached struct {
+	own, foreign, undecided []ident.Root
+	// doubt is why some are undecided.
+	doubt error
+}
+
+func (r reached) refusal(limit reach) error {
+	if len(r.foreign) == 0 {
+		return nil
+	}
+	return limit.refuse("the root " + r.foreign[0].Name())
+}
+
+// unfinished returns the error of a call that has changed the own epochs, if it has had to pass over others.
+// It names none, since they may be another issuer's.
+func (r reached) unfinished() error {
+	if r.doubt == nil {
+		return nil
+	}
+	return reason.OutcomeUnknown.Errorf("this call has taken the %d epochs that are known to be this key's, and has "+
+		"left %d as they were, since it is not known whose they are (%s); repeat it, or use a key with the role %s",
+		len(r.own), len(r.undecided), reason.ToProto(r.doubt).Message, access.Revoker)
+}
+
+// sortByReach asks the epochs' shards whose they are. Only what was archived before version 5 needs the archive,
+// and an epoch stays undecided if that cannot be read, so that it holds up no other.
+func (a *Server) sortByReach(ctx context.Context, limit reach, roots []ident.Root) (sorted reached, _ error) {
 	if limit == nil {
-		return roots, nil
+		return reached{own: roots}, nil
 	}
-	own := slices.Clone(roots)
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(ownerLookups)
-	for i, root := range roots {
-		lookups.Go(func() error {
-			covered, err := a.covers(ctx, limit, root)
-			if !covered {
-				own[i] = ""
+	owners, failures := a.ownersOf(ctx, roots)
+	// Each round ends at its first failure, since the others would most likely wait for the same.
+	complete := func(lacks func(i int) bool, read func(ctx context.Context, i int) error) {
+		lookups, failed := errgroup.WithContext(ctx)
+		lookups.SetLimit(ownerLookups)
+		for i := range roots {
+			if failures[i] == nil && !limit.covers(owners[i]) && lacks(i) {
+				lookups.Go(func() error {
+					failures[i] = read(failed, i)
+					return failures[i]
+				})
 			}
-			return err
-		})
+		}
+		_ = lookups.Wait()
 	}
-	if err := lookups.Wait(); err != nil {
-		return nil, err
+	complete(func(i int) bool { return owners[i].Issuer == "" }, func(ctx context.Context, i int) (err error) {
+		owners[i].Issuer, err = a.issuerOf(ctx, roots[i])
+		return err
+	})
+	mayBeReauthorized := func(i int) bool { return owners[i].Creator == "" && roots[i].Epoch() != 1 }
+	complete(mayBeReauthorized, func(ctx context.Context, i int) (err error) {
+		owners[i].Creator, err = a.issuerOf(ctx, ident.NewRoot(roots[i].Name(), 1))
+		return err
+	})
+	for i, root := range roots {
+		switch {
+		case failures[i] != nil && !mayPass(failures[i]):
+			return reached{}, failures[i]
+		case failures[i] != nil:
+			sorted.undecided = append(sorted.undecided, root)
+			sorted.doubt = errUndecided
+		case limit.covers(owners[i]):
+			sorted.own = append(sorted.own, root)
+		default:
+			sorted.foreign = append(sorted.foreign, root)
+		}
 	}
-	return slices.DeleteFunc(own, func(root ident.Root) bool { return root == "" }), nil
+	return sorted, nil
 }
 
-func (a *Server) covers(ctx context.Context, limit reach, root ident.Root) (bool, error) {
+var errUndecided = reason.Unavailable.Errorf(
+	"a shard or the archive, which knows whose a root is, does not answer; try again")
+
+func mayPass(err error) bool { return reason.Of(err).Temporary() || reason.Of(err).Uncertain() }
+
+func (limit reach) covers(o *pb.Owner) bool {
+	return slices.Contains(limit, o.Issuer) || slices.Contains(limit, o.Creator)
+}
+
+// ownersOf returns what the shards know without the archive, or each epoch's error.
+func (a *Server) ownersOf(ctx context.Context, roots []ident.Root) (owners []*pb.Owner, failures []error) {
+	owners, failures = make([]*pb.Owner, len(roots)), make([]error, len(roots))
+	for i := range owners {
+		owners[i] = &pb.Owner{}
+	}
+	if a.config.Caller.Map().ClusterVersion() < topology.FifthVersion {
+		return owners, failures
+	}
+	_ = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
+		request := &pb.GetOwners{}
+		for _, root := range c.items {
+			request.Roots = append(request.Roots, epochOf(root))
+		}
+		reply, err := relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: c.shard, Urgent: true})
+		err = cmp.Or(err, checkAnswers(c.shard, len(reply.GetOwners()), len(c.items)))
+		for i, place := range c.places {
+			if failures[place] = err; err == nil {
+				proto.Merge(owners[place], reply.Owners[i])
+			}
+		}
+		return nil
+	})
+	return owners, failures
+}
+
+// issuerOf may have to read the archive.
+func (a *Server) issuerOf(ctx context.Context, root ident.Root) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, ownerTimeout)
+	defer cancel()
 	call := &relay.Call{To: a.shardOf(root.Name()), Urgent: true}
 	detail, err := relay.Ask(ctx, a.config.Caller, &pb.Inspect{Root: epochOf(root)}, call)
-	if err != nil {
-		return false, err
-	}
-	return a.coversRoot(ctx, limit, detail.Root)
-}
-
-func (a *Server) coversRoot(ctx context.Context, limit reach, root *apiv1.Root) (bool, error) {
-	if own := slices.Contains(limit, root.GetIssuer()); own || root.GetEpoch() <= 1 {
-		return own, nil
-	}
-	// An operator may have reauthorized it.
-	return a.covers(ctx, limit, ident.NewRoot(root.Root, 1))
+	return detail.GetRoot().GetIssuer(), err
 }
 
 // targets is allTargets for the caller. A limited revoker's selector passes over others' roots.
-func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.Root, error) {
+// It fails unless some epoch is the caller's own.
+func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) (reached, error) {
 	limit := a.reachOf(ctx)
-	if err := a.checkReach(ctx, limit, rootsOf(r.Roots)); err != nil {
-		return nil, err
+	sorted, err := a.sortByReach(ctx, limit, rootsOf(r.Roots))
+	if err := cmp.Or(err, sorted.refusal(limit)); err != nil {
+		return reached{}, err
 	}
 	roots, err := a.allTargets(ctx, r)
-	if err != nil || limit == nil || allHaveEpochs(r.Roots) {
-		return roots, err
+	if err != nil {
+		return reached{}, err
 	}
-	// The set may be one that another key has pinned.
-	if roots, err = a.withinReach(ctx, limit, roots); err == nil && len(roots) == 0 {
-		return nil, errNoMatch
+	if allHaveEpochs(r.Roots) {
+		sorted.own = distinct(sorted.own)
+	} else { // The set may be one that another key has pinned.
+		sorted, err = a.sortByReach(ctx, limit, roots)
 	}
-	return roots, err
+	if len(r.Roots) > 0 {
+		err = cmp.Or(err, sorted.refusal(limit))
+	}
+	if err != nil {
+		return reached{}, err
+	}
+	if len(sorted.own) == 0 || r.DryRun && sorted.doubt != nil {
+		return reached{}, cmp.Or[error](sorted.doubt, errNoMatch)
+	}
+	return sorted, nil
 }
 
-// visibleRoots returns those of a list that the caller may see.
-func (a *Server) visibleRoots(ctx context.Context, roots []*apiv1.Root) (visible []*apiv1.Root, _ error) {
-	limit := a.reachOf(ctx, access.Auditor)
-	if limit == nil {
-		return roots, nil
-	}
+// visibleRoots returns those of a list that are within the limit, and how many more may be.
+func (a *Server) visibleRoots(
+	ctx context.Context, limit reach, roots []*apiv1.Root,
+) (visible []*apiv1.Root, undecided int, _ error) {
+	isOwn := func(root *apiv1.Root) bool { return limit == nil || slices.Contains(limit, root.Issuer) }
+	sorted, err := a.sortByReach(ctx, limit, rootsOf(slices.DeleteFunc(slices.Clone(roots), func(root *apiv1.Root) bool {
+		return isOwn(root) || root.Epoch == 1
+	})))
 	for _, root := range roots {
-		if covered, err := a.coversRoot(ctx, limit, root); err != nil {
-			return nil, err
-		} else if covered {
+		if isOwn(root) || slices.Contains(sorted.own, ident.NewRoot(root.Root, root.Epoch)) {
 			visible = append(visible, root)
 		}
 	}
-	return visible, nil
+	return visible, len(sorted.undecided), err
 }

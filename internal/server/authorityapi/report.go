@@ -69,7 +69,7 @@ func (a *Server) askSuspended(ctx context.Context, states []*apiv1.Revocation) e
 	var places []int
 	var steps []*pb.SuspensionState
 	for place, state := range states {
-		if s := state.Suspension; s != nil {
+		if s := state.GetSuspension(); s != nil {
 			places = append(places, place)
 			steps = append(steps, &pb.SuspensionState{Revocation: state, Step: 2*uint64(s.Number) - 1})
 		}
@@ -104,8 +104,8 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 	lists := map[ident.Root]*pb.SharedList{}
 	a.listShared(ctx, sharers, lists)
 	for _, root := range sharers {
-		if lists[root].GetArchived() {
-			lists[root] = cmp.Or(a.sharedOfArchived(ctx, root), lists[root])
+		if brief := lists[root]; brief.GetArchived() {
+			lists[root] = cmp.Or(a.sharedOfArchived(ctx, root, brief), brief)
 		}
 	}
 	found, whole := map[ident.Carrier]*apiv1.SharedCarrier{}, true
@@ -127,15 +127,16 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 	}
 	// Only a carrier's birth root knows who holds it.
 	a.listShared(ctx, slices.DeleteFunc(distinct(births), func(r ident.Root) bool { return lists[r] != nil }), lists)
-	holders := a.findHolders(ctx, lists, found)
+	holders := a.findHolders(ctx, states, lists, found)
 	for carrier, shared := range found {
 		birth := lists[carrier.Birth]
 		// An archived birth root lists none, since they have all ended.
 		if shared.Holders = holders[carrier]; shared.Holders == nil &&
 			(birth == nil || birth.Partial && !birth.Archived) {
-			shared.Holders = []*apiv1.Holder{holderOf(carrier.Birth, nil)}
+			shared.Holders = []*apiv1.Holder{holderOf(carrier, carrier.Birth, nil)}
 		}
 		shared.Keeper = keeperAmong(shared.Holders)
+		shared.Abandoned = slices.Contains(birth.GetAbandoned(), carrier.Ordinal)
 	}
 	return all, whole
 }
@@ -153,12 +154,12 @@ func keeperAmong(holders []*apiv1.Holder) *apiv1.Holder {
 }
 
 // sharedOfArchived reads the list from the archive, or returns nil.
-func (a *Server) sharedOfArchived(ctx context.Context, root ident.Root) *pb.SharedList {
+func (a *Server) sharedOfArchived(ctx context.Context, root ident.Root, brief *pb.SharedList) *pb.SharedList {
 	detail, err := a.read(ctx, &pb.Inspect{Root: epochOf(root), Manifest: true})
 	if err != nil {
 		return nil
 	}
-	list := &pb.SharedList{Archived: true}
+	list := &pb.SharedList{Archived: true, Abandoned: brief.Abandoned}
 	for _, c := range authority.Carriers(detail) {
 		if carrier, err := ident.ParseCarrier(c.Id); err == nil && c.Shared {
 			list.Carriers = append(list.Carriers, &pb.SharedEntry{Carrier: carrier.Key(), Name: c.Name})
@@ -184,9 +185,11 @@ func (a *Server) listShared(ctx context.Context, roots []ident.Root, into map[id
 	}
 }
 
-// findHolders returns the holders of each wanted carrier that its birth root lists.
+// findHolders returns the holders of each wanted carrier that its birth root lists. It asks about those
+// that are not among the known.
 func (a *Server) findHolders(
-	ctx context.Context, lists map[ident.Root]*pb.SharedList, wanted map[ident.Carrier]*apiv1.SharedCarrier,
+	ctx context.Context, known []*apiv1.Revocation,
+	lists map[ident.Root]*pb.SharedList, wanted map[ident.Carrier]*apiv1.SharedCarrier,
 ) map[ident.Carrier][]*apiv1.Holder {
 	keys, states := map[ident.Carrier][][]byte{}, map[ident.Root]*apiv1.Revocation{}
 	for root, list := range lists {
@@ -199,8 +202,12 @@ func (a *Server) findHolders(
 			}
 		}
 	}
-	roots := slices.Collect(maps.Keys(states))
+	for i, root := range rootsOf(known) {
+		states[root] = known[i]
+	}
+	roots := slices.DeleteFunc(slices.Collect(maps.Keys(states)), func(r ident.Root) bool { return states[r] != nil })
 	answers, _ := a.look(ctx, roots) // One whose shard does not answer stays unknown.
+	_ = a.askSuspended(ctx, answers) // A suspension that could not be asked about has not taken hold.
 	for i, root := range roots {
 		states[root] = answers[i]
 	}
@@ -208,14 +215,21 @@ func (a *Server) findHolders(
 	for carrier, held := range keys {
 		holders[carrier] = []*apiv1.Holder{}
 		for _, key := range held {
-			holders[carrier] = append(holders[carrier], holderOf(ident.Root(key), states[ident.Root(key)]))
+			holders[carrier] = append(holders[carrier], holderOf(carrier, ident.Root(key), states[ident.Root(key)]))
 		}
 	}
 	return holders
 }
 
-func holderOf(root ident.Root, state *apiv1.Revocation) *apiv1.Holder {
-	return &apiv1.Holder{
+func holderOf(carrier ident.Carrier, root ident.Root, state *apiv1.Revocation) *apiv1.Holder {
+	holder := &apiv1.Holder{
 		Root: root.Name(), Epoch: root.Epoch(), State: cmp.Or(revocation.State(state), stopreport.UnknownHolder),
+		Suspending: state.GetSuspension() != nil && state.Suspension.State != revocation.HoldAcknowledged,
 	}
+	for _, wait := range state.GetWaitingOn() {
+		if wait.Step == "fence" || wait.Step == "permit" && wait.Carrier == carrier.String() {
+			holder.WaitingOn = append(holder.WaitingOn, wait)
+		}
+	}
+	return holder
 }

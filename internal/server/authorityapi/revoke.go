@@ -43,10 +43,11 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 		return nil, err
 	}
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))
-	roots, err := a.targetsOrBlock(ctx, r, actor)
+	targets, err := a.targetsOrBlock(ctx, r, actor)
 	if err != nil {
 		return nil, err
 	}
+	roots := targets.own
 	if r.DryRun {
 		states, err := a.look(ctx, roots)
 		a.completeIfIdle(ctx, states)
@@ -57,7 +58,7 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	}
 	states := make([]*apiv1.Revocation, len(roots))
 	err = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
-		cut, err := a.cut(c, actor, r.Reason, until)
+		cut, err := a.cut(c, actor, revocation.Reason(r.Reason), until)
 		if err == nil {
 			for i, place := range c.places {
 				states[place] = cut[i]
@@ -68,6 +69,9 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	})
 	if err != nil {
 		return nil, explainCut(roots, states, err)
+	}
+	if err := cmp.Or(a.checkKeyAfter(ctx), targets.unfinished()); err != nil {
+		return nil, err
 	}
 	a.completeIfIdle(ctx, states)
 	return concludeRevoke(a.explainWaits(ctx, states...), time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)

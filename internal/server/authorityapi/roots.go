@@ -135,6 +135,13 @@ func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*api
 	if err != nil {
 		return nil, err
 	}
+	limit := a.reachOf(ctx, access.Auditor)
+	if r.Revocable {
+		limit = a.reachOf(ctx)
+	}
+	if at, err = a.openCursor(at); err != nil {
+		return nil, err
+	}
 	size, out := int(min(cmp.Or(r.PageSize, defaultRootsPerPage), relay.FullPage)), &apiv1.ListRootsResponse{}
 	// The command line and the console ask for these states before they revoke, which must not wait behind other work.
 	beforeRevoke := slices.Equal(r.States, revocation.Unfinished)
@@ -142,19 +149,26 @@ func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*api
 		request := &pb.ListRoots{Filter: filter(size - len(out.Roots)), After: at.Key}
 		call := &relay.Call{To: shards[0], Urgent: beforeRevoke, Background: !beforeRevoke}
 		page, err := relay.Ask(ctx, a.config.Caller, request, call)
-		if err == nil {
-			page.Roots, err = a.visibleRoots(ctx, page.Roots)
+		if err != nil {
+			return nil, err
+		}
+		visible, undecided, err := a.visibleRoots(ctx, limit, page.Roots)
+		if err == nil && undecided > 0 && !r.Revocable {
+			err = errUndecided
 		}
 		if err != nil {
 			return nil, err
 		}
-		at = relay.Cursor{Key: page.Next}
-		for _, root := range page.Roots {
+		at, out.Undecided = relay.Cursor{Key: page.Next}, out.Undecided+uint32(undecided)
+		for _, root := range visible {
 			if !r.Similar || selector.Resembles(root.Labels, r.Labels) && !selector.Matches(root.Labels, r.Labels) {
 				out.Roots = append(out.Roots, root)
 			}
 		}
-		out.NextPageToken = list.Advance(&shards, at)
+		out.NextPageToken = list.Advance(&shards, a.sealCursor(limit, at))
+		if undecided > 0 {
+			break // It has waited for the archive, and the next scan may too.
+		}
 	}
 	return out, nil
 }

@@ -6,6 +6,7 @@ package authorityapi
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 
@@ -105,4 +106,20 @@ func (a *Server) authorize(ctx context.Context, anyOf ...access.Role) (actor str
 func (a *Server) authorizeRead(ctx context.Context) error {
 	_, err := a.authorize(ctx, access.Auditor, access.Revoker)
 	return err
+}
+
+// checkKey is for a read that has waited, or a stream. A key's roles never change, but it can be revoked.
+func (a *Server) checkKey(ctx context.Context) error {
+	_, err := a.authorize(ctx, access.Auditor, access.Revoker, access.LimitedRevoker)
+	return err
+}
+
+// checkKeyAfter withholds the answer of a change that has waited, if its key has been revoked meanwhile.
+// The change has been made, so the error must not be one that says that nothing has.
+func (a *Server) checkKeyAfter(ctx context.Context) error {
+	if !errors.Is(a.checkKey(ctx), reason.Unauthenticated) {
+		return nil
+	}
+	return reason.OutcomeUnknown.Errorf("the key was revoked while this call waited, so it is not told the outcome; " +
+		"what the call has changed stands")
 }

@@ -23,6 +23,8 @@ type suspensionChange struct {
 	Revocation *apiv1.Revocation
 	// runsSomewhere says that a partition has applied the change or a later one, and takes the root's effects.
 	runsSomewhere, abandoned bool
+	// notResumed is as in pb.SuspensionState.
+	notResumed bool
 }
 
 func (c *suspensionChange) epoch() *apiv1.RootEpoch {
@@ -38,7 +40,7 @@ func (a *Server) followSteps(
 	places, steps := map[uint32][]int{}, map[uint32][]*pb.SuspensionStep{}
 	for i, s := range states {
 		// A leader's reply must not be changed.
-		changes[i] = &suspensionChange{Revocation: proto.CloneOf(s.Revocation)}
+		changes[i] = &suspensionChange{Revocation: proto.CloneOf(s.Revocation), notResumed: s.NotResumed}
 		if resumes && s.Step%2 == 1 {
 			continue
 		}

@@ -33,20 +33,22 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))
 	// A revoke that follows with the same id must not be held to this call's set. No caller's id has a line break.
 	selection.RequestId += "\nsuspend"
-	roots, err := a.targets(ctx, selection)
+	targets, err := a.targets(ctx, selection)
 	if errors.Is(err, errNoMatch) {
 		return nil, reason.NotFound.Errorf(
-			"the selector matches no live root, so nothing was suspended; check it with ListRoots")
+			"the selector matches no live root, or matched none when this requestId was first used, " +
+				"so nothing was suspended; check it with ListRoots")
 	} else if err != nil {
 		return nil, err
 	}
 	id := cmp.Or(r.RequestId, rand.Text())
-	changes, err := a.changeSuspensions(ctx, roots, until, func(c chunk[ident.Root]) suspensionRequest {
+	changes, err := a.changeSuspensions(ctx, targets.own, until, func(c chunk[ident.Root]) suspensionRequest {
 		return &pb.Suspend{
-			Roots: keysOf(c.items), Actor: actor, Reason: r.Reason, RequestId: id, MadeUpId: id != r.RequestId,
+			Roots: keysOf(c.items), Actor: actor, Reason: revocation.Reason(r.Reason),
+			RequestId: id, MadeUpId: id != r.RequestId,
 		}
 	})
-	if err != nil {
+	if err := cmp.Or(err, targets.unfinished()); err != nil {
 		return nil, err
 	}
 	return concludeSuspend(changes)
@@ -89,7 +91,7 @@ func concludeSuspend(changes []*suspensionChange) (*apiv1.SuspendResponse, error
 	var failure *reason.Error
 	switch {
 	case len(resumed) > 0:
-		failure = reason.Invalid.Errorf("%d of %d epochs have been resumed since this request suspended them: %s; "+
+		failure = reason.Overruled.Errorf("%d of %d epochs have been resumed since this request suspended them: %s; "+
 			"to suspend them again, send a new requestId",
 			len(resumed), len(states), phrase.SomeOf(resumed, spellEpoch))
 	case len(pending) > 0:
@@ -148,7 +150,11 @@ func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.Res
 	if err != nil {
 		return nil, err
 	}
-	return concludeResume(changes)
+	endedSome := false
+	for i, c := range changes {
+		endedSome = endedSome || numbers[i] != 0 && !c.notResumed
+	}
+	return concludeResume(changes, endedSome)
 }
 
 // suspensionsToEnd returns the epochs that a Resume means, and the number of the owner's suspension that each had when
@@ -162,11 +168,15 @@ func (a *Server) suspensionsToEnd(
 		id += "\nresume"
 	}
 	// Each pinned key is a root's, followed by the number.
-	pinned, whole, err := a.pinSet(ctx, id, selector, nil)
+	pinned, whole, err := a.pinned(ctx, id, selector)
 	if err == nil && !whole {
 		if pinned, err = a.findSuspensions(ctx, s, roots, owner); err == nil {
-			pinned, _, err = a.pinSet(ctx, id, selector, pinned)
+			pinned, err = a.fix(ctx, id, selector, pinned)
 		}
+	}
+	if err == nil && len(pinned) == 0 {
+		err = reason.NotFound.Errorf("the selector matches no suspended root, or matched none when this requestId " +
+			"was first used, so nothing was resumed; check it with ListRoots")
 	}
 	numbers := make([]uint32, len(pinned))
 	for i, key := range pinned {
@@ -180,7 +190,9 @@ func (a *Server) findSuspensions(
 ) (keys []ident.Root, err error) {
 	if len(s.Roots) == 0 {
 		if roots, err = a.match(ctx, s.Labels, s.Issuer); err == nil {
-			roots, err = a.withinReach(ctx, a.reachOf(ctx), roots)
+			var sorted reached
+			sorted, err = a.sortByReach(ctx, a.reachOf(ctx), roots)
+			roots, err = sorted.own, cmp.Or(err, sorted.doubt)
 		}
 	} else {
 		err = a.checkReach(ctx, a.reachOf(ctx), roots)
@@ -195,10 +207,6 @@ func (a *Server) findSuspensions(
 	if len(s.Roots) == 0 {
 		states = slices.DeleteFunc(states, func(state *apiv1.Revocation) bool { return state.Suspension == nil })
 	}
-	if len(states) == 0 {
-		return nil, reason.NotFound.Errorf(
-			"the selector matches no suspended root, so nothing was resumed; check it with ListRoots")
-	}
 	for i, root := range rootsOf(states) {
 		number := uint32(0)
 		for _, standing := range revocation.Suspensions(states[i]) {
@@ -211,7 +219,9 @@ func (a *Server) findSuspensions(
 	return distinct(keys), nil
 }
 
-func concludeResume(changes []*suspensionChange) (*apiv1.ResumeResponse, error) {
+// concludeResume gives a reason that denies any change only if none of the suspensions that the request means has
+// ended. An earlier attempt may have ended one.
+func concludeResume(changes []*suspensionChange, endedSome bool) (*apiv1.ResumeResponse, error) {
 	out := &apiv1.ResumeResponse{}
 	var states, pending, suspended []*apiv1.Revocation
 	for _, c := range changes {
@@ -228,6 +238,9 @@ func concludeResume(changes []*suspensionChange) (*apiv1.ResumeResponse, error) 
 	}
 	var failure *reason.Error
 	switch {
+	case len(out.Revoked) == len(states) && endedSome:
+		failure = reason.Overruled.Errorf("the suspension has ended, so effects may have committed, and a revoke has "+
+			"come since (%s); Reauthorize starts a new epoch", phrase.SomeOf(states, spellEpoch))
 	case len(out.Revoked) == len(states):
 		failure = reason.Revoked.Errorf("a revoke is never undone, so nothing was resumed (%s); "+
 			"Reauthorize starts a new epoch", phrase.SomeOf(states, spellEpoch))
@@ -235,6 +248,9 @@ func concludeResume(changes []*suspensionChange) (*apiv1.ResumeResponse, error) 
 		failure = reason.Invalid.Errorf("%d of %d epochs stay suspended, by another key or by a later call: %s; "+
 			"%d run again; to end one of those suspensions, give its number or its key (--suspension, --suspended-by)",
 			len(suspended), len(states), phrase.SomeOf(suspended, spellSuspended), len(out.Resumed)+len(pending))
+		if endedSome {
+			failure.Reason = reason.Overruled
+		}
 	case len(pending) > 0:
 		failure = reason.Pending.Errorf("%d of %d epochs are resumed, and some services may still refuse them: %s; "+
 			"they will hear of it without another call", len(pending), len(states), phrase.SomeOf(pending, spellStep))
@@ -276,5 +292,5 @@ func (a *Server) changeSuspensions(
 		err = reason.OutcomeUnknown.Errorf("only some of the epochs are known to have changed: %s; "+
 			"repeat this call, with the same requestId if it has one", reason.ToProto(err).Message)
 	}
-	return changes, err
+	return changes, cmp.Or(err, a.checkKeyAfter(ctx))
 }

@@ -73,7 +73,7 @@ func (a *Server) allTargets(ctx context.Context, r *apiv1.RevokeRequest) ([]iden
 	}
 	selector := digestSelector(r, named)
 	// A set that is already pinned wins, since by now the selector may match newer epochs, or none.
-	roots, whole, err := a.pinSet(ctx, r.RequestId, selector, nil)
+	roots, whole, err := a.pinned(ctx, r.RequestId, selector)
 	if err != nil || whole {
 		return roots, err
 	}
@@ -84,16 +84,14 @@ func (a *Server) allTargets(ctx context.Context, r *apiv1.RevokeRequest) ([]iden
 	}
 	if err == nil && !r.DryRun {
 		// A concurrent call with the same id may have pinned first, and then its set wins.
-		roots, _, err = a.pinSet(ctx, r.RequestId, selector, roots)
-	}
-	if err == nil && len(roots) == 0 {
-		return nil, errNoMatch
+		roots, err = a.fix(ctx, r.RequestId, selector, roots)
 	}
 	return roots, err
 }
 
 var errNoMatch = reason.NotFound.Errorf(
-	"the selector matches no root that is still to be revoked, so nothing was revoked; check it with ListRoots")
+	"the selector matches no root that is still to be revoked, or matched none when this requestId was first used, " +
+		"so nothing was revoked; check it with ListRoots")
 
 func rootsOf[Epoch interface {
 	GetRoot() string
@@ -127,6 +125,28 @@ func digestSelector(r *apiv1.RevokeRequest, named []ident.Root) []byte {
 
 // rootsPerPin bounds one entry. A pin of exactly this size is followed by another, which starts with its last epoch.
 const rootsPerPin = limits.RootsPerRevoke + 1
+
+// noRoot is pinned for an empty set, so that a retry cannot hit what has come since.
+var noRoot = ident.NewRoot("", 0)
+
+func withoutNoRoot(roots []ident.Root) []ident.Root {
+	return slices.DeleteFunc(roots, func(root ident.Root) bool { return root == noRoot })
+}
+
+// pinned returns the set that the request id means, if whole says that it means one. That may be empty.
+func (a *Server) pinned(ctx context.Context, requestID string, selector []byte) (_ []ident.Root, whole bool, _ error) {
+	set, whole, err := a.pinSet(ctx, requestID, selector, nil)
+	return withoutNoRoot(set), whole, err
+}
+
+// fix returns the set that the request id means, which is roots if it meant none yet.
+func (a *Server) fix(ctx context.Context, requestID string, selector []byte, roots []ident.Root) ([]ident.Root, error) {
+	if len(roots) == 0 {
+		roots = []ident.Root{noRoot}
+	}
+	set, _, err := a.pinSet(ctx, requestID, selector, roots)
+	return withoutNoRoot(set), err
+}
 
 // pinSet returns the set that the request id means, which is roots if it meant none yet.
 // Without roots it only reads, and whole says whether every part was there.

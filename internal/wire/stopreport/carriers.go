@@ -14,7 +14,7 @@ import (
 // UnknownHolder is the state of a holder whose shard did not answer.
 const UnknownHolder = "unknown"
 
-// namedCarriers is how many of a suspended epoch's shared carriers are named.
+// namedCarriers is how many of a suspended or pending epoch's shared carriers are named.
 const namedCarriers = 10
 
 func survivorCounts(rebound, indeterminate int) string {
@@ -40,6 +40,33 @@ func Fate(keeper *apiv1.Holder) string {
 		return "may still act, since the shard of " + revocation.Name(keeper) + " does not answer"
 	}
 	return "has stopped"
+}
+
+// isStopping reports that the holder is revoked or suspended, and that this has not taken hold for the carrier.
+func isStopping(h *apiv1.Holder) bool {
+	return h.Suspending || h.State == "cut" || h.State == "fenced" || h.State == "unconfirmed"
+}
+
+// MayLand says why a call of the carrier may still land although no root lets it act, as in "may still have a call
+// land under run/1, …". It is empty if none may. It passes over the epoch own, whose waits a report names anyway.
+func MayLand(c *apiv1.SharedCarrier, own *apiv1.Revocation) string {
+	for _, h := range c.GetHolders() {
+		if !isStopping(h) || revocation.Name(h) == revocation.Name(own) {
+			continue
+		}
+		stop, lack := "revoke", "is not acknowledged"
+		if h.Suspending {
+			stop, lack = "suspension", "has not taken hold"
+		}
+		if len(h.WaitingOn) > 0 {
+			lack = "waits for " + phrase.SomeOf(h.WaitingOn, WaitText)
+		}
+		return fmt.Sprintf("may still have a call land under %s, whose %s %s", revocation.Name(h), stop, lack)
+	}
+	if c.GetAbandoned() {
+		return "may still have a call land, whose permit an operator abandoned"
+	}
+	return ""
 }
 
 // carriers is a report's shared carriers, by their ids and by the names of the epochs that list them.
@@ -108,10 +135,10 @@ func reboundTo(s *apiv1.Survivor) *apiv1.Holder {
 func (report Report) Carriers() (lines []string) {
 	c := report.carriers()
 	for _, r := range report.Epochs {
-		switch {
-		case hasSurvivors(r):
+		if hasSurvivors(r) {
 			lines = append(lines, c.survivorLines(r)...)
-		case r.Suspension != nil:
+		}
+		if r.Suspension != nil || revocation.IsPending(r) {
 			lines = append(lines, c.sharedLines(r)...)
 		}
 	}
@@ -121,7 +148,7 @@ func (report Report) Carriers() (lines []string) {
 func (c carriers) survivorLines(r *apiv1.Revocation) []string {
 	lines := []string{revocation.Name(r) + " has " + survivorCounts(int(r.Rebound), int(r.Indeterminate)) + ":"}
 	for _, survivor := range r.Survivors {
-		lines = append(lines, "  "+c.describe(survivor))
+		lines = append(lines, "  "+c.describe(survivor, r))
 	}
 	if unnamed := int(r.Rebound+r.Indeterminate) - len(r.Survivors); unnamed > 0 {
 		lines = append(lines, fmt.Sprintf("  and %d more, which its certificate names", unnamed))
@@ -129,7 +156,7 @@ func (c carriers) survivorLines(r *apiv1.Revocation) []string {
 	return lines
 }
 
-func (c carriers) describe(s *apiv1.Survivor) string {
+func (c carriers) describe(s *apiv1.Survivor, r *apiv1.Revocation) string {
 	var findings []string
 	if s.Bucket == string(certificate.Indeterminate) {
 		findings = append(findings, "is indeterminate ("+s.Why+")")
@@ -144,24 +171,42 @@ func (c carriers) describe(s *apiv1.Survivor) string {
 			fate = "and " + Fate(keeper)
 		}
 		findings = append(findings, "was rebound to "+holder+", "+fate)
+		if landing := MayLand(shared, r); landing != "" && !Acts(shared) {
+			findings = append(findings, landing)
+		}
 	}
 	return fmt.Sprintf("%s (%s) %s", s.Name, s.Carrier, strings.Join(findings, ", and "))
 }
 
-// sharedLines names the carriers of a suspended epoch that go on under another.
+// sharedLines names the carriers of a suspended or pending epoch that have not stopped under another,
+// but for its survivors.
 func (c carriers) sharedLines(r *apiv1.Revocation) (lines []string) {
-	acting := c.acting(r)
-	if len(acting) > 0 {
-		lines = append(lines, fmt.Sprintf("%s has %s that its suspension does not stop:",
-			revocation.Name(r), phrase.Count(len(acting), "shared carrier")))
+	listed, stop := c.byEpoch[revocation.Name(r)], "revoke"
+	if r.Suspension != nil {
+		stop = "suspension"
 	}
-	for _, shared := range acting[:min(len(acting), namedCarriers)] {
-		lines = append(lines, fmt.Sprintf("  %s (%s) %s", shared.Name, shared.Id, Fate(shared.GetKeeper())))
+	var fates []string
+	for _, shared := range listed {
+		fate := MayLand(shared, r)
+		if Acts(shared) || shared.Keeper != nil && r.Suspension == nil && fate == "" {
+			fate = Fate(shared.Keeper)
+		}
+		named := slices.ContainsFunc(r.Survivors, func(s *apiv1.Survivor) bool {
+			return s.Carrier == shared.Id && s.ReboundTo != ""
+		})
+		if fate != "" && !named {
+			fates = append(fates, fmt.Sprintf("  %s (%s) %s", shared.Name, shared.Id, fate))
+		}
 	}
-	if len(acting) > namedCarriers {
-		lines = append(lines, fmt.Sprintf("  and %d more, which --json names", len(acting)-namedCarriers))
+	if len(fates) > 0 {
+		lines = append(lines, fmt.Sprintf("%s has %s that its %s does not stop:",
+			revocation.Name(r), phrase.Count(len(fates), "shared carrier"), stop))
 	}
-	if unchecked := int(r.Shared) - len(c.byEpoch[revocation.Name(r)]); unchecked > 0 {
+	lines = append(lines, fates[:min(len(fates), namedCarriers)]...)
+	if len(fates) > namedCarriers {
+		lines = append(lines, fmt.Sprintf("  and %d more, which --json names", len(fates)-namedCarriers))
+	}
+	if unchecked := int(r.Shared) - len(listed); unchecked > 0 && r.Suspension != nil {
 		lines = append(lines, fmt.Sprintf("%s has %s that may go on under another root",
 			revocation.Name(r), phrase.Count(unchecked, "shared carrier")))
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
@@ -43,11 +44,22 @@ type Counts struct {
 
 func holdOf(r *apiv1.Revocation) string { return r.Suspension.GetState() }
 
-// Counts adds the epochs up.
+// Counts adds the epochs up. A survivor that several of them name counts once.
 func (report Report) Counts() (c Counts) {
+	named := map[[2]string]bool{}
 	for _, r := range report.Epochs {
 		c.Rebound += int(r.Rebound)
 		c.Indeterminate += int(r.Indeterminate)
+		for _, s := range r.Survivors {
+			switch key := [2]string{s.Carrier, s.Bucket}; {
+			case !named[key]:
+				named[key] = true
+			case s.Bucket == string(certificate.Rebound):
+				c.Rebound--
+			default:
+				c.Indeterminate--
+			}
+		}
 		c.OpenPermits += int(r.OpenPermits)
 		switch {
 		case r.Acknowledged:
