@@ -157,25 +157,67 @@ func TestInDoubtASignalStopsMore(t *testing.T) {
 func TestASignalsReportNamesWhatStillActs(t *testing.T) {
 	p := newProvider(t)
 	p.root("other")
-	named := regexp.MustCompile(`alice@example.com": 1 of 1 .*other/1`)
-	// On a slow machine a revoke may still be pending. Its report then counts the carrier, and another is tried.
-	counted := regexp.MustCompile(`alice@example.com": 0 of 1 .*1 shared carrier that may go on`)
-	const tries = 20
-	for try := range tries {
-		carrier := p.root(fmt.Sprint("run-", try), "owner", "alice@example.com")
-		request := &apiv1.RebindRequest{Carriers: []string{carrier.Id}, ToRoot: "other", ToEpoch: 1}
-		_, err := p.Client.Rebind(p.Ctx, request)
-		p.Must(err)
-		p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
-		got := p.audited("signal-revoked")
-		if len(got) == try+1 && slices.ContainsFunc(got, named.MatchString) {
-			return
+	carrier := p.root("run", "owner", "alice@example.com")
+	_, err := p.Client.Rebind(p.Ctx, &apiv1.RebindRequest{Carriers: []string{carrier.Id}, ToRoot: "other", ToEpoch: 1})
+	p.Must(err)
+	p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
+	// The revoke may be pending or acknowledged.
+	named := regexp.MustCompile(`alice@example.com": . of 1 .*\(run/1/1\) .*other/1`)
+	if got := p.audited("signal-revoked"); len(got) != 1 || !named.MatchString(got[0]) {
+		t.Errorf("the audit log has %q", got)
+	}
+}
+
+// Each kill comes once the first cuts are in, so that some attempts end between their cuts and their reports.
+func TestASignalThatIsSentAgainIsReportedWhole(t *testing.T) {
+	p := newProvider(t)
+	const people, rootsEach = 24, 4
+	for round, node := range p.Nodes("authority") {
+		events := make([]string, people)
+		for i := range events {
+			owner := fmt.Sprint(round, "-", i, "@example.com")
+			for j := range rootsEach {
+				p.root(fmt.Sprint(owner, j), "owner", owner)
+			}
+			events[i] = p.sign(eventType, about(email(owner)))
 		}
-		if len(got) != try+1 || slices.ContainsFunc(got, func(line string) bool { return !counted.MatchString(line) }) {
-			t.Fatalf("the audit log has %q", got)
+		var sending sync.WaitGroup
+		for _, event := range events {
+			sending.Go(func() { p.post(round, "events", "", event) })
+		}
+		for live := people * rootsEach; live == people*rootsEach; {
+			page, err := p.Client.ListRoots(p.Ctx, &apiv1.ListRootsRequest{States: []string{"live"}})
+			p.Must(err)
+			live = len(page.Roots)
+		}
+		p.Must(p.Cluster.Kill(node))
+		sending.Wait()
+		p.Must(p.Cluster.Restart(node))
+		p.Must(p.Cluster.WaitReady(p.Ctx))
+		for _, event := range events {
+			p.deliver(round, "events", "", event, http.StatusAccepted, "")
+		}
+		p.wantLive("")
+		got := p.audited("signal-revoked")
+		whole := regexp.MustCompile(fmt.Sprintf(`": (\d of %d acknowledged|it has cut)`, rootsEach))
+		partial := func(report string) bool { return !whole.MatchString(report) }
+		if len(got) != (round+1)*people || slices.ContainsFunc(got, partial) {
+			t.Fatalf("%d signals have %d reports: %q", (round+1)*people, len(got), got)
 		}
 	}
-	t.Errorf("none of %d reports named the root that the carrier goes on under", tries)
+}
+
+func TestAMissedSignalIsShownAfterARestartAndNewSettings(t *testing.T) {
+	p := newProvider(t)
+	p.deliver(0, "events", "", p.sign(eventType, about(email("a@example.com")), object{"aud": "x"}), 400, "aud")
+	p.settings.Audiences = append(p.settings.Audiences, "x")
+	p.set()
+	for _, node := range p.Nodes("authority") {
+		p.Must(p.Cluster.Kill(node))
+		p.Must(p.Cluster.Restart(node))
+		p.Must(p.Cluster.WaitReady(p.Ctx))
+	}
+	awaitProblem(p.Fleet, "provider corp was not acted on")
 }
 
 func TestASignalThatIsNotActedOnIsShown(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -21,12 +22,13 @@ type cutter struct {
 	actor  string
 	// The keeper is the shard that remembers the digest once the signal is done.
 	keeper *relay.Call
-	digest []byte
+	// Version 3 remembered a signal by its token alone.
+	digest, token []byte
 }
 
 // checkNotDone returns errRepeated if a copy of the signal has succeeded.
 func (c *cutter) checkNotDone(ctx context.Context) error {
-	state, err := relay.Ask(ctx, c.caller, &pb.FindSignal{Digest: c.digest}, c.keeper)
+	state, err := relay.Ask(ctx, c.caller, &pb.FindSignal{Digest: c.digest, Token: c.token}, c.keeper)
 	if err == nil && state.Done {
 		return errRepeated
 	}
@@ -77,4 +79,28 @@ func (c *cutter) cutIn(ctx context.Context, shard *topology.Group) (cut []ident.
 			return cut, nil
 		}
 	}
+}
+
+// everCut returns the epochs that any attempt at the signal has cut, as the shards' audit logs have them.
+// The reason names the signal, and no attempt comes before its token was issued.
+func (c *cutter) everCut(ctx context.Context, shards []*topology.Group) ([]ident.Root, error) {
+	cut := make([][]ident.Root, len(shards))
+	errs := relay.Concurrently(len(shards), func(i int) error {
+		for before := uint64(0); ; {
+			request := &pb.ListCuts{
+				Before: before, SinceMs: c.signal.issued.Add(-2 * leeway).UnixMilli(),
+				Tag: audit.Tag(c.actor, c.signal.reason()), Epochs: true,
+			}
+			page, err := relay.Ask(ctx, c.caller, request, &relay.Call{To: shards[i]})
+			for _, run := range page.GetRuns() {
+				for _, epoch := range run.Epochs {
+					cut[i] = append(cut[i], ident.NewRoot(epoch.Root, epoch.Epoch))
+				}
+			}
+			if before = page.GetNext(); before == 0 {
+				return err
+			}
+		}
+	})
+	return slices.Concat(cut...), relay.LeastSettled(errs)
 }

@@ -56,6 +56,7 @@ func (r *Receiver) Run(ctx context.Context) {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	fetching.Go(func() { jobs.Keep(ctx, tick, r.keyURLs, r.keepKeys) })
+	fetching.Go(func() { r.followMisses(ctx) })
 	jobs.Keep(ctx, tick, r.streams, r.follow)
 }
 

@@ -4,8 +4,8 @@
 // Invariants:
 //   - Nothing changes before a token's signature, type, issuer, audience and times have been checked.
 //   - The provider is told of success only once every shard has committed the cuts of the matching roots.
-//   - An event is recorded as done only then, so one that failed may be sent again, and a copy of one that
-//     succeeded changes nothing.
+//   - An event is recorded as done last, after its report, so one that failed may be sent again, and a copy of one
+//     that succeeded changes nothing.
 //   - A signal that the provider has signed is refused only once the audit log says so, unless there is a flood.
 package providers
 
@@ -59,7 +59,7 @@ type Receiver struct {
 	events   *prometheus.CounterVec
 	// pollFailures has the last error of each poll that is failing.
 	pollFailures sync.Map
-	misses       misses
+	misses       *misses
 }
 
 // New returns a receiver. It polls only once Run is called.
@@ -113,6 +113,8 @@ var (
 type signal struct {
 	// id is the token's jti.
 	id string
+	// issued is its iat.
+	issued time.Time
 	// kind is the last part of an event's type, or "" if none revokes. note is what its administrator said.
 	kind, note string
 	labels     []*pb.SubjectLabel
@@ -176,7 +178,7 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 	// A revoke that has begun must not stop halfway because the provider hung up.
 	ctx, m := context.WithoutCancel(ctx), r.config.Caller.Map()
 	c := &cutter{
-		caller: r.config.Caller, signal: s, actor: actorOf(provider), digest: digest[:],
+		caller: r.config.Caller, signal: s, actor: actorOf(provider), digest: digest[:], token: token[:],
 		keeper: &relay.Call{To: m.Shard(ident.SlotOf(string(token[:]))), Urgent: true},
 	}
 	switch risen := m.ClusterVersion() >= topology.FourthVersion; {
@@ -198,6 +200,9 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 		err = r.recordMiss(ctx, provider, s, "no label names its person, so only its session's roots are revoked")
 	}
 	if err == nil {
+		cut, err = r.recordStop(ctx, provider, c, cut)
+	}
+	if err == nil {
 		_, err = relay.Ask(ctx, c.caller, &pb.SignalDone{Digest: c.digest}, c.keeper)
 	}
 	switch {
@@ -209,7 +214,6 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 	case len(cut) == 0:
 		return "unmatched", nil
 	}
-	r.recordStop(ctx, provider, s, cut)
 	return "revoked", nil
 }
 

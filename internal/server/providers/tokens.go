@@ -104,7 +104,7 @@ func (c *claims) signal() *signal {
 	if c == nil {
 		return nil
 	}
-	return &signal{id: c.ID}
+	return &signal{id: c.ID, issued: c.IssuedAt.Time()}
 }
 
 func (c *claims) isOld() bool { return time.Since(c.IssuedAt.Time()) > limits.SignalAge }

@@ -1,0 +1,13 @@
+# A provider's event acted again after the upgrade from version 3
+
+**Found by** a tester of the authority. Its repeat revoked the roots that the person had got since.
+
+**Cause.** Version 3 remembered an event by its issuer and id. Version 4 looked only for a digest that has the subject too.
+
+**Fix.** A shard looks for both.
+
+**Cost.** For about two days after that upgrade, an id that version 3 saw is a repeat also with another subject, as it was under version 3.
+
+**Test.** `TestASignalThatVersion3HasDoneStaysDone`.
+
+The digest has the labels' names, so an event acts again after `provider set` has changed them. That stays: the first time it reached other roots or none, and sending it again is how an operator repairs that.
