@@ -116,7 +116,7 @@ func evidenceForAnAuditor(s *shift) {
 	s.run(append([]string{"revoke", "--reason", "leak", "--yes", "--out", "out"}, ids...)...).ends(0)
 	s.run("root", "reauthorize", ids[1], "--after-epoch", "1").ends(0)
 	auditor := s.run("key", "create", "auditor", "--role", "auditor").ends(0)
-	s.run("revoke", ids[1], "--reason", "x", "--yes", "--key", auditor).ends(1, "FORBIDDEN", "may still be live")
+	s.run("revoke", ids[1], "--reason", "x", "--yes", "--key", auditor).ends(1, "FORBIDDEN", "nothing was revoked")
 
 	s.run("bundle", ids[1], "--out", "bundle.zip").ends(1, `live root .*audited-2/2`)
 	s.run("bundle", "--from", "out", "--out", "out").ends(1, "plain file")

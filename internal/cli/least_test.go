@@ -1,16 +1,25 @@
 package cli_test
 
 import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 )
 
 func TestLeastAuthority(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Shards: 2, Colocate: true}, aScopedCarrier, aLimitedRevoker)
+	onShift(t, local.Spec{Shards: 2, Colocate: true}, aScopedCarrier, aLimitedRevoker,
+		aLimitedRevokerThatMayReadAll, aLimitedKeysPageTokens, aKeyRevokedWhileItsCallsWait)
 }
 
 func aScopedCarrier(s *shift) {
@@ -47,4 +56,118 @@ func aLimitedRevoker(s *shift) {
 	asTenant("revoke", "--label", "team=l", "--reason", "x", "--yes").ends(0, "acknowledged")
 	asTenant("root", "show", "mine").ends(0, "acknowledged")
 	s.run("root", "show", "not mine").ends(0, `state +live`)
+}
+
+// newKey returns the key's secret, and a client that has it.
+func (s *shift) newKey(name, roles string) (string, *client.Client) {
+	s.Helper()
+	file := *s.cluster.File
+	file.OperatorKey = s.run("key", "create", name, "--role", roles).ends(0)
+	return file.OperatorKey, localtest.Connect(s, &file)
+}
+
+func aLimitedRevokerThatMayReadAll(s *shift) {
+	key, _ := s.newKey("on-call", "issuer,revoker:on-call,auditor")
+	var own, others []string
+	for i := range 6 {
+		own, others = append(own, fmt.Sprint("own-", i)), append(others, fmt.Sprint("other-", i))
+		s.run("root", "create", own[i], "--service", "crm", "--label", "env=prod", "--key", key).ends(0)
+		s.labelled(others[i], "env=prod")
+	}
+	s.revoke(append(own, others[0], "--key", key)...).ends(1, "FORBIDDEN", "nothing was revoked")
+	s.are("live", own...)
+	s.run("suspend", "--label", "env=prod", "--reason", "x", "--key", key).ends(0, "6 of 6 suspended")
+	s.revoke("--label", "env=prod", "--key", key).ends(0, "6 of 6 acknowledged")
+	s.are("acknowledged", own...)
+	s.are("live", others...)
+}
+
+func aLimitedKeysPageTokens(s *shift) {
+	key, limited := s.newKey("curious", "issuer,revoker:curious")
+	labels := map[string]string{"list": "long"}
+	for i := range 200 {
+		request := &apiv1.CreateRootRequest{Root: fmt.Sprint("foreign-", i), Services: []string{"crm"}, Labels: labels}
+		_, err := s.api.CreateRoot(s.Context(), request)
+		s.must(err)
+	}
+	for i := range 3 {
+		s.run("root", "create", fmt.Sprint(i), "--service", "crm", "--label", "list=long", "--key", key).ends(0)
+	}
+	seen := 0
+	for request := (&apiv1.ListRootsRequest{Labels: labels, PageSize: 1}); ; {
+		page, err := limited.ListRoots(s.Context(), request)
+		s.must(err)
+		raw, err := base64.RawURLEncoding.DecodeString(page.NextPageToken)
+		if err != nil || bytes.Contains(raw, []byte("foreign-")) {
+			s.Fatalf("the page token is %q (%v)", raw, err)
+		}
+		if seen, request.PageToken = seen+len(page.Roots), page.NextPageToken; request.PageToken == "" {
+			break
+		}
+	}
+	if seen != 3 {
+		s.Fatalf("it saw %d of its 3 roots", seen)
+	}
+}
+
+func aKeyRevokedWhileItsCallsWait(s *shift) {
+	_, contractor := s.newKey("contractor", "revoker")
+	permit := s.permit("watched")
+	s.roots("over")
+	s.revoke("over").ends(0)
+	revoked, streamed, opened := make(chan error, 1), make(chan error, 1), make(chan struct{})
+	roots := []*apiv1.RootEpoch{{Root: "watched", Epoch: 1}, {Root: "over", Epoch: 1}}
+	go func() {
+		_, err := contractor.Revoke(s.Context(), &apiv1.RevokeRequest{Roots: roots, WaitMs: new(uint32(300_000))})
+		revoked <- err
+	}()
+	localtest.Eventually(s, func() error {
+		_, err := s.api.GetCertificate(s.Context(), roots[0])
+		return err
+	})
+	go func() {
+		streamed <- contractor.Certificates(s.Context(), roots, func(c *apiv1.StreamedCertificate) error {
+			if c.Root == "watched" {
+				return errors.New("a revoked key got a certificate")
+			}
+			close(opened)
+			return nil
+		})
+	}()
+	<-opened
+	s.run("key", "revoke", "contractor").ends(0)
+	s.run("permit", "settle", permit, "--outcome", "committed", "--as-holder").ends(0)
+	s.want(<-streamed, reason.Unauthenticated)
+	s.want(<-revoked, reason.OutcomeUnknown)
+}
+
+func TestALimitedRevokerWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir() + "/archive"
+	onShift(t, local.Spec{Colocate: true, Shards: 1, Archive: store, ArchiveAfter: time.Second}, func(s *shift) {
+		key, limited := s.newKey("tenant", "issuer,revoker:tenant")
+		for _, root := range []string{"first", "again", "ended", "listed"} {
+			s.run("root", "create", root, "--service", "crm", "--label", "is="+root+",env=prod", "--key", key).ends(0)
+		}
+		s.labelled("foreign", "env=prod")
+		s.revoke("again", "ended", "foreign").ends(0)
+		s.run("root", "reauthorize", "again", "foreign", "--yes").ends(0)
+		for _, root := range []string{"again", "ended", "foreign"} {
+			localtest.Eventually(s, func() error {
+				roots := []*apiv1.RootEpoch{{Root: root, Epoch: 1}, {Root: "first"}}
+				states, err := s.api.Revoke(s.Context(), &apiv1.RevokeRequest{Roots: roots, DryRun: true})
+				if err == nil && !slices.ContainsFunc(states.Revocations, (*apiv1.Revocation).GetBrief) {
+					return errors.New("it is not archived yet")
+				}
+				return err
+			})
+		}
+		s.loseStore(store)
+
+		s.revoke("ended", "listed", "--key", key).ends(0, "2 of 2 acknowledged")
+		_, err := limited.Suspend(s.Context(), &apiv1.SuspendRequest{Labels: map[string]string{"env": "prod"}})
+		s.must(err)
+		s.revoke("--label", "env=prod", "--key", key).ends(0, "2 of 2 acknowledged")
+		s.run("root", "list", "--state", "live").ends(0, `\AROOT.*\nforeign +2 +live.*\n\z`)
+	})
 }

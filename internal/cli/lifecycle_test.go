@@ -159,10 +159,10 @@ func repeatedCalls(s *shift) {
 	_, err = s.api.Resume(s.Context(), resume)
 	s.must(err)
 	_, err = s.api.Suspend(s.Context(), suspend)
-	s.want(err, reason.Invalid)
+	s.want(err, reason.Overruled)
 	s.run("root", "show", "cy's").ends(0, `state +live`)
 	s.run("suspend", "cy's", "--reason", "second").ends(0)
 	_, err = s.api.Resume(s.Context(), resume)
-	s.want(err, reason.Invalid)
+	s.want(err, reason.Overruled)
 	s.run("root", "show", "cy's").ends(0, `state +suspended`)
 }

@@ -244,9 +244,11 @@ func aShardWithoutAMajority(s *shift) {
 		s.Fatal("every shard's loss would stop the control group")
 	}
 	// rootAt creates a root at the shard that will be down, or at one that will not.
+	tried := 0
 	rootAt := func(name string, lost bool) string {
-		for i := 0; ; i++ {
-			id := fmt.Sprint(name, "-", i)
+		for {
+			tried++
+			id := fmt.Sprint(name, "-", tried)
 			if at := m.Shard(ident.SlotOf(id)); lost && at == down || !lost && outlasts(at, stopped) {
 				s.run("root", "create", id, "--service", "payments", "--label", "by="+name).ends(0)
 				return id
@@ -256,6 +258,8 @@ func aShardWithoutAMajority(s *shift) {
 	near, far := rootAt("name", false), rootAt("name", true)
 	nearByLabel, farByLabel := rootAt("label", false), rootAt("label", true)
 	nearPaused, farPaused := rootAt("pause", false), rootAt("pause", true)
+	rootAt("deploy", false)
+	farOfDeploy := rootAt("deploy", true)
 	for _, node := range stopped {
 		s.must(s.cluster.Kill(m.NodeName(node)))
 	}
@@ -271,6 +275,9 @@ func aShardWithoutAMajority(s *shift) {
 	waiting := revoke("1h", far, near).await("1 of 1 acknowledged.*\n.*not cut yet: .*" + down.Name)
 	first.ends(1, down.Name+".* may still be live")
 	s.are("acknowledged", near, nearByLabel)
+	ofDeploy := []string{"revoke", "--reason", "bad deploy", "--yes", "--out", "deploy"}
+	s.run(append(ofDeploy, "--label", "by=deploy", "--wait", "0s")...).ends(1, down.Name+".* may still be live")
+	s.run(append(ofDeploy, "--from", "deploy")...).ends(1, "lacks the roots at "+down.Name)
 
 	for _, node := range stopped {
 		s.must(s.cluster.Restart(m.NodeName(node)))
@@ -278,6 +285,11 @@ func aShardWithoutAMajority(s *shift) {
 	waiting.ends(0, "2 of 2 acknowledged")
 	revoke("1h", "--label", "by=label").ends(0, "Going on with", "2 of 2 acknowledged")
 	s.are("acknowledged", far, farByLabel)
+
+	mended := rootAt("deploy", true)
+	s.run(append(ofDeploy, "--label", "by=deploy")...).ends(1, "2 of 2 acknowledged", "Left live.*"+mended, "--afresh")
+	s.are("acknowledged", farOfDeploy)
+	s.are("live", mended)
 }
 
 func outlasts(g *topology.Group, stopped []topology.NodeID) bool {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -50,6 +51,15 @@ func (f *clusterFlags) reportOf(known stopreport.Report) *stopReport {
 }
 
 func (r *stopReport) set() incident.Epochs { return r.known.Epochs }
+
+// checkList fails if the list, which may be nil, stands for more than the report shows to have stopped.
+func (r *stopReport) checkList(list *incident.List) error {
+	goesOn, mayLand := list.CheckStopped(r.known)
+	if mayLand != nil {
+		mayLand = ExitError{exitNotAcknowledged, mayLand}
+	}
+	return errors.Join(mayLand, goesOn)
+}
 
 func (r *stopReport) writeText(w io.Writer) error {
 	if len(r.Revocations) > 0 {

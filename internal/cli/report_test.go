@@ -159,13 +159,18 @@ func anArchivedRootsSurvivor(s *shift) {
 	s.run("revocation", "borrower").ends(0, "rebound to lender/1, which is revoked too")
 }
 
+func (s *shift) loseStore(store string) {
+	s.Helper()
+	// A node may make the directory again in between.
+	localtest.Eventually(s, func() error { return errors.Join(os.RemoveAll(store), os.WriteFile(store, nil, 0o600)) })
+}
+
 func aStoreThatIsDown(s *shift, store string) {
 	s.roots("archived")
 	token := localtest.Carrier(s, s.api, "live", "payments")
 	s.run("revoke", "archived", "--reason", "done", "--yes").ends(0)
 	s.awaitArchived("archived", "live")
-	// A node may make the directory again in between.
-	localtest.Eventually(s, func() error { return errors.Join(os.RemoveAll(store), os.WriteFile(store, nil, 0o600)) })
+	s.loseStore(store)
 	s.run("suspend", "archived", "live", "--reason", "x").ends(0, "live/1 is suspended", "archived/1 was revoked")
 	s.commits(token, "a", reason.Suspended)
 	s.run("revocation", "archived", "live").ends(3, "1 of 2 suspended, 1 revoked")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -16,14 +17,19 @@ func newRevocationCommand() *cobra.Command {
 		Long: `Show how far revokes have come, what they wait for, and which carriers they have not stopped.
 It changes nothing.
 
-Exit status: 0 if all are acknowledged; 3 if any is live, pending or forced; 1 otherwise.`,
+Exit status: 0 if all are acknowledged; 3 if any is live, pending or forced, or a call of a named
+token may still land; 1 otherwise, as for a named token that goes on under another root.`,
 		Example: `  rootfence revocation run-42
   rootfence revocation --from incident --json`,
 	}
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	selection := addSelectionFlags(command, cluster)
 	command.RunE = func(command *cobra.Command, ids []string) error {
-		c, set, err := selection.find(command, cluster, ids)
+		named, err := selection.read(command, cluster, ids)
+		if err != nil {
+			return err
+		}
+		c, set, err := findSelection(command, cluster, named)
 		if err != nil {
 			return err
 		}
@@ -39,7 +45,7 @@ Exit status: 0 if all are acknowledged; 3 if any is live, pending or forced; 1 o
 			}
 			return report.writeText(w)
 		})
-		if err == nil && report.Acknowledged < len(set) {
+		if err = errors.Join(err, report.checkList(named.List)); err == nil && report.Acknowledged < len(set) {
 			return ExitError{Code: exitNotAcknowledged}
 		}
 		return err

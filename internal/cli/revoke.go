@@ -119,14 +119,14 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	}
 	report.LeftOut, report.Certificates = messages[*apiv1.Revocation](plan.LeftOut), r.folder.Saved(plan.Epochs)
 	report.Unreached, report.shown = plan.Unreached(), progress.shownOn(command.OutOrStdout())
-	report.dir, report.reason, report.Blocked = r.folder.Dir, r.reason, r.blocked
+	report.dir, report.reason, report.Blocked = r.folder.Dir, revocation.Reason(r.reason), r.blocked
 	return errors.Join(r.output.print(command, report, report.writeText), unblocked, report.conclude(plan, failure),
-		plan.CheckLeaked(report.known))
+		report.checkList(plan.List()))
 }
 
 // plan does everything that can fail before a root is touched.
 func (r *revokeCommand) plan(command *cobra.Command, ids []string) (*client.Client, *incident.Plan, error) {
-	request := incident.Request{Reason: r.reason, Dir: r.folder.Dir, Afresh: r.afresh}
+	request := incident.Request{Reason: r.reason, Dir: r.folder.Dir, Afresh: r.afresh, DryRun: r.dryRun}
 	var err error
 	if request.Selection, err = r.selection.read(command, r.cluster, ids); err != nil {
 		return nil, nil, err
@@ -151,6 +151,9 @@ func (r *revokeCommand) plan(command *cobra.Command, ids []string) (*client.Clie
 	}
 	plan, err := incident.NewPlan(command.Context(), c, request)
 	writeListNotes(command, request.List)
+	if err == nil && r.block {
+		plan.Include(plan.LeftOut) // A block revokes them too, so the preview must show them.
+	}
 	return c, plan, err
 }
 

@@ -51,14 +51,32 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if err == nil {
 		return 0
 	}
-	exit := ExitError{Code: 1, Err: err}
-	if errors.As(err, &exit) && exit.Err == nil {
-		return exit.Code
+	status := exitStatus(err)
+	if exit, ok := errors.AsType[ExitError](err); ok && exit.Err == nil && exit.Error() == err.Error() {
+		return status
 	}
 	for line := range strings.SplitSeq("rootfence: "+incident.Redact(err.Error()), "\n") {
 		root.PrintErrln(certificate.Printable(strings.ReplaceAll(line, "\t", "  ")))
 	}
-	return exit.Code
+	return status
+}
+
+// exitStatus gives 1 to joined errors of which any has no status of its own: an answer must not hide a failure.
+func exitStatus(err error) (status int) {
+	switch err := err.(type) { //nolint:errorlint // It walks the tree itself.
+	case ExitError:
+		return err.Code
+	case interface{ Unwrap() error }:
+		return exitStatus(err.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, joined := range err.Unwrap() {
+			if status = exitStatus(joined); status == 1 {
+				break
+			}
+		}
+		return status
+	}
+	return 1
 }
 
 func newRootCommand() *cobra.Command {

@@ -107,8 +107,8 @@ func (f *pauseFlags) suspend(command *cobra.Command, ids []string, why string) e
 			report.Suspensions = append(report.Suspensions, r.Suspension)
 		}
 	}
-	leaked := selection.List.CheckLeaked(report.known)
-	return errors.Join(f.output.print(command, report, report.writeText), report.conclude(errors.Join(failure, leaked)))
+	return errors.Join(f.output.print(command, report, report.writeText), report.conclude(failure),
+		report.checkList(selection.List))
 }
 
 func (r suspendReport) writeText(w io.Writer) error {

@@ -73,7 +73,7 @@ func addEvidence(ctx context.Context, c *client.Client, set Epochs, bundle *cert
 		if err != nil {
 			return err
 		}
-		lack, err := emitLedger(ctx, c, set[i], packRows, emit)
+		lack, err := emitLedger(ctx, c, set[i], ofRows(packRows), emit)
 		if len(lack.Missing) > 0 && lack.KnownUntil == "" {
 			return fmt.Errorf("%s; a bundle has all the rows that its certificates count, so leave that root out", lack)
 		}

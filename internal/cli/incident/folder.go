@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -200,12 +201,19 @@ func ConfirmedIn(dir, cluster string) (*List, error) {
 		return nil, err
 	}
 	var refs []Ref
+	var unreached []string
 	for _, r := range records {
-		refs = append(refs, r.everyEpoch()...)
+		refs, unreached = append(refs, r.everyEpoch()...), append(unreached, r.Unreached...)
 	}
 	if len(refs) == 0 {
 		return nil, fmt.Errorf("%s holds no revoke of this cluster; "+
 			"give the directory that was `rootfence revoke`'s --out, or a list of roots", dir)
 	}
-	return listOf(dir, refs), nil
+	list := listOf(dir, refs)
+	if slices.Sort(unreached); len(unreached) > 0 {
+		list.incomplete = fmt.Errorf("%s lacks the roots at %s, which its revoke did not reach, so they may still "+
+			"be live; run that revoke again", dir, strings.Join(slices.Compact(unreached), ", "))
+		list.Notes = append(list.Notes, list.incomplete.Error()+".")
+	}
+	return list, nil
 }

@@ -90,7 +90,7 @@ func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format Ledg
 	}
 	lacks := make([]Lack, len(set))
 	err := inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]byte]) error) (err error) {
-		lacks[i], err = emitLedger(ctx, c, set[i], format.encode, emit)
+		lacks[i], err = emitLedger(ctx, c, set[i], ofRows(format.encode), emit)
 		return err
 	}, func(_, _ int, rows []byte) error {
 		_, err := w.Write(rows)
@@ -99,17 +99,22 @@ func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format Ledg
 	return slices.DeleteFunc(lacks, func(l Lack) bool { return len(l.Missing) == 0 && l.KnownUntil == "" }), err
 }
 
+// ofRows returns encode for a whole page.
+func ofRows[T any](encode func([]*apiv1.Receipt) (T, error)) func(*apiv1.ListAcceptancesResponse) (T, error) {
+	return func(page *apiv1.ListAcceptancesResponse) (T, error) { return encode(page.Acceptances) }
+}
+
 // emitLedger asks for the next page while the last is being encoded.
 func emitLedger[T any](
 	ctx context.Context, c *client.Client, epoch *apiv1.Revocation,
-	encode func([]*apiv1.Receipt) (T, error), emit func(piece[T]) error,
+	encode func(*apiv1.ListAcceptancesResponse) (T, error), emit func(piece[T]) error,
 ) (Lack, error) {
 	for request := (&apiv1.ListAcceptancesRequest{Root: epoch.Root, Epoch: epoch.Epoch}); ; {
 		page, err := Patiently(ctx, c.ListAcceptances, request)
 		if err != nil {
 			return Lack{}, fmt.Errorf("reading the ledger of %s: %w", Name(epoch), err)
 		}
-		err = emit(making(func() (T, error) { return encode(page.Acceptances) }))
+		err = emit(making(func() (T, error) { return encode(page) }))
 		request.PageToken = page.NextPageToken
 		if err != nil || request.PageToken == "" {
 			return Lack{epoch, page.MissingRows, page.KnownUntil}, err

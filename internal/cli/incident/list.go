@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
@@ -39,6 +40,11 @@ type List struct {
 	meant []string
 	// unasked has the readings that Resolve could not ask about, of the entries for which it found no root.
 	unasked []Ref
+	// cluster is the id of the one that is asked. leaked has the carriers of the tokens that Resolve has read.
+	cluster string
+	leaked  []ident.Carrier
+	// incomplete says which roots the list should have, and lacks.
+	incomplete error
 }
 
 type entry struct {
@@ -46,8 +52,8 @@ type entry struct {
 	text string
 	// epoch is 0 for the newest.
 	epoch uint32
-	// exact text has no other reading.
-	exact bool
+	// exact text is one id, or else tokens. Text that the cluster has given is an id.
+	exact, given bool
 	// A remark need not name a root. first marks a plain list's first line, which may be meant as a title.
 	remark, first bool
 }

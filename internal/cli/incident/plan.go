@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,8 @@ type record struct {
 	Epochs      []Ref     `json:"epochs"`
 	// Unreached names the shards that have not answered yet. Their roots join the set when they do.
 	Unreached []string `json:"unreached,omitempty"`
+	// Live has, while some are unreached, the epochs that were live. Their cuts give the time by the cluster's clock.
+	Live []Ref `json:"live,omitempty"`
 	// Replaced has the earlier sets of the same selection, which are still part of the incident.
 	Replaced []Ref `json:"replaced,omitempty"`
 }
@@ -52,6 +55,8 @@ type Request struct {
 	Dir string
 	// Afresh means the epochs that are the newest now, whatever was confirmed before.
 	Afresh bool
+	// DryRun says that nothing will be revoked, so a key that may only read will do.
+	DryRun bool
 }
 
 // Plan is the fixed set of epochs that a request means.
@@ -103,6 +108,9 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 	}
 	for _, r := range now {
 		p.record.Epochs = append(p.record.Epochs, Ref{r.Root, r.Epoch})
+		if IsLive(r) && len(unreached) > 0 {
+			p.record.Live = append(p.record.Live, Ref{r.Root, r.Epoch})
+		}
 	}
 	if request.Afresh {
 		return p, nil
@@ -119,7 +127,7 @@ func (s Selection) Reach(ctx context.Context, c *client.Client) (set Epochs, unr
 // firstSearch waits longer for silent shards if the others have nothing.
 func (p *Plan) firstSearch(ctx context.Context, c *client.Client) (*search, Epochs, []string, error) {
 	if p.request.List != nil {
-		p.request.List.checkTokens(c.Map().ClusterId)
+		p.request.List.cluster = c.Map().ClusterId
 	}
 	s, now, unreached, err := p.search(ctx, c)
 	for err == nil && len(now) == 0 && len(unreached) > 0 {
@@ -137,7 +145,7 @@ func (p *Plan) search(ctx context.Context, c *client.Client) (s *search, now Epo
 	if s, err = newSearch(c, p.patience); err != nil {
 		return nil, nil, nil, err
 	}
-	p.patience = min(2*p.patience, CallTimeout)
+	s.readOnly, p.patience = p.request.DryRun, min(2*p.patience, CallTimeout)
 	now, unreached, err = s.find(ctx, p.request.Selection)
 	return s, now, unreached, err
 }
@@ -149,14 +157,12 @@ func (p *Plan) adopt(ctx context.Context, s *search, earlier record, unreached [
 	if p.Epochs, err = s.states(ctx, p.path, earlier.Epochs); err != nil {
 		return err
 	}
-	p.add(s, now, unreached)
-	inSet := map[Ref]bool{}
-	for _, ref := range p.record.Epochs {
-		inSet[ref] = true
-	}
-	p.LeftOut = now.Where(func(r *apiv1.Revocation) bool { return IsLive(r) && !inSet[Ref{r.Root, r.Epoch}] })
-	return nil
+	p.LeftOut = now.Where(IsLive)
+	return p.add(ctx, s, now, unreached)
 }
+
+// List is the one that the request names, or nil.
+func (p *Plan) List() *List { return p.request.List }
 
 // Unreached names the shards whose roots the set still lacks.
 func (p *Plan) Unreached() []string { return p.record.Unreached }
@@ -167,6 +173,11 @@ func (p *Plan) Include(more Epochs) {
 	for _, r := range p.Epochs {
 		p.record.Epochs = append(p.record.Epochs, Ref{r.Root, r.Epoch})
 	}
+	inSet := p.Epochs.places()
+	p.LeftOut = p.LeftOut.Where(func(r *apiv1.Revocation) bool {
+		_, included := inSet[keyOf(r)]
+		return !included
+	}).distinct()
 }
 
 // Extend asks those shards again, and adds what they have to the set. Confirm it before it is revoked.
@@ -177,32 +188,15 @@ func (p *Plan) Extend(ctx context.Context, c *client.Client) (added int, err err
 	}
 	before := len(p.Epochs)
 	if len(now) > 0 || err == nil {
-		p.add(s, now, unreached)
+		err = cmp.Or(err, p.add(ctx, s, now, unreached))
 	}
 	return len(p.Epochs) - before, err
-}
-
-// add takes the epochs of the shards that were unreached, but no newer epoch of a root that the set has.
-func (p *Plan) add(s *search, now Epochs, unreached []string) {
-	inSet := map[string]bool{}
-	for _, r := range p.Epochs {
-		inSet[r.Root] = true
-	}
-	for _, r := range now {
-		if !inSet[r.Root] && slices.Contains(p.record.Unreached, s.shardOf(r.Root)) {
-			p.Epochs, p.record.Epochs = append(p.Epochs, r), append(p.record.Epochs, Ref{r.Root, r.Epoch})
-		}
-	}
-	p.Epochs = p.Epochs.distinct()
-	p.record.Unreached = slices.DeleteFunc(slices.Clone(p.record.Unreached), func(shard string) bool {
-		return !slices.Contains(unreached, shard)
-	})
 }
 
 func listOf(source string, refs []Ref) *List {
 	l := &List{source: source}
 	for _, ref := range refs {
-		l.entries = append(l.entries, entry{text: ref.Root, epoch: ref.Epoch, exact: true})
+		l.entries = append(l.entries, entry{text: ref.Root, epoch: ref.Epoch, exact: true, given: true})
 	}
 	return l
 }

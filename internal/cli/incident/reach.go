@@ -33,15 +33,21 @@ type search struct {
 	client   *client.Client
 	shards   *topology.Map
 	patience time.Duration
+	// readOnly says that no stop follows.
+	readOnly bool
 
 	mu sync.Mutex
 	// silent has each such shard's error, by its name.
 	silent map[string]error
+	// created has the time at which each epoch began that labels or an issuer have matched.
+	created map[ident.Root]string
 }
 
 func newSearch(c *client.Client, patience time.Duration) (*search, error) {
 	shards, err := topology.New(c.Map())
-	return &search{client: c, shards: shards, patience: patience, silent: map[string]error{}}, err
+	return &search{
+		client: c, shards: shards, patience: patience, silent: map[string]error{}, created: map[ident.Root]string{},
+	}, err
 }
 
 func (s *search) shardOf(root string) string { return s.shards.Shard(ident.SlotOf(root)).Name }
@@ -64,17 +70,21 @@ func (s *search) ask(ctx context.Context, shard string, call func(context.Contex
 	if !IsPassing(err) || ctx.Err() != nil {
 		return err
 	}
+	s.leaveOut(shard, err)
+	return errSilent
+}
+
+func (s *search) leaveOut(shard string, cause error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.silent[shard] = err
-	return errSilent
+	s.silent[shard] = cause
 }
 
 // lookUp uses a dry run. Unlike GetRevocation, that answers for an epoch that a new leader cannot confirm.
 func (s *search) lookUp(ctx context.Context, epoch *apiv1.RootEpoch) (state *apiv1.Revocation, err error) {
 	err = s.ask(ctx, s.shardOf(epoch.Root), func(ctx context.Context) error {
 		preview, err := s.client.Revoke(ctx, &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{epoch}, DryRun: true})
-		if errors.Is(err, reason.Forbidden) {
+		if errors.Is(err, reason.Forbidden) && s.readOnly {
 			state, err = s.client.GetRevocation(ctx, epoch) // An auditor may preview too.
 		} else if err == nil {
 			state = preview.Revocations[0]
@@ -102,30 +112,42 @@ func (s *search) find(ctx context.Context, selection Selection) (set Epochs, unr
 func (s *search) match(ctx context.Context, selection Selection) (Epochs, error) {
 	shards := s.shards.Shards
 	found := make([]Epochs, len(shards))
-	err := each(ctx, len(shards), func(ctx context.Context, i int) error {
-		filter := &apiv1.ListRootsRequest{
-			Labels: selection.Labels, Issuer: selection.Issuer, States: revocation.Unfinished, PageSize: largestPage,
-			Shard: shards[i].Name,
-		}
-		for {
-			err := s.ask(ctx, shards[i].Name, func(ctx context.Context) error {
-				page, err := s.client.ListRoots(ctx, filter)
-				for _, root := range page.GetRoots() {
-					if s.shardOf(root.Root) == shards[i].Name {
-						found[i] = append(found[i], root.Revocation)
-					}
-				}
-				filter.PageToken = page.GetNextPageToken()
-				return err
-			})
-			if errors.Is(err, errSilent) {
-				return nil
-			} else if err != nil || filter.PageToken == "" {
-				return err
-			}
-		}
+	err := each(ctx, len(shards), func(ctx context.Context, i int) (err error) {
+		found[i], err = s.matchIn(ctx, shards[i].Name, selection)
+		return err
 	})
 	return slices.Concat(found...).distinct(), err
+}
+
+// matchIn returns what the shard has given, which is not all if it has left the shard out.
+func (s *search) matchIn(ctx context.Context, shard string, selection Selection) (found Epochs, err error) {
+	filter := &apiv1.ListRootsRequest{
+		Labels: selection.Labels, Issuer: selection.Issuer, States: revocation.Unfinished, PageSize: largestPage,
+		Shard: shard, Revocable: true,
+	}
+	undecided := uint32(0)
+	for more := true; more && err == nil; more = filter.PageToken != "" {
+		err = s.ask(ctx, shard, func(ctx context.Context) error {
+			page, err := s.client.ListRoots(ctx, filter)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for _, root := range page.GetRoots() {
+				if s.shardOf(root.Root) == shard {
+					found, s.created[keyOf(root.Revocation)] = append(found, root.Revocation), root.CreatedAt
+				}
+			}
+			filter.PageToken, undecided = page.GetNextPageToken(), undecided+page.GetUndecided()
+			return err
+		})
+	}
+	if undecided > 0 {
+		s.leaveOut(shard, reason.Unavailable.Errorf(
+			"only the archive knows whose %d of the matching roots are, and it cannot be read", undecided))
+	}
+	if errors.Is(err, errSilent) {
+		err = nil
+	}
+	return found, err
 }
 
 // states returns the state of each epoch. One whose shard is silent is not known to be cut, and so counts as live.

@@ -14,7 +14,6 @@ import (
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/token"
 )
 
 // Lookup gives the state of an epoch, or NOT_FOUND. It is a client's GetRevocation.
@@ -34,6 +33,9 @@ func (r Ref) String() string {
 	return fmt.Sprintf("epoch %d of the root %q", r.Epoch, r.Root)
 }
 
+// key is part of a saved set's name: never change it.
+func (r Ref) key() string { return fmt.Sprintf("%s/%d", r.Root, r.Epoch) }
+
 // explainedProblems is for how many lines the cluster is asked what else they may mean.
 const explainedProblems = 20
 
@@ -51,59 +53,117 @@ func (l *List) Resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 
 // resolve returns the other lines' epochs along with such an error.
 func (l *List) resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
-	known, silent, err := l.lookUp(ctx, lookup)
+	unread := slices.Clone(l.unread)
+	for _, e := range l.entries {
+		unread = append(unread, l.besideTokens(e)...)
+	}
+	known, silent, err := l.lookUp(ctx, lookup, unread)
 	if err != nil {
 		return nil, err
 	}
-	var set Epochs
-	var meant []string
-	var problems []problem
-	passedOver := slices.Clone(l.titles)
-	l.unasked = nil
-	exists := func(ref Ref) bool {
-		if len(problems) >= explainedProblems {
+	r := &resolution{List: l, known: known, silent: silent, passedOver: slices.Clone(l.titles)}
+	r.exists = func(ref Ref) bool {
+		if len(r.faults) >= explainedProblems {
 			return false
 		}
 		_, err := Patiently(ctx, lookup, &apiv1.RootEpoch{Root: ref.Root, Epoch: ref.Epoch})
 		return err == nil
 	}
+	l.meant, l.unasked, l.leaked = nil, nil, nil
 	for _, e := range l.entries {
-		unasked := slices.DeleteFunc(e.refs(), func(ref Ref) bool { return !silent[ref] })
-		switch meanings := known.meanings(e); {
-		case len(meanings) == 1:
-			set = append(set, known[meanings[0]])
-			meant = append(meant, fmt.Sprintf("%s/%d", meanings[0].Root, meanings[0].Epoch))
-		case len(meanings) > 1:
-			problems = append(problems, problem{e.line, fmt.Sprintf(
-				"it may mean %s or %s; take it off the list, and give that id as an argument",
-				meanings[0], meanings[1])})
-		case len(unasked) > 0 && (!e.remark || hashedID.MatchString(cleanest(e.text))):
-			l.unasked = append(l.unasked, unasked...)
-			likeliest := unasked[max(slices.Index(unasked, Ref{cleanest(e.text), e.epoch}), 0)]
-			meant = append(meant, fmt.Sprintf("%s/%d", likeliest.Root, likeliest.Epoch))
-		case e.remark:
-			passedOver = append(passedOver, e)
-		default:
-			problems = append(problems, problem{e.line, e.whyUnknown(exists)})
-		}
+		r.take(e)
 	}
-	problems = slices.Concat(problems, l.checkUnread(known, set), l.passOver(passedOver, set))
-	if len(meant)+len(problems)+len(l.problems) == 0 {
+	problems := slices.Concat(r.faults, r.checkUnread(append(r.beside, l.unread...)), l.passOver(r.passedOver, r.set))
+	if len(l.meant)+len(problems)+len(l.problems) == 0 {
 		return nil, fmt.Errorf("%s names no root; write one id on each line", l.source)
 	}
-	slices.Sort(meant)
-	l.meant = slices.Compact(meant)
-	return set.distinct(), l.refusal(problems)
+	slices.Sort(l.meant)
+	l.meant = slices.Compact(l.meant)
+	return r.set.distinct(), l.refusal(problems)
+}
+
+// resolution is what one Resolve has made of the entries so far.
+type resolution struct {
+	*List
+	known  directory
+	silent map[Ref]bool
+	exists func(Ref) bool
+
+	set        Epochs
+	faults     []problem
+	passedOver []entry
+	// beside has the other text of the lines that were read as tokens.
+	beside []unread
+}
+
+func (r *resolution) fault(e entry, cause string) {
+	r.faults = append(r.faults, problem{e.line, cause})
+}
+
+// mean adds an epoch that exists, or whose shard did not answer.
+func (r *resolution) mean(ref Ref) {
+	if r.meant = append(r.meant, ref.key()); r.known[ref] != nil {
+		r.set = append(r.set, r.known[ref])
+	}
+}
+
+// take reads the entry as an id or as tokens. Whoever creates a root chooses its id, which may be another's token.
+// A token has an epoch of its own, so text beside an epoch is an id first.
+func (r *resolution) take(e entry) {
+	meanings := r.known.meanings(e)
+	unasked := slices.DeleteFunc(e.refs(), func(ref Ref) bool { return !r.silent[ref] })
+	births := slices.DeleteFunc(r.births(e), func(ref Ref) bool { return r.known[ref] == nil && !r.silent[ref] })
+	switch mayBeTokens := len(births) > 0 && e.epoch == 0; {
+	case len(meanings) > 0 && mayBeTokens:
+		r.fault(e, fmt.Sprintf("it is a root's id, and also a token of %s; "+
+			`for the id give an epoch too (--epoch, or a column "epoch"), and for the token name that root`, births[0]))
+	case len(meanings) == 1:
+		r.mean(meanings[0])
+	case len(meanings) > 1:
+		r.fault(e, fmt.Sprintf("it may mean %s or %s; take it off the list, and give that id as an argument",
+			meanings[0], meanings[1]))
+	case len(unasked) > 0 && !mayBeTokens && (!e.remark || hashedID.MatchString(cleanest(e.text))):
+		r.unasked = append(r.unasked, unasked...)
+		r.mean(unasked[max(slices.Index(unasked, Ref{cleanest(e.text), e.epoch}), 0)])
+	case e.remark:
+		r.passedOver = append(r.passedOver, e)
+	case len(e.secrets()) > 0:
+		r.takeTokens(e)
+	default:
+		r.fault(e, e.whyUnknown(r.exists))
+	}
+}
+
+func (r *resolution) takeTokens(e entry) {
+	r.beside = append(r.beside, r.besideTokens(e)...)
+	for _, secret := range e.secrets() {
+		carrier, err := r.readToken(secret)
+		if err != nil {
+			r.fault(e, err.Error())
+			continue
+		}
+		birth := birthOf(carrier)
+		if r.silent[birth] {
+			r.unasked = append(r.unasked, birth)
+		} else if r.known[birth] == nil {
+			r.fault(e, fmt.Sprintf("this token is of %s, which the cluster does not have", carrier.Birth))
+			continue
+		}
+		r.mean(birth)
+		r.leaked = append(r.leaked, carrier)
+	}
 }
 
 // checkUnread complains of text that was not read as a root, yet names one that the set lacks.
-func (l *List) checkUnread(known directory, set Epochs) (problems []problem) {
+func (r *resolution) checkUnread(texts []unread) (problems []problem) {
 	listed, said := map[string]bool{}, map[string]bool{}
-	for _, r := range set {
-		listed[r.Root] = true
+	for _, epoch := range r.set {
+		listed[epoch.Root] = true
 	}
-	for _, u := range l.unread {
-		missing := slices.ContainsFunc(known.meanings(u.entry), func(ref Ref) bool { return !listed[ref.Root] })
+	for _, u := range texts {
+		missing := slices.ContainsFunc(append(r.known.meanings(u.entry), r.births(u.entry)...), func(ref Ref) bool {
+			return r.known[ref] != nil && !listed[ref.Root]
+		})
 		if missing && !said[u.cause] {
 			said[u.cause], problems = true, append(problems, problem{u.line, u.cause})
 		}
@@ -134,15 +194,17 @@ func (l *List) passOver(entries []entry, set Epochs) (problems []problem) {
 type directory map[Ref]*apiv1.Revocation
 
 // lookUp also returns the readings whose shard did not answer.
-func (l *List) lookUp(ctx context.Context, lookup Lookup) (known directory, silent map[Ref]bool, err error) {
+func (l *List) lookUp(
+	ctx context.Context, lookup Lookup, unread []unread,
+) (known directory, silent map[Ref]bool, err error) {
 	entries := slices.Clip(l.entries)
-	for _, u := range l.unread {
+	for _, u := range unread {
 		entries = append(entries, u.entry)
 	}
 	var refs []Ref
 	known, silent = directory{}, map[Ref]bool{}
 	for _, e := range entries {
-		for _, ref := range e.refs() {
+		for _, ref := range append(e.refs(), l.births(e)...) {
 			if _, asked := known[ref]; !asked {
 				known[ref], refs = nil, append(refs, ref)
 			}
@@ -173,15 +235,8 @@ func (d directory) meanings(e entry) []Ref {
 	return found
 }
 
-// refs returns the readings that could name a root.
+// refs returns the readings as an id that could name a root.
 func (e entry) refs() []Ref {
-	if secret := secrets.FindString(e.text); secret != "" {
-		leaked, err := token.Parse(secret)
-		if err != nil || e.remark {
-			return nil
-		}
-		return []Ref{{leaked.Carrier.Birth.Name(), leaked.Carrier.Birth.Epoch()}}
-	}
 	refs := []Ref{{e.text, e.epoch}}
 	if !e.exact {
 		refs = nil
@@ -212,9 +267,6 @@ func checkID(id string) error { return limits.Text("the id", id, limits.RootName
 
 // whyUnknown advises only a root that exists.
 func (e entry) whyUnknown(exists func(Ref) bool) string {
-	if secret := secrets.FindString(e.text); secret != "" {
-		return whySecretIsUnknown(secret)
-	}
 	id := e.text
 	if !e.exact {
 		id = cleanest(id)

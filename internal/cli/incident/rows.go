@@ -93,7 +93,7 @@ func (r *Rows) readTable(content []byte, epochs *List) error {
 	return nil
 }
 
-// UnknownEffects returns those of the set's ledgers whose outcome is unknown or, with rows, those among the rows.
+// UnknownEffects returns those of the set's ledgers whose outcome is still unknown or, with rows, those among the rows.
 // It refuses rows that are in no ledger, or that say another outcome than the one that they are to get.
 func UnknownEffects(
 	ctx context.Context, c *client.Client, set Epochs, rows *Rows, outcome string,
@@ -103,10 +103,19 @@ func UnknownEffects(
 	}
 	wanted := rows.byReading()
 	found := map[int][]*apiv1.Receipt{}
-	asRead := func(page []*apiv1.Receipt) ([]*apiv1.Receipt, error) { return page, nil }
+	// A row stays "unknown" in the ledger.
+	asAmended := func(page *apiv1.ListAcceptancesResponse) ([]*apiv1.Receipt, error) {
+		slices.Sort(page.Amended)
+		for _, r := range page.Acceptances {
+			if _, amended := slices.BinarySearch(page.Amended, r.AttemptId); amended {
+				r.Outcome = "amended"
+			}
+		}
+		return page.Acceptances, nil
+	}
 	err = inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]*apiv1.Receipt]) error) error {
 		// A row that a restore has lost cannot be amended anyway.
-		_, err := emitLedger(ctx, c, set[i], asRead, emit)
+		_, err := emitLedger(ctx, c, set[i], asAmended, emit)
 		return err
 	}, func(_, _ int, page []*apiv1.Receipt) error {
 		for _, r := range page {

@@ -25,7 +25,7 @@ type Selection struct {
 // given.
 func (s Selection) Find(ctx context.Context, c *client.Client, states ...string) (set Epochs, err error) {
 	if s.List != nil {
-		s.List.checkTokens(c.Map().ClusterId)
+		s.List.cluster = c.Map().ClusterId
 		return s.List.Resolve(ctx, stateAt(c))
 	}
 	err = EachRoot(ctx, c, &apiv1.ListRootsRequest{Labels: s.Labels, Issuer: s.Issuer, States: states},

@@ -1,0 +1,103 @@
+package cli_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestAnAnswerIsTrueOfWhatHappened(t *testing.T) {
+	t.Parallel()
+	onShift(t, local.Spec{Colocate: true, Shards: 2}, aResumeThatEndsOnlySome, aResumeRepeatedAfterARevoke,
+		retriesOfCallsThatMatchedNothing, anAccentInTheOtherForm, aBlockAfterTheSameRevoke, incidentsSinceYearOne)
+}
+
+func (s *shift) resume(request *apiv1.ResumeRequest, want reason.Reason) {
+	s.Helper()
+	_, err := s.api.Resume(s.Context(), request)
+	s.want(err, want)
+}
+
+func aResumeThatEndsOnlySome(s *shift) {
+	s.labelled("ours", "team=r")
+	s.labelled("theirs too", "team=r")
+	s.run("suspend", "--label", "team=r", "--reason", "x").ends(0)
+	s.run("suspend", "theirs too", "--reason", "x", "--key", s.keyFor("revoker")).ends(0)
+	labels := map[string]string{"team": "r"}
+	s.resume(&apiv1.ResumeRequest{Labels: labels}, reason.Overruled)
+	s.run("root", "show", "ours").ends(0, "state +live")
+	s.resume(&apiv1.ResumeRequest{Labels: labels}, reason.Invalid)
+}
+
+func aResumeRepeatedAfterARevoke(s *shift) {
+	s.roots("resumed", "never resumed")
+	s.run("suspend", "resumed", "never resumed", "--reason", "x").ends(0)
+	epoch := func(root string) []*apiv1.RootEpoch { return []*apiv1.RootEpoch{{Root: root, Epoch: 1}} }
+	request := &apiv1.ResumeRequest{Roots: epoch("resumed")}
+	s.resume(request, "")
+	s.revoke("resumed", "never resumed").ends(0)
+	s.resume(request, reason.Overruled)
+	s.resume(&apiv1.ResumeRequest{Roots: epoch("resumed"), Suspension: 1}, reason.Overruled)
+	s.resume(&apiv1.ResumeRequest{Roots: epoch("resumed")}, reason.Revoked)
+	s.resume(&apiv1.ResumeRequest{Roots: epoch("never resumed"), Suspension: 1}, reason.Revoked)
+}
+
+func retriesOfCallsThatMatchedNothing(s *shift) {
+	labels := map[string]string{"user": "eve"}
+	revoke, suspend := &apiv1.RevokeRequest{Labels: labels}, &apiv1.SuspendRequest{Labels: labels}
+	resume, unblock := &apiv1.ResumeRequest{Labels: labels}, &apiv1.UnblockRequest{Labels: labels}
+	sendAll := func() {
+		_, err := s.api.Revoke(s.Context(), revoke)
+		s.want(err, reason.NotFound)
+		_, err = s.api.Suspend(s.Context(), suspend)
+		s.want(err, reason.NotFound)
+		s.resume(resume, reason.NotFound)
+		_, err = s.api.Unblock(s.Context(), unblock)
+		s.want(err, reason.NotFound)
+	}
+	sendAll()
+	s.labelled("eve's", "user=eve")
+	s.run("suspend", "eve's", "--reason", "x").ends(0)
+	sendAll()
+	s.run("root", "show", "eve's").ends(0, "state +suspended")
+	s.block("user=eve").ends(0)
+	sendAll()
+	s.run("blocks").ends(0, "user=eve")
+}
+
+func anAccentInTheOtherForm(s *shift) {
+	const composed, combining = "user=zo\u00e9", "user=zoe\u0301"
+	s.labelled("composed", composed)
+	s.labelled("combining", combining)
+	s.block(combining).ends(0, "2 of 2 acknowledged")
+	for _, label := range []string{composed, combining} {
+		s.run("root", "create", "next", "--service", "crm", "--label", label).ends(1, "FORBIDDEN")
+		s.run("revocation", "--label", label).ends(0, "2 of 2 acknowledged")
+	}
+	s.run("unblock", "--label", composed).ends(0)
+	s.labelled("next", combining)
+	s.block("user=ZO\u00c9").ends(1, "stop nothing")
+}
+
+func aBlockAfterTheSameRevoke(s *shift) {
+	s.labelled("run-1", "user=fay")
+	s.revoke("--label", "user=fay", "--out", "out").ends(0)
+	s.labelled("run-2", "user=fay")
+	again := s.revoke("--label", "user=fay", "--out", "out", "--block")
+	if again.ends(0, "run-2 +1 +live", "2 of 2 acknowledged"); again.lacks("Left live") == nil {
+		s.Fatalf("it calls a revoked root live:\n%s", &again.stdout)
+	}
+}
+
+func incidentsSinceYearOne(s *shift) {
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	page, err := s.api.ListIncidents(ctx, &apiv1.ListIncidentsRequest{SinceMs: time.Time{}.UnixMilli()})
+	if err != nil || page.More {
+		s.Fatalf("got %v (%v), want one whole page", page, err)
+	}
+}
