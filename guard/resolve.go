@@ -79,7 +79,9 @@ func (g *Guard) poll(ctx context.Context, resolver Resolver, listings chan<- []*
 			g.log.Warn("could not list due permits; trying again", "err", err)
 		}
 		failing = err != nil
-		permits = slices.DeleteFunc(permits, func(p *apiv1.Permit) bool { return !p.Voidable })
+		permits = slices.DeleteFunc(permits, func(p *apiv1.Permit) bool {
+			return !p.Voidable || !isFor(resolver, p.VoidScope)
+		})
 		delay := busyPollInterval
 		if failing {
 			delay = pollInterval
