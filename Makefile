@@ -3,7 +3,7 @@ LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 # These are apart from the main module, to keep Temporal out of it.
 OTHER_MODULES := guard/temporalguard test/integration/temporal
 
-.PHONY: build release test race lint generate check-generated model integration sim mutants demo bench independent-check
+.PHONY: build release test race lint generate check-generated model setup integration sim mutants demo bench independent-check
 
 build:
 	CGO_ENABLED=0 go build -o bin/rootfence ./cmd/rootfence
@@ -41,8 +41,11 @@ sim:
 mutants:
 	go run ./test/sim/mutants
 
-integration:
+# Installs the programs that the integration tests need.
+setup:
 	for setup in test/integration/*/setup.sh; do bash $$setup || exit 1; done
+
+integration: setup
 	go test -tags integration -timeout 30m ./test/integration/...
 	go -C test/integration/temporal test -tags integration -timeout 30m ./...
 

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
@@ -26,7 +27,7 @@ import (
 const secondRelease = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
 
 func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
-	t.Run("from the last release, one node at a time", func(t *testing.T) { keepsUpstreamKeys(t, lastRelease) })
+	fromEachRelease(t, func(t *testing.T, release string, _ topology.Version) { keepsUpstreamKeys(t, release) })
 	t.Run("from version 2, all nodes at once", func(t *testing.T) { keepsUpstreamKeys(t, secondRelease) })
 }
 
@@ -75,7 +76,7 @@ func keepsUpstreamKeys(t *testing.T, release string) {
 			t.Errorf("%s pays with the key %q, and the first payment had %q", who, got, want)
 		}
 	}
-	if nodes := slices.Concat(f.Nodes("authority"), f.Nodes("eu"), f.Nodes("us")); release == lastRelease {
+	if nodes := slices.Concat(f.Nodes("authority"), f.Nodes("eu"), f.Nodes("us")); release != secondRelease {
 		for _, node := range nodes {
 			f.Must(f.Cluster.Upgrade(node))
 			f.Must(f.Cluster.WaitReady(f.Ctx))

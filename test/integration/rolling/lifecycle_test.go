@@ -31,10 +31,12 @@ func awaitNewVersion(f *fleet.Fleet) {
 }
 
 // A sink's old nodes hold the version back. The store is down throughout, which an upgrade must not wait for.
-func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) {
+func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) { fromEachRelease(t, suspensionsHold) }
+
+func suspensionsHold(t *testing.T, release string, released topology.Version) {
 	archive := t.TempDir()
 	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, lastRelease), Shards: 1, Services: fleet.StandIns("payments"), Archive: archive,
+		Release: buildRelease(t, release), Shards: 1, Services: fleet.StandIns("payments"), Archive: archive,
 	})
 	var carriers []*apiv1.SpawnedCarrier
 	suspendOneMore := func(root string) {
@@ -50,7 +52,7 @@ func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) {
 	suspendOneMore("old")
 	f.Must(os.Rename(archive, archive+".away"))
 	for _, node := range append(f.Nodes("authority"), f.Nodes("payments")...) {
-		if version := clusterVersion(f); version != topology.HighestVersion-1 {
+		if version := clusterVersion(f); version != released {
 			t.Fatalf("the cluster is at version %d, and %s is not upgraded", version, node)
 		}
 		f.Must(f.Cluster.Upgrade(node))
@@ -65,7 +67,7 @@ func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) {
 func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
 	archive := t.TempDir()
 	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, lastRelease), Shards: 1, Services: fleet.StandIns("mail"), Archive: archive,
+		Release: buildRelease(t, thirdRelease), Shards: 1, Services: fleet.StandIns("mail"), Archive: archive,
 	})
 	upgrade := func(role string) {
 		for _, node := range f.Nodes(role) {
@@ -94,10 +96,10 @@ func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
 	f.Must(declare(newRule))
 }
 
-// The last release never uploaded the rows that a live root had before its cluster got an archive.
+// Version 3 never uploaded the rows that a live root had before its cluster got an archive.
 func TestTheFirstRestorePointAfterTheUpgradeHasEveryRow(t *testing.T) {
 	spec := local.Spec{
-		Dir: t.TempDir(), Release: buildRelease(t, lastRelease), Shards: 1, Services: fleet.StandIns("payments"),
+		Dir: t.TempDir(), Release: buildRelease(t, thirdRelease), Shards: 1, Services: fleet.StandIns("payments"),
 	}
 	f := fleet.Start(t, spec)
 	carrier, rows := f.Root("live", 1, "payments")[0], 0

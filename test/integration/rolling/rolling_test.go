@@ -1,6 +1,6 @@
 //go:build integration
 
-// Package rolling upgrades a cluster of the last release to this tree, one node at a time and under load.
+// Package rolling upgrades a cluster of an earlier release to this tree, one node at a time and under load.
 package rolling
 
 import (
@@ -12,10 +12,20 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/drill"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// lastRelease is the commit that was released as version 3.
-const lastRelease = "6d30ab2fda43c042e534d952045ce48b4ba59df7"
+// The commits of the releases from which a cluster upgrades one node at a time.
+const (
+	thirdRelease  = "6d30ab2fda43c042e534d952045ce48b4ba59df7"
+	fourthRelease = "d385cbd38c28af9a156e9399e45e574ea7ad92e2"
+)
+
+// fromEachRelease runs a test for each of them.
+func fromEachRelease(t *testing.T, test func(t *testing.T, release string, version topology.Version)) {
+	t.Run("version 3", func(t *testing.T) { test(t, thirdRelease, topology.ThirdVersion) })
+	t.Run("version 4", func(t *testing.T) { test(t, fourthRelease, topology.FourthVersion) })
+}
 
 func run(t *testing.T, dir string, argv ...string) {
 	t.Helper()
@@ -41,8 +51,10 @@ func buildRelease(t *testing.T, commit string) (program string) {
 }
 
 // Every kind of traffic and of revoke goes on before the upgrade, through it, and after the version has risen.
-func TestRollingUpgradeUnderLoad(t *testing.T) {
-	old := buildRelease(t, lastRelease)
+func TestRollingUpgradeUnderLoad(t *testing.T) { fromEachRelease(t, upgradeUnderLoad) }
+
+func upgradeUnderLoad(t *testing.T, release string, _ topology.Version) {
+	old := buildRelease(t, release)
 	for name, test := range map[string]struct {
 		seed    int64
 		options drill.Options
