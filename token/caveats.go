@@ -61,7 +61,7 @@ func (c Caveats) checkKnown() error {
 }
 
 // Check returns FORBIDDEN unless the carrier may make the call: "METHOD /path" or "tool:NAME".
-// A call with no such name could be any, so only a scope that allows every request and every tool covers it.
+// No scope covers a call with no such name, such as an atomic service's effect.
 func (c Caveats) Check(call string) error {
 	if c == "" {
 		return nil
@@ -70,9 +70,8 @@ func (c Caveats) Check(call string) error {
 		return err
 	}
 	for _, patterns := range c.Allowed() {
-		coversAll := slices.Contains(patterns, "* /*") && slices.Contains(patterns, callpattern.ToolPrefix+"*")
 		switch {
-		case callpattern.Find(patterns, call) != "", coversAll:
+		case callpattern.Find(patterns, call) != "":
 		case call == "":
 			return reason.Forbidden.Errorf("this carrier may make only the calls %.300q, and this effect names none; "+
 				"use a carrier that was spawned without allow", patterns)

@@ -58,7 +58,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkRequestLine(r); err != nil {
+	if err := cmp.Or(checkRequestLine(r), checkSpelling(r.URL)); err != nil {
 		return nil, err
 	}
 	key, err := gate.Key(r.Header)
@@ -159,9 +159,9 @@ func (u *upload) inspect(body io.Reader, buffer []byte) (ofParts []byte, err err
 	}
 	owners, _ := u.upstream.Sets("Content-Type")
 	contentType := cmp.Or(owners, header.Get("Content-Type"))
-	scanner := u.parameters.scannerFor(contentType)
-	if scanner == nil && !isMultipart(contentType) {
-		return nil, nil
+	scanner, err := u.parameters.scannerFor(contentType)
+	if err != nil || scanner == nil && !isMultipart(contentType) {
+		return nil, err
 	}
 	owners, _ = u.upstream.Sets("Content-Encoding")
 	if encoding := cmp.Or(owners, encodingOf(header)); encoding != "" {
@@ -173,6 +173,9 @@ func (u *upload) inspect(body io.Reader, buffer []byte) (ofParts []byte, err err
 	case err != nil:
 	case scanner == nil:
 		return digestParts(requestLine(u.r), contentType, body, u.parameters)
+	case isMultipart(contentType):
+		// Its digest stays that of its bytes. Ledgers and upstream keys have that one for such a Content-Type.
+		err = checkBothReadings(contentType, body, scanner, u.parameters)
 	default:
 		_, err = io.CopyBuffer(scanner, body, buffer)
 	}

@@ -6,7 +6,12 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/ianaindex"
 
 	"github.com/rootfence/rootfence/reason"
 )
@@ -15,6 +20,7 @@ var (
 	charset = regexp.MustCompile(`(?i);\s*charset\*?\s*=\s*([^;]*)`)
 	// plainCharset has those that spell ASCII as ASCII, and in no other way.
 	plainCharset = regexp.MustCompile(`(?i)^"?(utf-?8|(us-)?ascii|iso-?8859-\d+|latin-?1|windows-125\d)"?\s*$`)
+	wideCharset  = regexp.MustCompile(`utf-?(16|32)|ucs|^unicode`)
 )
 
 func errUnreadable(why, remedy string) error {
@@ -51,4 +57,52 @@ func decoded(encoding string, body io.Reader) (content io.ReadCloser, err error)
 		return nil, errUnreadable("of its Content-Encoding", "send it as it is, or with gzip or deflate")
 	}
 	return http.MaxBytesReader(nil, content, MaxBody), err
+}
+
+// foreignCharset returns the charset of an answer, if a search of its bytes might miss a secret, and otherwise "".
+func foreignCharset(header http.Header) string {
+	for _, match := range charset.FindAllStringSubmatch(strings.Join(header["Content-Type"], ";"), -1) {
+		name := strings.ToLower(strings.Trim(match[1], `"' `))
+		if name != "" && name != "binary" && !plainCharset.MatchString(name) {
+			return name
+		}
+	}
+	return ""
+}
+
+// needsDecoding reports an answer whose bytes are not its text.
+func needsDecoding(header http.Header) bool {
+	return encodingOf(header) != "" || foreignCharset(header) != ""
+}
+
+// searchable returns an answer's content in a form in which a secret is spelled as ASCII.
+func searchable(header http.Header, body io.Reader) (content io.Reader, err error) {
+	if content = body; encodingOf(header) != "" {
+		if content, err = decoded(encodingOf(header), body); err != nil {
+			return nil, err
+		}
+	}
+	name := foreignCharset(header)
+	if name == "" {
+		return content, nil
+	}
+	if wideCharset.MatchString(name) {
+		// Servers disagree about the order of these charsets' bytes. In either, ASCII is itself between zeros.
+		return withoutZeros{content}, nil
+	}
+	known, err := ianaindex.IANA.Encoding(name)
+	if known == nil {
+		known, err = htmlindex.Get(name)
+	}
+	if err != nil || known == encoding.Replacement {
+		return nil, errEncoded
+	}
+	return known.NewDecoder().Reader(content), nil
+}
+
+type withoutZeros struct{ io.Reader }
+
+func (r withoutZeros) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	return len(slices.DeleteFunc(p[:n], func(b byte) bool { return b == 0 })), err
 }

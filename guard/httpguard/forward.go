@@ -28,7 +28,7 @@ const (
 var (
 	errTimeout = errors.New("the upstream took too long")
 	errEvicted = errors.New("it is large, and the carrier has been revoked")
-	errEncoded = errors.New("it is compressed although the proxy asked for no encoding, " +
+	errEncoded = errors.New("it is compressed, or in a charset such as UTF-16, " +
 		"and it holds the service's credential or cannot be searched for it")
 )
 
@@ -144,7 +144,7 @@ func (x *exchange) receive(response *http.Response) error {
 	a := &answer{status: response.StatusCode, header: response.Header, body: x.newBody(x.relay.r, x.call)}
 	x.answer = a
 	a.withheld = x.prepareHead(response)
-	encoded := x.margin > 0 && encodingOf(a.header) != ""
+	encoded := x.margin > 0 && needsDecoding(a.header)
 	// An object's encoding is a label that its writer chose. Bytes that it does not open are like any other object's.
 	isObject := encoded && x.isS3() && x.call.effect.Read && a.status < http.StatusMultipleChoices
 	mayBeCut := x.margin > 0 && x.call.mayBeCut(a, response.ContentLength)
@@ -171,7 +171,8 @@ func (x *exchange) receive(response *http.Response) error {
 	case a.body.Size() == 0:
 	case encoded && !x.isCleanDecoded(a, isObject):
 		a.withheld = errEncoded
-	case mayBeCut && (encoded && !isObject || x.mayCutSecret(a.body)):
+	case encoded && !isObject && (mayBeCut || a.status == http.StatusPartialContent),
+		mayBeCut && x.mayCutSecret(a.body):
 		a.withheld = errUncheckedRange
 	}
 	return nil
@@ -275,7 +276,7 @@ func (x *exchange) evict(error) {
 // isCleanDecoded reports whether the body's content is the same when it is masked.
 // With asFarAsItGoes, only the part that can be decoded counts.
 func (x *exchange) isCleanDecoded(a *answer, asFarAsItGoes bool) bool {
-	content, err := decoded(encodingOf(a.header), a.body.Reader())
+	content, err := searchable(a.header, a.body.Reader())
 	if err != nil {
 		return asFarAsItGoes
 	}
@@ -290,10 +291,10 @@ func (x *exchange) isCleanDecoded(a *answer, asFarAsItGoes bool) bool {
 }
 
 // untilError ends where its reader fails.
-type untilError struct{ io.ReadCloser }
+type untilError struct{ io.Reader }
 
 func (r untilError) Read(p []byte) (int, error) {
-	n, err := r.ReadCloser.Read(p)
+	n, err := r.Reader.Read(p)
 	if err != nil {
 		err = io.EOF
 	}

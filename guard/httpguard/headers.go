@@ -237,11 +237,16 @@ func (h *headerRules) refuse(unknown []string) error {
 // Its error is that of MaskSecrets.
 func prepareForAgent(header http.Header, credential *outbound.Credential) error {
 	connection := header["Connection"]
-	for name, values := range header {
+	for name := range header {
 		if ofOneHop.has(name) || notForAgent.has(name) || httpguts.HeaderValuesContainsToken(connection, name) {
 			delete(header, name)
-			continue
 		}
+	}
+	return maskHeader(header, credential)
+}
+
+func maskHeader(header http.Header, credential *outbound.Credential) error {
+	for _, values := range header {
 		for i, value := range values {
 			text := []byte(value)
 			if err := credential.MaskSecrets(text); err != nil {

@@ -44,7 +44,7 @@ func (b bases) pathAtProxy(reference string, request *url.URL) string {
 			continue
 		}
 		prefix := strings.TrimSuffix(base.EscapedPath(), "/")
-		path, under := strings.CutPrefix(u.EscapedPath(), prefix)
+		path, under := strings.CutPrefix(encodedPath(u), prefix)
 		if path == "" && prefix == "" {
 			path = "/"
 		}

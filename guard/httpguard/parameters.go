@@ -1,6 +1,7 @@
 package httpguard
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -25,8 +26,11 @@ var overrides = map[string]bool{
 var underscores = strings.NewReplacer(".", "_", " ", "_", "-", "_")
 
 func plainName(name string) string {
-	name, _, _ = strings.Cut(name, "[")
-	name, _, _ = strings.Cut(name, "\x00")
+	// Express and Rack read "[_method]" and "_method]" as "_method".
+	name = strings.TrimLeft(name, "[] ")
+	if end := strings.IndexAny(name, "[]\x00"); end >= 0 {
+		name = name[:end]
+	}
 	return underscores.Replace(strings.ToLower(strings.TrimSpace(name)))
 }
 
@@ -61,16 +65,46 @@ func (p parameterRules) checkQuery(query string) error {
 }
 
 // scannerFor returns what checks the fields of a form, or the outermost members of a JSON object, or else nil.
-func (p parameterRules) scannerFor(contentType string) io.Writer {
+// Some servers search the whole header for a type, so the body is checked as each type that is named anywhere in it.
+func (p parameterRules) scannerFor(contentType string) (io.Writer, error) {
 	contentType = strings.ToLower(contentType)
-	switch {
-	// Some servers read a body without a type as a form.
-	case contentType == "" || strings.Contains(contentType, "x-www-form-urlencoded"):
-		return &formScanner{rules: p}
-	case strings.Contains(contentType, "/json") || strings.Contains(contentType, "+json"):
-		return &jsonScanner{rules: p}
+	if !isMultipart(contentType) && strings.Contains(contentType, "multipart/") {
+		return nil, errUnreadable("its Content-Type names two types", "name one")
 	}
-	return nil
+	var scanners []io.Writer
+	// Some servers read a body without a type as a form.
+	if mediaType, _, _ := strings.Cut(contentType, ";"); strings.TrimSpace(mediaType) == "" ||
+		strings.Contains(contentType, "form-urlencoded") {
+		scanners = append(scanners, &formScanner{rules: p})
+	}
+	if strings.Contains(contentType, "/json") || strings.Contains(contentType, "+json") {
+		scanners = append(scanners, &jsonScanner{rules: p, mayBeParts: isMultipart(contentType)})
+	}
+	if scanners == nil {
+		return nil, nil
+	}
+	return io.MultiWriter(scanners...), nil
+}
+
+// checkBothReadings checks a multipart body whose Content-Type names another type too, as multipart/related does.
+func checkBothReadings(contentType string, body io.Reader, scanner io.Writer, rules parameterRules) error {
+	scanned := &firstError{Writer: scanner}
+	_, err := digestParts("", contentType, io.TeeReader(body, scanned), rules)
+	_, restErr := io.Copy(scanned, body)
+	return cmp.Or(scanned.err, err, restErr)
+}
+
+// firstError keeps a scanner's refusal, which a reader of parts would report as a broken body.
+type firstError struct {
+	io.Writer
+	err error
+}
+
+func (f *firstError) Write(text []byte) (int, error) {
+	if f.err == nil {
+		_, f.err = f.Writer.Write(text)
+	}
+	return len(text), nil
 }
 
 // formScanner checks the names of a query or form of any length that is written to it.
@@ -95,8 +129,9 @@ func (s *formScanner) Write(text []byte) (int, error) {
 			}
 		case len(s.name) < maxName:
 			s.name = append(s.name, c)
-			// Servers skip any number of spaces before a name.
-			if string(s.name) == " " || string(s.name) == "+" || string(s.name) == "%20" {
+			// Servers skip any number of spaces or brackets before a name.
+			switch string(s.name) {
+			case " ", "+", "%20", "[", "]", "%5B", "%5b", "%5D", "%5d":
 				s.name = s.name[:0]
 			}
 		}
@@ -110,13 +145,20 @@ type jsonScanner struct {
 	rules             parameterRules
 	depth             int
 	inString, escaped bool
+	// mayBeParts is for a multipart body. It is no JSON to any server if it begins with its boundary.
+	mayBeParts, isParts bool
 	// last is the beginning of the last string, without its quotes.
 	last []byte
 }
 
 func (s *jsonScanner) Write(text []byte) (int, error) {
 	for _, c := range text {
+		if s.mayBeParts && c != '\r' && c != '\n' {
+			s.mayBeParts, s.isParts = false, c == '-'
+		}
 		switch {
+		case s.isParts:
+			return len(text), nil
 		case c == 0: // Some servers notice UTF-16 and UTF-32 without being told.
 			return 0, errUnreadable("it is not JSON in UTF-8", "send that")
 		case s.inString && !s.escaped && c == '"':

@@ -23,6 +23,7 @@ var (
 	// dotSegment also takes what some servers strip from a segment, or end it at.
 	dotSegment = regexp.MustCompile(`[/\\] *\.[. ]*($|[/\\;?#])`)
 	escape     = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+	strayByte  = regexp.MustCompile(`[^\w\-.~!$&'()*+,;=:@/%[\]]`)
 
 	errPath = reason.Invalid.Errorf(`the path has a "." or ".." segment, a control character, bad UTF-8 ` +
 		`or too many layers of encoding; send a plain path`)
@@ -73,6 +74,24 @@ func spelledPath(u *url.URL) string {
 		return u.RawPath
 	}
 	return u.EscapedPath()
+}
+
+// checkSpelling refuses a path that names one resource to the upstream, and another to scopes and digests.
+// Those go by EscapedPath, and digests are stored, so that cannot change.
+func checkSpelling(u *url.URL) error {
+	spelled, escaped := spelledPath(u), u.EscapedPath()
+	for _, separator := range []string{"/", ";"} {
+		if strings.Count(spelled, separator) != strings.Count(escaped, separator) {
+			return reason.Invalid.Errorf(`the path has an encoded %q beside a character that URLs do not allow, `+
+				`such as "|"; percent-encode that character too`, separator)
+		}
+	}
+	return nil
+}
+
+// encodedPath is spelledPath with those characters percent-encoded.
+func encodedPath(u *url.URL) string {
+	return strayByte.ReplaceAllStringFunc(spelledPath(u), url.PathEscape)
 }
 
 // below returns the target under the base, spelled as the agent spelled it.

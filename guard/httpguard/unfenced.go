@@ -1,9 +1,12 @@
 package httpguard
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -20,7 +23,11 @@ import (
 )
 
 // A request without a token passes only in observe mode. It goes as it came, with its caller's own credentials
-// and never the operator's, so an agent gains nothing by leaving its token out.
+// and never the operator's, and its answer is masked like any other.
+// So an agent gains nothing by leaving its token out.
+
+// maxMaybeCut bounds an answer to a Range that does not say which bytes it has, and so is read whole.
+const maxMaybeCut = 1 << 20
 
 // unfenced is an http.RoundTripper for such requests. Like the proxy's own, it never sends one twice.
 type unfenced struct {
@@ -39,7 +46,12 @@ func newUnfenced(base *url.URL, config Config) (*unfenced, error) {
 func (u *unfenced) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer time.AfterFunc(u.timeout, func() { cancel(errTimeout) }).Stop()
-	return u.upstream.RoundTrip(request.WithContext(ctx))
+	response, err := u.upstream.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		return nil, err
+	}
+	// A copy does not get trailers that were not announced, which would pass unmasked.
+	return new(*response), nil
 }
 
 func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
@@ -58,6 +70,15 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 			h.log.Info("a request without a token passes", "from", r.RemoteAddr, "agent", r.UserAgent(),
 				"method", r.Method, "path", r.URL.EscapedPath())
 		})
+		out := r.Clone(r.Context())
+		asked := &call{method: r.Method, header: out.Header}
+		if asked.wanted, failure = widenRange(r.Method, out.Header, h.margin); failure != nil {
+			return failure
+		}
+		if h.margin > 0 {
+			out.Header.Set("Accept-Encoding", "identity")
+		}
+		var withheld error
 		proxy := &httputil.ReverseProxy{
 			Transport: h.unfenced, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
 			Rewrite: func(p *httputil.ProxyRequest) {
@@ -67,6 +88,9 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 			},
 			ModifyResponse: func(answer *http.Response) error {
 				removeOneHop(answer.Header)
+				if withheld = h.maskUnfenced(answer, asked); withheld != nil {
+					return withheld
+				}
 				h.bases.leadToProxy(answer.Header, target)
 				answer.Header["Link"] = absoluteLinks(answer.Header["Link"], r)
 				answer.Header.Set(outcomeHeader, gate.Unfenced)
@@ -74,14 +98,64 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 			},
 			ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
 				failure = reason.OutcomeUnknown.Errorf("the API gave no answer, and the request may have taken effect")
-				if errors.Is(err, outbound.ErrNotSent) {
+				if withheld != nil {
+					failure = reason.AnswerUnavailable.Errorf("the API has answered, and that cannot be given: %v", err)
+				} else if errors.Is(err, outbound.ErrNotSent) {
 					failure = reason.Unavailable.Errorf("the API cannot be reached, and did not get the request")
 				}
 			},
 		}
-		proxy.ServeHTTP(w, r)
+		proxy.ServeHTTP(w, out)
 		return failure
 	})
+}
+
+// maskUnfenced hides the operator's credential, which an API may quote from an earlier request.
+// It returns why the answer must be withheld. One that turns out so later is broken off.
+func (h *handler) maskUnfenced(response *http.Response, asked *call) (err error) {
+	if h.margin == 0 {
+		return nil
+	}
+	if err := maskHeader(response.Header, h.upstream.Credential); err != nil {
+		return err
+	}
+	response.Trailer = nil
+	a, skip, keep := &answer{status: response.StatusCode, header: response.Header}, int64(0), int64(math.MaxInt64)
+	source := io.Reader(response.Body)
+	switch {
+	case asked.method == http.MethodHead || response.ContentLength == 0:
+		return nil
+	case needsDecoding(a.header):
+		return errEncoded
+	case isByteRange(a, asked.wanted):
+		if skip, keep, err = asked.wanted.narrow(a, h.margin); err != nil {
+			return err
+		}
+		response.StatusCode, response.Header = a.status, a.header
+	case asked.mayBeCut(a, response.ContentLength):
+		whole, err := io.ReadAll(io.LimitReader(source, maxMaybeCut))
+		if err != nil || len(whole) == maxMaybeCut ||
+			len(whole) > 0 && (h.upstream.MayBeInSecret(whole[0]) || h.upstream.MayBeInSecret(whole[len(whole)-1])) {
+			return errUncheckedRange
+		}
+		source = bytes.NewReader(whole)
+	}
+	masked, masking := io.Pipe()
+	go func(body io.Closer) {
+		defer body.Close()
+		buffer := h.buffers.Get().(*[]byte)
+		defer h.buffers.Put(buffer)
+		masking.CloseWithError(h.upstream.CopyMasked(masking, source, *buffer))
+	}(response.Body)
+	// The request's context ends with its handler, and with it a read that still waits.
+	response.Body = readCloser{io.LimitReader(masked, keep), masked}
+	_, err = io.CopyN(io.Discard, masked, skip)
+	return err
+}
+
+type readCloser struct {
+	io.Reader
+	io.Closer
 }
 
 func removeOneHop(header http.Header) {

@@ -33,6 +33,8 @@ var (
 	accountEndings = strings.Fields(`type host region environment profile
 		account user username email from sudo role group team organization organisation org company customer
 		tenant workspace project shop store site client app application context`)
+	// tenantEndings are those of them that no API uses for its key.
+	tenantEndings = strings.Fields("account tenant organization organisation org company customer workspace project")
 	// secretParts are found in the names of headers that prove who is calling.
 	secretParts = strings.Fields("auth key token secret pass cookie credential signature sess jwt bearer")
 )
@@ -122,7 +124,7 @@ func keysInQuery(u *url.URL) (keys []entry) {
 // keysInPath returns the segments that look like keys.
 func keysInPath(u *url.URL) (keys []entry) {
 	for segment := range strings.SplitSeq(u.Path, "/") {
-		if len(segment) >= minRandomRun && looksRandom(segment) && strings.ContainsAny(segment, "0123456789") {
+		if len(segment) >= minRandomRun && looksRandom(segment) && strings.ContainsAny(segment, digits) {
 			keys = append(keys, entry{"the URL", segment, secret})
 		}
 	}
@@ -145,7 +147,19 @@ func parseLine(line string) (name, value string, kind secrecy) {
 	if words := strings.Fields(name); len(words) == 2 && marks[strings.ToLower(words[0])] != unmarked {
 		return words[1], value, marks[strings.ToLower(words[0])]
 	}
-	return name, value, secrecyOf(name)
+	if kind = secrecyOf(name); kind == public && mayBeKey(name, value) {
+		kind = unmarked
+	}
+	return name, value, kind
+}
+
+// mayBeKey reports a value that is too long and random for the account that its header seems to name.
+func mayBeKey(header, value string) bool {
+	name, last := wordsOf(header)
+	if len(name) < len(header) || slices.Contains(tenantEndings, last) {
+		return hasMixedRun(value, maxTenantID+1)
+	}
+	return hasMixedRun(value, minKey)
 }
 
 // secrecyOf goes by the last word first, since X-Auth-Email names an account and X-Account-Key proves one.

@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -166,5 +167,39 @@ func TestAProvoked401DoesNotMakeOthersWaitForTheTokenEndpoint(t *testing.T) {
 	defer k.mu.Unlock()
 	if token != "token" || k.grant.fetching == nil {
 		t.Errorf("the request has the token %q, and waited until the endpoint had timed out", token)
+	}
+}
+
+func TestProvoked401sPushNoValidTokenOutOfTheMask(t *testing.T) {
+	var issued atomic.Int32
+	tokenOf := func(n int32) string { return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, n))) }
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"access_token": %q, "token_type": "BearerToken"}`, tokenOf(issued.Add(1)))
+	}))
+	t.Cleanup(provider.Close)
+	k := keeperOf(t, "oauth_client_id = i\noauth_client_secret = s\noauth_token_url = "+provider.URL)
+	if k.Current().LacksToken() {
+		t.Fatal("a token of the type BearerToken was not taken")
+	}
+	for range 2 * maxLiveTokens {
+		k.mu.Lock()
+		k.current.rejected.Store(true)
+		k.grant.tried = time.Time{}
+		k.renew()
+		fetching := k.grant.fetching
+		k.mu.Unlock()
+		if fetching != nil {
+			<-fetching
+		}
+	}
+	credential := must.Get(k.Current().credential(nil))
+	for n := range issued.Load() {
+		if got := string(credential.Mask([]byte(tokenOf(n + 1)))); strings.Trim(got, "*") != "" {
+			t.Fatalf("token %d of %d is not masked", n+1, issued.Load())
+		}
+	}
+	if issued.Load() < 2 {
+		t.Error("a 401 brought no new token")
 	}
 }

@@ -27,13 +27,15 @@ type pattern struct {
 	doubt error
 	// halves are two parts of the anchor, of which a line break leaves one whole. They are nil for a short secret.
 	halves [][]byte
+	// isData, if set, reports a match that is surely no secret.
+	isData func(match []byte) bool
 }
 
 // hide adds the patterns for one spelling.
 func (c *Credential) hide(text string, doubt error) {
 	anchor := slices.MaxFunc(append(run.FindAllString(text, -1), ""), func(a, b string) int { return len(a) - len(b) })
 	add := func(expression string, longest int) {
-		c.hidden = append(c.hidden, pattern{regexp.MustCompile(expression), []byte(anchor), doubt, nil})
+		c.hidden = append(c.hidden, pattern{Regexp: regexp.MustCompile(expression), anchor: []byte(anchor), doubt: doubt})
 		c.longest = max(c.longest, longest)
 	}
 	for _, b := range []byte(text) {
@@ -113,7 +115,9 @@ func (p pattern) spansIn(text []byte, joined *joinedLines) (spans [][]int) {
 	if isIn(p.anchor) {
 		// A pattern with a group hides only that.
 		for _, match := range p.FindAllSubmatchIndex(text, -1) {
-			spans = append(spans, match[len(match)-2:])
+			if span := match[len(match)-2:]; p.isData == nil || !p.isData(text[span[0]:span[1]]) {
+				spans = append(spans, span)
+			}
 		}
 	}
 	if p.halves != nil && joined.of(text) && bytes.Contains(joined.text, p.anchor) {

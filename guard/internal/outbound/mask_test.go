@@ -62,6 +62,15 @@ func TestOnlySecretsAreMasked(t *testing.T) {
 		{"Cookie: sid=4eC39HqLyjWDarjt; zone=America/New_York", "America/New_York", kept},
 		{"Cookie: session=sesame-sesame; tz=America/New_York", "America/New_York", kept},
 		{"Cookie: session=sesame-sesame; x=4eC39HqLyjWD", "4eC39HqLyjWD", masked},
+		{"X-Honeycomb-Team: hcaik_01hq8k3v9x7c2m4n6p8r0t2v", "hcaik_01hq8k3v9x7c2m4n6p8r0t2v", refused},
+		{"X-Team-Id: 5f2b6c1e9d3a4b7c8e0f1a2b", "5f2b6c1e9d3a4b7c8e0f1a2b", kept},
+		{"OpenAI-Organization: org-4eC39HqLyjWDarjtT1zdp7dc", "org-4eC39HqLyjWDarjtT1zdp7dc", kept},
+		// These are 4eC39HqLyjWDarjt:api_token, and AC4eC39HqLyjWDarjt:Zr9Lx4Vb8Nc3Jd7Q.
+		{"Authorization: Basic NGVDMzlIcUx5aldEYXJqdDphcGlfdG9rZW4=", "4eC39HqLyjWDarjt", masked},
+		{"Authorization: Basic QUM0ZUMzOUhxTHlqV0Rhcmp0OlpyOUx4NFZiOE5jM0pkN1E=", "AC4eC39HqLyjWDarjt", kept},
+		{"Authorization: Bearer 1/1201234567890123:9f86d081884c7d659a2f", "1201234567890123", kept},
+		{"Authorization: Bearer 1/1201234567890123:9f86d081884c7d659a2f", "9f86d081884c7d659a2f", masked},
+		{"Authorization: Bearer key_1201234567890123", "1201234567890123", masked},
 		{"X-Widget: sesame-or-data", "sesame-or-data", refused},
 		{"X-Api-Key: hunter2", "hunter2", refused},
 		{"Authorization: Bearer sesame", "sesame", refused},
@@ -129,7 +138,9 @@ func TestASecretInsideBase64IsMasked(t *testing.T) {
 func TestASecretInLinesOfBase64IsMasked(t *testing.T) {
 	const secret = "sk7Qm2Zr9Lx4Vb8Nc3Jd???>>>sesame"
 	credential := credentialOf(t, "X-Key: "+secret)
-	for _, lineBreak := range []string{"\n", "\r\n", `\n`, `\r\n`, `\\n`, "\n    ", `\n  `, "&#10;", "%0A"} {
+	for _, lineBreak := range []string{
+		"\n", "\r\n", `\n`, `\r\n`, `\\n`, "\n    ", `\n  `, "&#10;", "%0A", "&#13;\n", "&#xD;\n  ", "&#10;  ",
+	} {
 		for _, width := range []int{16, 60, 76} {
 			for before := range width {
 				plain := base64.StdEncoding.EncodeToString([]byte(strings.Repeat("\xfb", before) + secret + "&more"))
@@ -166,6 +177,8 @@ func TestOtherNodesTokensAreMasked(t *testing.T) {
 		{"at_4eC39HqLyjWD", "at_Zr9Lx4Vb8Nc3 at_home at_the_end_of_a_day",
 			"at_************ at_home at_the_end_of_a_day"},
 		{header + "eyJhIjoxfQ.4eC39HqL", `"` + header + `eyJhIjoyfQ.Zr9Lx4Vb"`, `"` + header + `*******************"`},
+		// Its claims are {"b":2}, so it is no token of this client's.
+		{header + "eyJhIjoxfQ.4eC39HqL", header + "eyJiIjoyfQ.Zr9Lx4Vb ", header + "eyJiIjoyfQ.Zr9Lx4Vb "},
 	} {
 		credential := must.Get((&Secrets{token: c.own}).credential(nil))
 		var got bytes.Buffer

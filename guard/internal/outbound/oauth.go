@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ var errNoToken = fmt.Errorf("%w: the proxy has no OAuth token for it, and the no
 // grant is the state of the tokens for one set of OAuth settings. The Keeper's lock guards it.
 type grant struct {
 	renewAt, expiry, tried time.Time
+	// expiries has those of the tokens that may still be valid.
+	expiries []time.Time
 	// fetching is closed when the try that is under way ends. It is nil if there is none.
 	fetching chan struct{}
 	// brief is closed then too, or after renewalPatience.
@@ -52,7 +55,9 @@ func (k *Keeper) renew() <-chan struct{} {
 	if k.current.token != "" && now.After(g.expiry) {
 		k.publish(k.current.file, "")
 	}
-	usable := k.current.token != "" && !k.current.rejected.Load()
+	// An agent that provokes 401s must not push a token that is still valid out of those that are masked.
+	g.expiries = slices.DeleteFunc(g.expiries, now.After)
+	usable := k.current.token != "" && (!k.current.rejected.Load() || len(g.expiries) >= maxFormerTokens)
 	if g.fetching == nil && (!usable || now.After(g.renewAt)) && now.Sub(g.tried) >= fetchEvery {
 		g.fetching, g.brief = make(chan struct{}), make(chan struct{})
 		go k.fetch(g, k.current, g.brief)
@@ -92,6 +97,9 @@ func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}) {
 	}
 	// The pause begins with the try, so that it cannot outlast a token that lives for a second.
 	g.tried, g.renewAt, g.expiry = began, began.Add(life/2), began.Add(life)
+	if token.AccessToken != k.current.token {
+		g.expiries = append(g.expiries, g.expiry)
+	}
 	k.publish(k.current.file, token.AccessToken)
 	// An endpoint may give the same token again.
 	k.current.rejected.Store(false)
@@ -119,7 +127,9 @@ func (s *Secrets) fetchToken() (*oauth2.Token, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if token.Type() != "Bearer" || token.AccessToken == "" || len(token.AccessToken) > maxToken ||
+	// Apigee calls a bearer token "BearerToken".
+	isBearer := token.Type() == "Bearer" || strings.EqualFold(token.Type(), "BearerToken")
+	if !isBearer || token.AccessToken == "" || len(token.AccessToken) > maxToken ||
 		!httpguts.ValidHeaderFieldValue(token.AccessToken) {
 		return nil, fmt.Errorf("its answer is not a bearer token of up to %d bytes", maxToken)
 	}

@@ -1,8 +1,11 @@
 package outbound
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -17,7 +20,11 @@ const (
 	minBare = 6
 	// minRandomRun is longer than the words that a value may be made of.
 	minRandomRun = 16
+	// minKey is the shortest run of an API's key that is sent under another name, and maxTenantID the longest of an id.
+	minKey, maxTenantID = 20, 32
 )
+
+const digits = "0123456789"
 
 var (
 	scheme = regexp.MustCompile(`^[A-Za-z][\w-]* +`)
@@ -40,18 +47,23 @@ func secretsIn(name, value string) []string {
 	request := http.Request{Header: http.Header{"Authorization": {whole}}}
 	if user, password, ok := request.BasicAuth(); ok {
 		// Some APIs take their key as the user, with no password or a placeholder.
-		if len(password) <= 1 {
-			password = user
+		if len(password) <= 1 || hasMixedRun(user, minRandomRun) && !hasMixedRun(password, minSecret) {
+			parts = append(parts, user)
 		}
-		parts = append(parts, password)
+		if len(password) > 1 {
+			parts = append(parts, password)
+		}
 	}
 	for _, part := range parts {
 		if decoded, err := url.PathUnescape(part); err == nil {
 			parts = append(parts, decoded)
 		}
 		// A key may be quoted without its prefix. The parts of a JWT that begin so are public, and common to many.
+		// So is a number that stands before the random part, such as its owner's id.
 		parts = append(parts, slices.DeleteFunc(run.FindAllString(part, -1), func(r string) bool {
-			return len(r) < minRandomRun || strings.HasPrefix(r, "eyJ")
+			_, after, _ := strings.Cut(part, r)
+			isID := strings.Trim(r, digits) == "" && hasMixedRun(after, minRandomRun)
+			return len(r) < minRandomRun || strings.HasPrefix(r, "eyJ") || isID
 		})...)
 	}
 	slices.Sort(parts)
@@ -86,7 +98,15 @@ func secretFields(value string) []string {
 func looksRandom(word string) bool {
 	const minMixedRun = 8
 	return slices.ContainsFunc(run.FindAllString(word, -1), func(r string) bool {
-		return len(r) >= minSecret || len(r) >= minMixedRun && strings.ContainsAny(r, "0123456789")
+		return len(r) >= minSecret || len(r) >= minMixedRun && strings.ContainsAny(r, digits)
+	})
+}
+
+// hasMixedRun reports so many letters and digits in a row, of more than one kind, as no word or number has.
+func hasMixedRun(text string, length int) bool {
+	return slices.ContainsFunc(run.FindAllString(text, -1), func(r string) bool {
+		isWord := !strings.ContainsAny(r, digits) && strings.ToLower(r[1:]) == r[1:]
+		return len(r) >= length && !isWord && strings.Trim(r, digits) != ""
 	})
 }
 
@@ -111,6 +131,9 @@ func (c *Credential) hideTokensLike(token string) {
 	}
 	if prefix := token[:end]; strings.HasPrefix(prefix, "eyJ") {
 		add(prefix, regexp.QuoteMeta(prefix)+`(`+atLeast(len(token)-end)+`)`)
+		// A header such as {"alg":"HS256","typ":"JWT"} is every issuer's, so the claims must fit too.
+		own := claimsOf([]byte(token[end:]))
+		c.hidden[len(c.hidden)-1].isData = func(rest []byte) bool { return own.exclude(claimsOf(rest)) }
 	} else if rest := len(token) - end; end > 1 && end <= maxPrefix && rest >= minSerial {
 		// Other words may begin so, but few have this length as well.
 		length := fmt.Sprintf("%s{%d,%d}", letter, rest-1, rest+1)
@@ -123,6 +146,26 @@ func (c *Credential) hideTokensLike(token string) {
 	for _, b := range []byte(" _.~+/=-") {
 		c.inSecrets[b] = true
 	}
+}
+
+// claims is nil for a JWT that cannot be read.
+type claims map[string]json.RawMessage
+
+// claimsOf takes what follows a JWT's header.
+func claimsOf(rest []byte) (c claims) {
+	encoded, _, _ := bytes.Cut(rest, []byte("."))
+	text, err := base64.RawURLEncoding.AppendDecode(nil, encoded)
+	if err != nil || json.Unmarshal(text, &c) != nil {
+		return nil
+	}
+	return c
+}
+
+// exclude reports whether the other is surely no token of this client: it has other claims, and names no same holder.
+func (own claims) exclude(other claims) bool {
+	sameHolder := func(name string) bool { return own[name] != nil && bytes.Equal(own[name], other[name]) }
+	return own != nil && other != nil && !maps.EqualFunc(own, other, func(_, _ json.RawMessage) bool { return true }) &&
+		!slices.ContainsFunc([]string{"sub", "client_id", "azp", "cid", "appid"}, sameHolder)
 }
 
 // spellings returns the ways in which an answer might quote a secret of the header, before any escaping.

@@ -19,9 +19,17 @@ const (
 	base64Marks = "+/-_"
 )
 
-// lineBreak may be escaped, and has the next line's indentation.
-var lineBreak = regexp.MustCompile(
-	`^(?:(?:[\r\n]|\\+[rn]|\\+u000[aAdD]|%0[aAdD]|&#1[03];|&#x0?[aAdD];)(?:[ \t]|\\+t)*)+`)
+const (
+	escapedBreak = `\\+[rn]|\\+u000[aAdD]|%0[aAdD]|&#1[03];|&#x0?[aAdD];`
+	indentation  = `(?:[ \t]|\\+t)*`
+)
+
+var (
+	// lineBreak may be escaped, and has the next line's indentation.
+	lineBreak = regexp.MustCompile(`^(?:(?:[\r\n]|` + escapedBreak + `)` + indentation + `)+`)
+	// lastBreak has at most one real line end, since an empty line ends an event.
+	lastBreak = regexp.MustCompile(`(?:(?:` + escapedBreak + `)*(?:\r\n|\r|\n)|(?:` + escapedBreak + `)+)[ \t]*$`)
+)
 
 // joinedLines is a text without its line breaks. The zero value has not been made yet.
 type joinedLines struct {
@@ -69,10 +77,11 @@ func (j *joinedLines) origin(at int) int {
 // endOfWrappedLine returns where a final line break begins, if it follows what may be a line of base64.
 // Otherwise it returns the text's length. So the end of an event or of a line of words is never held back.
 func endOfWrappedLine(text []byte) int {
-	indented := bytes.TrimRight(text, " \t")
-	line := bytes.TrimSuffix(bytes.TrimSuffix(indented, []byte("\n")), []byte("\r"))
-	isEscaped := bytes.HasSuffix(indented, []byte(`\n`))
-	if len(line) == len(indented) && !isEscaped || len(line) < minLine {
+	if last := text[len(text)-1]; last != '\n' && last != '\r' && last != ' ' && last != '\t' {
+		return len(text)
+	}
+	line := text[:len(text)-len(lastBreak.Find(text[max(len(text)-longestBreak, 0):]))]
+	if len(line) == len(text) || len(line) < minLine {
 		return len(text)
 	}
 	for _, b := range line[len(line)-minLine:] {

@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -49,5 +50,22 @@ func TestANewNodeHasTheEditedSettingsOfItsModel(t *testing.T) {
 	}
 	if secret, err := os.ReadFile(filepath.Join(filepath.Dir(path), "credential")); string(secret) != "secret" {
 		t.Errorf("its credential is %q (%v)", secret, err)
+	}
+}
+
+func TestARotationLeavesNoKeysOfAForgottenNode(t *testing.T) {
+	dir, plan := written(t, described(3))
+	keysOf := func(node string) error {
+		_, err := os.Stat(filepath.Join(filepath.Dir(config.SettingsPath(dir, node)), "keys.json"))
+		return err
+	}
+	removed, kept := plan.Nodes[0].Name, plan.Nodes[1].Name
+	m := proto.CloneOf(plan.Map)
+	m.Nodes[0].Removed = true
+	if err := errors.Join(keysOf(removed), plan.Follow(dir, m), plan.SaveKeys(dir), keysOf(kept)); err != nil {
+		t.Fatal(err)
+	}
+	if keysOf(removed) == nil {
+		t.Errorf("%s still has its keys", removed)
 	}
 }

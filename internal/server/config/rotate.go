@@ -1,9 +1,13 @@
 package config
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -137,6 +141,24 @@ func (p *Plan) SaveKeys(dir string) error {
 	}
 	for _, node := range p.Nodes {
 		if err := p.WriteKeys(dir, node); err != nil {
+			return err
+		}
+	}
+	return p.removeOthersKeys(dir)
+}
+
+// removeOthersKeys deletes the keys of the nodes that the plan has forgotten, which no rotation would rewrite.
+func (p *Plan) removeOthersKeys(dir string) error {
+	folders, err := os.ReadDir(filepath.Join(dir, nodesDir))
+	if err != nil {
+		return err
+	}
+	for _, folder := range folders {
+		if !folder.IsDir() || slices.ContainsFunc(p.Nodes, func(n *Placement) bool { return n.Name == folder.Name() }) {
+			continue
+		}
+		err := os.Remove(filepath.Join(dir, nodesDir, folder.Name(), keysFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -120,6 +120,15 @@ func TestProfilesNeedTheOperatorsKey(t *testing.T) {
 			expect(base+profile, auditor.Secret, http.StatusForbidden),
 			expect(base+profile, cluster.File.OperatorKey, http.StatusOK))
 	}
+	// A node that is cut off cannot know whether the key has been revoked.
+	for _, node := range cluster.File.Nodes {
+		if node.Role == "authority" && node.Name != cluster.File.Nodes[0].Name {
+			check(t, cluster.Kill(node.Name))
+		}
+	}
+	localtest.Eventually(t, func() error {
+		return expect(base+"heap", cluster.File.OperatorKey, http.StatusServiceUnavailable)
+	})
 }
 
 func TestARollingRestartFailsNoEffect(t *testing.T) {

@@ -42,10 +42,10 @@ func (n *node) routes(api http.Handler, metrics *prometheus.Registry) http.Handl
 	return mux
 }
 
-// forOperators goes by the last keys known, since a profile is needed most when the node is cut off.
+// forOperators needs the node's lease on the keys, since a profile shows its memory and a trace costs it time.
 func (n *node) forOperators(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		_, err := n.cache.AuthorizeLastKnown(rpc.BearerKey(r.Header.Get(rpc.KeyHeader)), access.Operator)
+		_, err := n.cache.Authorize(rpc.BearerKey(r.Header.Get(rpc.KeyHeader)), access.Operator)
 		if err != nil {
 			w.Header().Set(reason.Header, string(reason.Of(err)))
 			http.Error(w, err.Error(), rpc.HTTPStatus(reason.Of(err)))

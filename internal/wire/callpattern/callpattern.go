@@ -2,6 +2,7 @@
 //
 // A call is written as its permit's operation is: a method, a space and a percent-encoded path, or "tool:" and a name.
 // In a path, "*" stands for any text within one segment, and at the end for all the rest. Case counts.
+// A last "*" that is a whole segment needs some text, except in the path "/*".
 //
 // A match always grants something, so in doubt there is none: servers disagree about some paths, and such a path
 // matches only if it does by each reading.
@@ -141,6 +142,10 @@ func loosely(path string) []string {
 func matchesPath(wanted, segments []string) bool {
 	last := len(wanted) - 1
 	if last < 0 || len(segments) <= last || len(segments) > len(wanted) && !strings.HasSuffix(wanted[last], "*") {
+		return false
+	}
+	// Many servers drop a last slash, and would serve "/orders/" as "/orders", which "/orders/*" does not match.
+	if wanted[last] == "*" && last > 1 && strings.TrimSpace(strings.Join(segments[last:], "")) == "" {
 		return false
 	}
 	for i := range wanted {

@@ -8,12 +8,14 @@ import (
 func TestMatches(t *testing.T) {
 	for pattern, calls := range map[string]struct{ match, miss []string }{
 		"POST /v1/mail/*": {
-			match: []string{"POST /v1/mail/send", "POST /v1/mail/a/b", "POST /v1/%6Dail/a%2Fb", "POST /v1/mail/"},
+			match: []string{"POST /v1/mail/send", "POST /v1/mail/a/b", "POST /v1/%6Dail/a%2Fb", "POST /v1/mail/a/"},
 			miss: []string{
 				"GET /v1/mail/send", "post /v1/mail/send", "POST /v1/mail", "POST /v1/mailbox", "POST /V1/mail/a",
 				"POST /v1/mail/../keys", "POST /v1/mail/%2e%2e/keys", "POST /v1/mail/%252e%252e%252fkeys",
 				"POST /v1/mail/..;/keys", `POST /v1/mail/..\keys`, "POST /v1%2Fmail/a", "POST //v1/mail/a",
 				"POST /v1/mail/%zz", "POST /v1/mail/%2525252e", "tool:POST /v1/mail/a", "POST", "",
+				"POST /v1/mail/", "POST /v1/mail//", "POST /v1/mail/;x", "POST /v1/mail/%3F", "POST /v1/mail/%5C",
+				"POST /v1/mail/%2F", "POST /v1/mail/%20", "POST /v1/mail/%23a",
 			},
 		},
 		"POST /indexes/*/search": {

@@ -1,0 +1,126 @@
+package httpguard_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/japanese"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestARequestWithTwoReadingsIsCheckedByBoth(t *testing.T) {
+	t.Parallel()
+	var reached atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		reached.Add(1)
+		w.Header().Set("Location", "/v1/files/a%2Fb|")
+	}), false)
+	token := r.root(t).Child("limited", service, "POST /orders/*", "PUT /files/*/comments/*")
+	const form, related = "application/x-www-form-urlencoded", `multipart/related; boundary=B; type="application/json"`
+	part := func(name string) string {
+		return "--B\r\nContent-Disposition: form-data; name=\"" + name + "\"\r\n\r\n\x00\r\n--B--\r\n"
+	}
+	passed := int32(0)
+	for _, c := range []struct {
+		line, contentType, body string
+		want                    reason.Reason
+	}{
+		{"POST /orders/1", "application/json; a=x-www-form-urlencoded", `{"_method":"DELETE"}`, reason.Forbidden},
+		{"POST /orders/1", "application/json; a=x-www-form-urlencoded", `_method=DELETE`, reason.Forbidden},
+		{"POST /orders/1", `multipart/form-data; boundary=B; a="/json"`, part("sudo"), reason.Forbidden},
+		{"POST /orders/1", related, `{"sudo":"root"}` + "\r\n" + part("file"), reason.Forbidden},
+		{"POST /orders/1", `text/plain; a="multipart/form-data"; boundary=B`, part("sudo"), reason.Invalid},
+		{"POST /orders/1", form, "[_method]=DELETE", reason.Forbidden},
+		{"POST /orders/1", form, strings.Repeat("%5B", 300) + "_method%5D=DELETE", reason.Forbidden},
+		{"POST /orders/1?_method]=DELETE", form, "", reason.Forbidden},
+		{"POST /orders/1", form, "order[_method]=post", ""},
+		{"POST /orders/1", related, part("file"), ""},
+		{"POST /orders/", form, "", reason.Forbidden},
+		{"PUT /files/a%2Fcomments%2F|", form, "", reason.Invalid},
+		{"PUT /files/a/comments/auth0|a%40b", form, "", ""},
+	} {
+		q := request{line: c.line, token: token, body: c.body, headers: []string{"Content-Type: " + c.contentType}}
+		if got := q.send(t, r.proxies[0], c.want); c.want == "" {
+			passed++
+			if location := got.header.Get("Location"); location != "/files/a%2Fb%7C" {
+				t.Errorf("the location is %s", location)
+			}
+		}
+	}
+	if reached.Load() != passed {
+		t.Errorf("%d requests reached the upstream, want %d", reached.Load(), passed)
+	}
+}
+
+func TestAnAnswerInAnotherCharsetIsSearchedToo(t *testing.T) {
+	t.Parallel()
+	charsets := map[string]encoding.Encoding{
+		"utf-16":   unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
+		"UTF-16BE": unicode.UTF16(unicode.BigEndian, unicode.UseBOM),
+		"utf-32":   utf32.UTF32(utf32.BigEndian, utf32.UseBOM), "IBM037": charmap.CodePage037,
+		"Shift_JIS": japanese.ShiftJIS, "x-unknown": charmap.CodePage1047,
+	}
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := r.URL.Query().Get("charset")
+		w.Header().Set("Content-Type", "text/plain; charset="+name)
+		fmt.Fprint(w, must.Get(charsets[name].NewEncoder().String(r.URL.Query().Get("text"))))
+	}), false)
+	root := r.root(t)
+	for name, charset := range charsets {
+		ask := func(text string, want reason.Reason) string {
+			q := request{line: "GET /?charset=" + name + "&text=" + text, token: root.Token}
+			return q.send(t, r.proxies[0], want).body
+		}
+		if name == "Shift_JIS" {
+			if got := ask(secret, ""); strings.Trim(got, "*") != "" {
+				t.Errorf("in %s the secret came as %q", name, got)
+			}
+		} else {
+			ask(secret, reason.AnswerUnavailable)
+		}
+		if name != "x-unknown" && must.Get(charset.NewDecoder().String(ask("hello", ""))) != "hello" {
+			t.Errorf("a clean answer in %s was changed", name)
+		}
+	}
+}
+
+func TestObserveModeShowsNoCredential(t *testing.T) {
+	t.Parallel()
+	page := strings.Repeat(".", 4000) + secret + strings.Repeat(".", 4000)
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Last-Key", secret)
+		w.Header().Set("Content-Type", "text/plain; charset="+r.URL.Query().Get("charset"))
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(page))
+	}), false)
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	must.Get(cluster.Observe(t.Context(), &apiv1.ObserveRequest{Service: service, On: new(true)}))
+	masked := strings.ReplaceAll(page, secret, strings.Repeat("*", len(secret)))
+	for asked, want := range map[string]string{"Accept: */*": masked, "Range: bytes=3998-4005": masked[3998:4006]} {
+		var got reply
+		localtest.Eventually(t, func() error {
+			got = request{line: "GET /", headers: []string{asked}}.sendOnce(t.Context(), r.proxies[0])
+			if got.outcome() != "unfenced" {
+				return errors.New(got.body)
+			}
+			return nil
+		})
+		if got.body != want || got.header.Get("X-Last-Key") == secret {
+			t.Errorf("with %s it got %v and %q", asked, got.header, strings.Trim(got.body, "."))
+		}
+	}
+	request{line: "GET /?charset=utf-16"}.send(t, r.proxies[0], reason.AnswerUnavailable)
+}

@@ -1,0 +1,7 @@
+# A retired signing key stayed in the operator's directory
+
+Found by a tester of the operator's tools. After a `node replace`, the old node's keys.json kept the private key through every later rotation.
+
+**Cause.** A rotation rewrote only the nodes in the plan. **Fix.** It also deletes the keys.json of every other folder under nodes/.
+
+**Cost.** None. **Test.** `TestARotationLeavesNoKeysOfAForgottenNode`.
