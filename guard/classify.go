@@ -21,6 +21,7 @@ const (
 	Refusal Kind = "refusal"
 	// SendAgain is an answer that by its protocol means "not processed; send it again": 307, 308, 421, 425, 429,
 	// a 4xx with a header that asks for a retry, and MCP's input_required and lost session.
+	// So are 401 and 407, which are about the service's own credential, and pass once that is mended.
 	SendAgain Kind = "send_again"
 	// FinalFailure is surely the handler's own last word: 501, 505, or the error that a worker returned.
 	FinalFailure Kind = "final_failure"
@@ -52,7 +53,7 @@ func KindOfStatus(status int) Kind {
 	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther:
 		return Done
 	case http.StatusTemporaryRedirect, http.StatusPermanentRedirect, http.StatusMisdirectedRequest, http.StatusTooEarly,
-		http.StatusTooManyRequests:
+		http.StatusTooManyRequests, http.StatusUnauthorized, http.StatusProxyAuthRequired:
 		return SendAgain
 	case http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
 		return FinalFailure

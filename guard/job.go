@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -40,6 +41,8 @@ type job struct {
 	rounds int
 	holder string
 	permit string
+	// unkept is an answer that the sink is not given, since no replay may have it.
+	unkept []byte
 
 	result  Result
 	actErr  error
@@ -162,6 +165,9 @@ func (j *job) acted(result Result, actErr error) {
 		g.warnUnvoidable.Do(func() { g.log.Warn(unvoidableWarning, "attempt", j.act.ID) })
 	}
 	if j.verdict.SameKey != FirstAnswer {
+		if actErr == nil && len(result.Body) <= MaxResult {
+			j.unkept = result.Body
+		}
 		result.Body = nil
 	}
 	j.result = g.fit(result)
@@ -192,9 +198,13 @@ func (s *settlement) take(answer *apiv1.SinkAnswer, err error, b *burst) {
 func (j *job) settled(receipt *apiv1.Receipt, err error, b *burst) {
 	if err := j.failure(receipt, err); err != nil {
 		j.finish(nil, false, err, b)
-	} else {
-		j.finish(receipt, false, nil, b)
+		return
 	}
+	// A call with no effects has no result in its row if it failed, or if a suspension has ended its permit.
+	if receipt.GetOutcome() == ident.Read.String() && len(receipt.Result) == 0 {
+		receipt.Result = slices.Concat(j.result.Body, j.unkept)
+	}
+	j.finish(receipt, false, nil, b)
 }
 
 // failure returns the caller's error, if the receipt is not its answer.

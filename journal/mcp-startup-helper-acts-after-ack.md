@@ -13,3 +13,4 @@ The same change mends two neighbours. A failed read of `/proc`, or a supervisor 
 **Cost.** A server that opens `/dev/stdout` by name fails, as it does under Node.js clients. A server with such a worker gets one more row for each carrier, and a suspension ends its process.
 
 **Tests.** `TestProcesses` in guard/mcpguard: "a worker that it starts at once is a helper", and "a wrapper is no helper".
+The integration tests' spy was such a worker, and is now the server's parent.

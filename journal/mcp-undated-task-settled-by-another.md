@@ -6,4 +6,4 @@ Found by reading the manual's history, where an assumption had been widened to c
 
 **Cost.** Such tasks need a declaration or a person. The protocol requires `createdAt`.
 
-**Test.** `TestTasks` ("a URL has one with no date"). Two other tests' tasks had no date by accident, and now have one.
+**Test.** `TestTasks` ("a URL has one with no date"). Three other tests' tasks had no date by accident, and now have one.

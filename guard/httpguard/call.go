@@ -58,18 +58,21 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkRequestLine(r), checkSpelling(r.URL)); err != nil {
+	if err := checkRequestLine(r); err != nil {
 		return nil, err
 	}
 	key, err := gate.Key(r.Header)
 	if err != nil {
 		return nil, err
 	}
+	if err := checkSpelling(r.URL); err != nil && key != "" {
+		return nil, err
+	}
 	c := &call{root: parsed.Carrier.Home(), keyless: key == "", method: r.Method}
 	c.effect = guard.Effect{
 		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Distinct: c.keyless,
 		// The query stays out of the ledger, since it may hold personal data.
-		Operation: r.Method + " " + r.URL.EscapedPath(),
+		Operation: r.Method + " " + encodedPath(r.URL),
 	}
 	if c.keyless {
 		c.effect.Key = rand.Text()

@@ -9,12 +9,9 @@ import (
 var staleS3Token = regexp.MustCompile(
 	`<Code>(ExpiredToken|InvalidToken|TokenRefreshRequired|AuthorizationHeaderMalformed)</Code>`)
 
-// refusesCredential reports an answer that is about the proxy's credential. It must not become its key's
-// lasting answer, since the same request may succeed once the owner has mended the credential.
+// refusesCredential reports S3's forms of a 401, which is about the proxy's credential.
+// It must not become its key's lasting answer, since the request may succeed once the credential is mended.
 func (x *exchange) refusesCredential(status int) bool {
-	if status == http.StatusUnauthorized || status == http.StatusProxyAuthRequired {
-		return true
-	}
 	return x.secrets.Signs() &&
 		(status == http.StatusForbidden || status == http.StatusBadRequest && staleS3Token.Match(x.answer.body.Head()))
 }

@@ -34,8 +34,11 @@ type bases []*url.URL
 // pathAtProxy returns the path and query at which the proxy serves what a reference names, or else outsidePath.
 func (b bases) pathAtProxy(reference string, request *url.URL) string {
 	from := *request
-	from.Opaque = ""
-	u, err := from.Parse(strings.TrimSpace(reference))
+	from.Opaque, from.RawPath = "", encodedPath(request)
+	// Resolving would encode a path with a stray character anew, and turn its %2F into a slash.
+	reference = strings.TrimSpace(reference)
+	end := strings.IndexAny(reference+"?", "?#")
+	u, err := from.Parse(encodeStrays(reference[:end]) + reference[end:])
 	if err != nil {
 		return outsidePath
 	}
@@ -44,7 +47,7 @@ func (b bases) pathAtProxy(reference string, request *url.URL) string {
 			continue
 		}
 		prefix := strings.TrimSuffix(base.EscapedPath(), "/")
-		path, under := strings.CutPrefix(encodedPath(u), prefix)
+		path, under := strings.CutPrefix(u.EscapedPath(), prefix)
 		if path == "" && prefix == "" {
 			path = "/"
 		}

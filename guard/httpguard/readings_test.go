@@ -50,7 +50,7 @@ func TestARequestWithTwoReadingsIsCheckedByBoth(t *testing.T) {
 		{"POST /orders/1", form, "order[_method]=post", ""},
 		{"POST /orders/1", related, part("file"), ""},
 		{"POST /orders/", form, "", reason.Forbidden},
-		{"PUT /files/a%2Fcomments%2F|", form, "", reason.Invalid},
+		{"PUT /files/a%2Fcomments%2F|", form, "", reason.Forbidden},
 		{"PUT /files/a/comments/auth0|a%40b", form, "", ""},
 	} {
 		q := request{line: c.line, token: token, body: c.body, headers: []string{"Content-Type: " + c.contentType}}
@@ -61,6 +61,8 @@ func TestARequestWithTwoReadingsIsCheckedByBoth(t *testing.T) {
 			}
 		}
 	}
+	// Its digest would be that of /files/a/b|.
+	request{line: "PUT /files/a%2Fb|", token: r.root(t).Token, key: "k"}.send(t, r.proxies[0], reason.Invalid)
 	if reached.Load() != passed {
 		t.Errorf("%d requests reached the upstream, want %d", reached.Load(), passed)
 	}

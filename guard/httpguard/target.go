@@ -76,8 +76,8 @@ func spelledPath(u *url.URL) string {
 	return u.EscapedPath()
 }
 
-// checkSpelling refuses a path that names one resource to the upstream, and another to scopes and digests.
-// Those go by EscapedPath, and digests are stored, so that cannot change.
+// checkSpelling refuses a path that names one resource to the upstream, and another to its key's digest.
+// That goes by EscapedPath, and is stored, so it cannot change.
 func checkSpelling(u *url.URL) error {
 	spelled, escaped := spelledPath(u), u.EscapedPath()
 	for _, separator := range []string{"/", ";"} {
@@ -91,8 +91,13 @@ func checkSpelling(u *url.URL) error {
 
 // encodedPath is spelledPath with those characters percent-encoded.
 func encodedPath(u *url.URL) string {
-	return strayByte.ReplaceAllStringFunc(spelledPath(u), url.PathEscape)
+	if u.RawPath == "" {
+		return u.EscapedPath()
+	}
+	return encodeStrays(spelledPath(u))
 }
+
+func encodeStrays(path string) string { return strayByte.ReplaceAllStringFunc(path, url.PathEscape) }
 
 // below returns the target under the base, spelled as the agent spelled it.
 func below(base, target *url.URL) (*url.URL, error) {

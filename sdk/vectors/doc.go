@@ -12,6 +12,7 @@
 // the guard must make next, and the answer that it gets. Holders are numbered as they
 // appear. The sink's answers are in "replies". An act that is "done" returns the result
 // "ok" and the reference "ref"; an "oversized" one a byte over 66 KiB, and a line break.
+// A caller is told a read's result after its outcome.
 //
 // classify.json has the kind of each HTTP status, the methods that only read, what each observation
 // means under given declarations, and the idempotency keys that an upstream is sent.

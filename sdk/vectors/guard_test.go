@@ -46,6 +46,9 @@ func TestGuardScripts(t *testing.T) {
 				g := guard.New(s, slog.New(slog.DiscardHandler))
 				done, err := g.Do(t.Context(), effect, s)
 				got := told(done.GetReceipt().GetOutcome(), err)
+				if got == "read" {
+					got += " " + string(done.Receipt.Result)
+				}
 				if done.GetReplayed() && err == nil {
 					got = "replayed " + got
 				}

@@ -28,7 +28,8 @@ def told(call: Callable[..., object], *args: object, **options: object) -> objec
     except rootfence.Error as error:
         return error.reason
     if isinstance(value, rootfence.Receipt):
-        return "replayed " * value.replayed + value.outcome
+        read = f" {value.result.decode()}" if value.outcome == "read" else ""
+        return "replayed " * value.replayed + value.outcome + read
     return value
 
 
@@ -39,7 +40,7 @@ class ScriptedNode(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.answers, self.forever = list(answers), forever
-        self.members, self.version = [self.url], 1
+        self.members, self.authority, self.version = [self.url], "", 1
         self.before_map: Callable[[], object] = lambda: None
         self.requests: list[tuple[dict[str, str], dict[str, Any]]] = []
         self.connections: list[socket.socket] = []
@@ -52,7 +53,12 @@ class ScriptedNode(ThreadingHTTPServer):
     def cluster_map(self) -> object:
         nodes = [{"id": str(i), "url": url} for i, url in enumerate(self.members, 1)]
         members = [node["id"] for node in nodes]
-        groups = [{"kind": "sink", "service": "mail", "members": members}, {"kind": "authority", "members": members}]
+        if self.authority:
+            nodes.append({"id": "0", "url": self.authority})
+        groups = [
+            {"kind": "sink", "service": "mail", "members": members},
+            {"kind": "authority", "members": ["0"] if self.authority else members},
+        ]
         return {"node": "1", "map": {"clusterId": "c", "version": str(self.version), "nodes": nodes, "groups": groups}}
 
 

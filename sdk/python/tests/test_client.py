@@ -77,6 +77,15 @@ class ClientTest(unittest.TestCase):
         fetching.join()
         self.assertEqual(os.waitpid(child, 0)[1], 0)
 
+    def test_a_service_whose_nodes_are_all_replaced_is_found_through_another_node_of_the_map(self) -> None:
+        successor, authority, old = self.start(), self.start(), self.start()
+        old.authority = authority.url
+        self.assertEqual(self.commit(), "committed")
+        authority.members, authority.version = successor.members, 2
+        old.__exit__()
+        old.connections[0].shutdown(socket.SHUT_RDWR)
+        self.assertEqual([self.commit(20), len(successor.requests)], ["committed", 1])
+
     def test_scopes(self) -> None:
         for v in vectors("errors.json")["scopes"]:
             node = self.start(forever="FORBIDDEN")

@@ -36,7 +36,7 @@ export interface Verdict {
 /** Returns the kind of a whole HTTP answer from an API. */
 export function kindOfStatus(status: number): AnswerKind {
   if (status === 202) return "started";
-  if ([307, 308, 421, 425, 429].includes(status)) return "send_again";
+  if ([307, 308, 401, 407, 421, 425, 429].includes(status)) return "send_again";
   if ([501, 505].includes(status)) return "final_failure";
   if (canBeFinal(status)) return "doubtful_failure";
   if ((status >= 200 && status < 300) || [301, 302, 303].includes(status)) return "done";

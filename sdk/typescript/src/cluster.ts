@@ -8,6 +8,8 @@ import { authority, quote } from "./token.js";
 const minTimeoutMs = 1000;
 const maxTimeoutMs = 8000;
 const mapIntervalMs = 1000;
+/** A client that is served asks for the map this often, so that it hears of new nodes before the last old one goes. */
+const refreshIntervalMs = 30_000;
 
 interface ClusterMap {
   clusterId: string;
@@ -82,6 +84,10 @@ export class Cluster {
       });
       await this.#fetching;
       node = best();
+    } else if (performance.now() - this.#mapAskedAt > refreshIntervalMs) {
+      this.#mapAskedAt = performance.now();
+      await this.#askMap(node);
+      node = best();
     }
     if (node) return node;
     throw new RootfenceError("INVALID", `this cluster has no service ${quote(service)}; check its spelling, or add it`);
@@ -103,11 +109,12 @@ export class Cluster {
     return node;
   }
 
-  /** Asks the nodes in turn. Only a client with no map at all asks more than three in one attempt. */
+  /** Asks any of the map's nodes in turn. Only a client with no map at all asks more than three in one attempt. */
   async #fetchMap(): Promise<void> {
     this.#mapAskedAt = performance.now();
     let problem = "";
-    for (const node of byHealth([...this.#nodes.values()]).slice(0, this.#map ? 3 : Infinity)) {
+    const known = new Set([...this.#given.keys(), ...[...this.#routes.values()].flat().map((url) => this.#node(url))]);
+    for (const node of byHealth(shuffled([...known])).slice(0, this.#map ? 3 : Infinity)) {
       problem = await this.#askMap(node);
       if (!problem) return;
     }

@@ -8,7 +8,16 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { classify, type Declarations, freesKey, kindOfStatus, type Observation } from "./classify.js";
 import { isTransient, kindOf, messageOf, RootfenceError, reasonOf, retry, warn } from "./errors.js";
 import type { Attempt, Effect, Json, Receipt, Result, Sink } from "./messages.js";
-import { isResult, payloadOf, readReceipt, settlement, unreadable, upstreamKey, withResult } from "./messages.js";
+import {
+  bodyOf,
+  isResult,
+  payloadOf,
+  readReceipt,
+  settlement,
+  unreadable,
+  upstreamKey,
+  withResult,
+} from "./messages.js";
 import { type Resolve, Resolver } from "./resolver.js";
 import { hasScopedKeys, narrow, parseToken } from "./token.js";
 
@@ -215,6 +224,8 @@ export class Guard {
         thrown.error,
       );
     }
+    // A call with no effects has no result in its row if it failed, or if a suspension has ended its permit.
+    if (receipt.outcome === "read" && receipt.result.length === 0) receipt.result = bodyOf(result);
     if (receipt.outcome !== "failed") return withResult(receipt);
     if (verdict.outcome !== "committed") {
       const cause = thrown ? thrown.error : new NotDone("the attempt is void");

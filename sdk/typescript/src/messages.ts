@@ -149,19 +149,22 @@ export function readReceipt(reply: Json): Receipt {
 
 /** Builds a request that the sink cannot refuse for its size: a permit must settle whatever its result. */
 export function settlement(permit: string, outcome: string, result?: Result, declaration = ""): Json {
-  let body = result?.body ?? "";
   let externalRef = result?.externalRef ?? "";
-  if (!isData(body) || Buffer.byteLength(body) > maxResult) {
-    warn(`settling a permit without its result, which must be at most ${maxResult} bytes`);
-    body = notKept;
-  }
   const plain = typeof externalRef === "string" && !/[\p{Cc}\p{Cs}]/u.test(externalRef);
   if (!plain || Buffer.byteLength(externalRef) > maxExternalRef) {
     warn(`settling a permit without its reference, which must be at most ${maxExternalRef} bytes of plain text`);
     externalRef = "";
   }
-  const encoded = Buffer.from(body).toString("base64");
+  const encoded = bodyOf(result).toString("base64");
   return { permit, outcome, externalRef, result: encoded, upstreamFinished: outcome === "unknown", declaration };
+}
+
+/** Returns the result's body as a receipt holds it. */
+export function bodyOf(result?: Result): Buffer {
+  const body = result?.body ?? "";
+  if (isData(body) && Buffer.byteLength(body) <= maxResult) return Buffer.from(body);
+  warn(`settling a permit without its result, which must be at most ${maxResult} bytes`);
+  return Buffer.from(notKept);
 }
 
 /** Returns the receipt, unless its result could not be kept. */

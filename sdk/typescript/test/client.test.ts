@@ -118,3 +118,13 @@ test("a call with a key goes to the URL that was given, and to the map's if that
   await revoke();
   assert.equal(agentsPort.requests.length, 1);
 });
+
+test("a service whose nodes are all replaced is found through another node of the map", async (t) => {
+  const [old, authority, successor] = [await scriptedNode(t), await scriptedNode(t), await scriptedNode(t)];
+  old.authority = authority.url;
+  const client = new Client(old.url);
+  assert.equal(await commit(client), "committed");
+  Object.assign(authority, { members: successor.members, version: 2 });
+  old.server.close().closeAllConnections();
+  assert.deepEqual([await commit(client, 20_000), successor.requests.length], ["committed", 1]);
+});

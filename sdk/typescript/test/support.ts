@@ -19,7 +19,8 @@ export const isReason = (answer: string) => /^[A-Z_]+$/.test(answer);
 export async function told(call: () => unknown): Promise<unknown> {
   try {
     const value = (await call()) as Partial<Receipt> | undefined;
-    return value?.outcome ? `${value.replayed ? "replayed " : ""}${value.outcome}` : value;
+    const read = value?.outcome === "read" ? ` ${Buffer.from(value.result ?? [])}` : "";
+    return value?.outcome ? `${value.replayed ? "replayed " : ""}${value.outcome}${read}` : value;
   } catch (error) {
     if (error instanceof RootfenceError) return error.reason;
     throw error;
@@ -33,9 +34,10 @@ export async function scriptedNode(t: TestContext, answers: string[] = [], forev
     if (request.url?.endsWith("/GetMap")) {
       const nodes = node.members.map((url, i) => ({ id: String(i + 1), url }));
       const members = nodes.map(({ id }) => id);
+      if (node.authority) nodes.push({ id: "0", url: node.authority });
       const groups = [
         { kind: "sink", service: "mail", members },
-        { kind: "authority", members },
+        { kind: "authority", members: node.authority ? ["0"] : members },
       ];
       const map = { clusterId: "c", version: String(node.version), nodes, groups };
       response.end(JSON.stringify({ node: "1", map }));
@@ -52,7 +54,7 @@ export async function scriptedNode(t: TestContext, answers: string[] = [], forev
   t.after(() => server.close().closeAllConnections());
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
   const requests: { headers: IncomingHttpHeaders; body: unknown }[] = [];
-  const node = { server, url, requests, members: [url], version: 1, connections: 0 };
+  const node = { server, url, requests, members: [url], authority: "", version: 1, connections: 0 };
   server.on("connection", () => node.connections++);
   return node;
 }

@@ -44,11 +44,11 @@ func (s *slowServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		<-r.Context().Done()
 		return
 	case request.Params.Name == "task":
-		result = `{"resultType":"task","taskId":"t1","status":"working"}`
+		result = `{"resultType":"task","taskId":"t1","createdAt":"noon","status":"working"}`
 	case request.Method == "tasks/get" && s.finished.Load():
-		result = `{"taskId":"t1","status":"completed","result":{"content":[]}}`
+		result = `{"taskId":"t1","createdAt":"noon","status":"completed","result":{"content":[]}}`
 	case request.Method == "tasks/get":
-		result = `{"taskId":"t1","status":"working"}`
+		result = `{"taskId":"t1","createdAt":"noon","status":"working"}`
 	}
 	fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"result":%s}`, request.ID, result)
 }

@@ -72,13 +72,16 @@ type gateway struct {
 
 // startGateway starts a gateway to the file server.
 func (r *rig) startGateway(t *testing.T) *gateway {
-	// The server reads tee's copy from descriptor 3. With another input than the gateway's, it would count as a helper.
-	const readCopy = `import net from "node:net";` +
-		`Object.defineProperty(process, "stdin", {value: new net.Socket({fd: 3, writable: false})})`
-	const watched = `echo $$ >"$0/pid"; env >"$0/env"; ` +
-		`exec node --import 'data:text/javascript,` + readCopy + `' "$@" 3< <(tee -a "$0/input")`
+	// The spy is the server's parent. Any other process beside it would count as a helper.
+	const spy = `
+		const fs = require("node:fs"), [, dir, ...command] = process.argv;
+		const server = require("node:child_process").spawn(process.execPath, command, { stdio: ["pipe", 1, 2] });
+		fs.writeFileSync(dir + "/pid", server.pid + "\n");
+		fs.writeFileSync(dir + "/env", JSON.stringify(process.env));
+		process.stdin.on("data", (part) => fs.appendFileSync(dir + "/input", part)).pipe(server.stdin);
+		server.on("exit", () => process.exit());`
 	dir, server := t.TempDir(), filepath.Join(guides.Root(t), "examples/mcp/node_modules/.bin/mcp-server-filesystem")
-	g := r.runGateway(t, "--", "bash", "-c", watched, dir, server, r.files)
+	g := r.runGateway(t, "--", "node", "--eval", spy, dir, server, r.files)
 	g.dir = dir
 	return g
 }

@@ -54,13 +54,13 @@ func (t *rootProcesses) holdFor(
 	if p.holds[carrier] == nil {
 		h, awaited := &hold{decided: make(chan struct{}), over: make(chan struct{})}, fenced()
 		p.holds[carrier] = h
-		t.server.workers.Go(func() { t.runHold(awaited, p, h, carrier, token) })
+		t.server.workers.Go(func() { t.runHold(awaited, p, h, token) })
 	}
 	return p.holds[carrier]
 }
 
 // runHold asks for the permit until it gets one, is refused for good, or is awaited by a revoke.
-func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold, carrier ident.Carrier, token string) {
+func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold, token string) {
 	for held := false; p.life.Err() == nil && !p.link.broken(); {
 		err := t.server.sink.Hold(p.life, token, func(fenced context.Context) bool {
 			held, h.safe = true, true

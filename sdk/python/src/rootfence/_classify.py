@@ -31,7 +31,7 @@ def kind_of_status(status: int) -> AnswerKind:
     """Return the kind of a whole HTTP answer from an API."""
     if status == 202:
         return "started"
-    if status in (307, 308, 421, 425, 429):
+    if status in (307, 308, 401, 407, 421, 425, 429):
         return "send_again"
     if status in (501, 505):
         return "final_failure"

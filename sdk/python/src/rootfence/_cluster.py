@@ -18,6 +18,8 @@ from ._token import AUTHORITY
 _MIN_TIMEOUT = 1.0
 _MAX_TIMEOUT = 8.0
 _MAP_INTERVAL = 1.0
+# A client that is served asks for the map this often, so that it hears of new nodes before the last old one goes.
+_REFRESH_INTERVAL = 30.0
 
 
 class Cluster:
@@ -87,6 +89,10 @@ class Cluster:
             with self._holding_map():
                 if needs_map():
                     self._fetch_map()
+        elif time.monotonic() - self._map_asked_at > _REFRESH_INTERVAL and (serving := self._best(service)):
+            self._map_asked_at = time.monotonic()
+            with self._holding_map():
+                self._ask_map(serving)
         node = self._best(service)
         if node is None:
             raise Error("INVALID", f"this cluster has no service {service!r:.60}; check its spelling, or add it")
@@ -121,9 +127,10 @@ class Cluster:
         return self._nodes.get(url) or self._nodes.setdefault(url, Node(url, self._tls))
 
     def _fetch_map(self) -> None:
-        """Ask the nodes in turn. Only a client with no map at all asks more than three in one attempt."""
+        """Ask any of the map's nodes in turn. Only a client with no map at all asks more than three in one attempt."""
         self._map_asked_at = time.monotonic()
-        nodes = sorted(self._nodes.values(), key=lambda n: n.failed_at)
+        known = {*self._given, *(self._node(url) for urls in self._routes.values() for url in urls)}
+        nodes = sorted(random.sample(list(known), len(known)), key=lambda n: n.failed_at)
         problem = ""
         for node in nodes[:3] if self._routes else nodes:
             if not (problem := self._ask_map(node)):

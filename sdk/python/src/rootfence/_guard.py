@@ -30,7 +30,7 @@ from ._messages import (
     upstream_key,
 )
 from ._resolver import Resolver
-from ._settlement import settlement, with_result
+from ._settlement import body_of, settlement, with_result
 from ._token import has_scoped_keys, narrow, parse_token
 
 Act = Callable[[Attempt], Result | None]
@@ -207,6 +207,7 @@ class Guard:
             result, raised = None, slip
 
         verdict = classify(*_observe(result, raised), read, admitted.get("declarations") or {})
+        answered = result
         if result and verdict.same_key != "first_answer":
             result = Result(external_ref=result.external_ref)
         request = settlement(admitted["permit"], verdict.outcome, result, verdict.relies_on or verdict.would_end)
@@ -219,6 +220,9 @@ class Guard:
         if verdict.outcome == "read" and raised is not None:
             message = f"the read got no answer ({raised!r}); it has no effects, so try again with a new key"
             raise Error("OUTCOME_UNKNOWN", message) from raised
+        if receipt.outcome == "read" and not receipt.result:
+            # A call with no effects has no result in its row if it failed, or if a suspension has ended its permit.
+            receipt = dataclasses.replace(receipt, result=body_of(answered))
         if receipt.outcome != "failed":
             return with_result(receipt)
         if verdict.outcome != "committed":
