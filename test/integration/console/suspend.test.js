@@ -118,6 +118,7 @@ scenario("another key's suspension is ended only by its own button", async (tab)
   await tab.page.getByLabel("Why suspend it").waitFor();
   assert.equal((await openTicket(closer)).refused, "SUSPENDED");
   await tab.press("End the suspension by security");
+  await tab.press("End it");
   await tab.sees("The same tokens work again");
   assert.equal((await openTicket(closer)).refused, undefined);
 });

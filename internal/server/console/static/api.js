@@ -76,20 +76,34 @@ export async function call(method, request, signal, key = session.key()) {
 
 /**
  * Returns that many roots, or all that are left. One reply may be short, or empty, and still have a next.
- * @param {RootFilter & {similar?: boolean}} filter @param {string} pageToken @param {number} wanted @param {AbortSignal} signal
+ * @param {RootFilter & {similar?: boolean, revocable?: boolean}} filter @param {string} pageToken @param {number} wanted @param {AbortSignal} signal
  */
 export async function listRoots(filter, pageToken, wanted, signal) {
   /** @type {Root[]} */
   const roots = [];
-  let next = pageToken;
+  let [next, undecided] = [pageToken, 0];
   do {
     const pageSize = Math.min(wanted - roots.length, PAGE_LIMIT);
     const page = await call("Authority/ListRoots", { ...filter, ignoreCase: true, pageSize, pageToken: next }, signal);
     roots.push(...page.roots);
     next = page.nextPageToken;
+    undecided += page.undecided;
   } while (next && roots.length < wanted);
-  return { roots, next };
+  return { roots, next, undecided };
 }
 
 /** Reads labels as the command line does. @param {string} text @param {AbortSignal} signal */
-export const parseLabels = async (text, signal) => (await call("Authority/ParseLabels", { text }, signal)).labels;
+export const parseLabels = async (text, signal) =>
+  (await call("Authority/ParseLabels", { text: refuseSecret(text) }, signal)).labels;
+
+// Nothing shorter gives access, and a name may well have such a prefix in it.
+const SECRET = /(rft1_|rfk_)[\w.~-]{31,}[\w-]/g;
+
+/** Leaves only the prefix of each token and key, as the node does in a reason. @param {string} text */
+export const redact = (text) => text.replace(SECRET, "$1…");
+
+/** Returns text that is about to go into the address, unless it has a token or a key. @param {string} text */
+export function refuseSecret(text) {
+  if (redact(text) === text) return text;
+  throw new Error("This has a token or an API key in it. Search for a token by id, and for a key by its name.");
+}

@@ -1,10 +1,11 @@
 // The labels with which no root can be created: listing them, setting a block, and lifting one.
 
 /** @import {Block} from "./messages.js" */
-import { call, hasReason, listRoots, parseLabels, requestId, session } from "./api.js";
+import { call, hasReason, isPassing, listRoots, parseLabels, requestId, session } from "./api.js";
 import { el, fill } from "./dom.js";
 import { time } from "./format.js";
 import { address, filterParameters, go } from "./links.js";
+import { onChange, watch } from "./watch.js";
 import {
   button,
   card,
@@ -24,6 +25,7 @@ import {
 /** @typedef {Record<string, string>} Labels */
 
 const FIRST_ROWS = 50;
+const REFRESH_MS = 3000;
 const SIMILAR_SHOWN = 5;
 
 /** @param {Labels} labels */
@@ -60,6 +62,22 @@ export async function blockNotice(labels, signal) {
   return notice("caution", "New roots can still be created with", labelChips(labels), block);
 }
 
+/** Returns the blocks that refuse the labels: those with just these, and the broader ones. @param {Labels} labels @param {AbortSignal} signal */
+async function blocksAgainst(labels, signal) {
+  const { blocks } = await call("Authority/ListBlocks", { labels }, signal);
+  const isSame = (/** @type {Block} */ block) => Object.keys(block.labels).length === Object.keys(labels).length;
+  return { same: blocks.filter(isSame), broader: blocks.filter((block) => !isSame(block)) };
+}
+
+/** Names the block whose place a new one would take. @param {Labels} labels @param {AbortSignal} signal */
+export async function replacedNotice(labels, signal) {
+  const { same } = await blocksAgainst(labels, signal);
+  const lines = same.map(({ blockedBy, reason }) => el("div", {}, "By ", named(blockedBy), ": ", named(reason)));
+  return (
+    same.length > 0 && notice("caution", "These labels have a block. Another one replaces its key and reason.", lines)
+  );
+}
+
 /** Names the live roots that whoever typed the labels may have meant. @param {Labels} labels @param {AbortSignal} signal */
 export async function similarNotice(labels, signal) {
   const { roots } = await listRoots(
@@ -82,22 +100,22 @@ export async function blocksPage(page, signal) {
     session.mayRevoke() && newBlockCard(problem, signal),
     card("Blocks that stand", results),
   );
-  const { blocks } = await call("Authority/ListBlocks", {}, signal);
   /** @param {Block} block */
-  const blockRow = ({ labels, blockedAt, blockedBy, reason }) =>
+  const blockRow = (block) =>
     row(
-      labelChips(labels),
-      named(reason),
-      named(blockedBy),
-      time(blockedAt),
-      session.mayRevoke() && liftButton(labels, problem, signal),
+      labelChips(block.labels),
+      named(block.reason),
+      named(block.blockedBy),
+      time(block.blockedAt),
+      session.mayRevoke() && liftButton(block, problem, signal),
     );
-  fill(
-    results,
-    blocks.length > 0
-      ? listing(["Labels", "Reason", "Blocked by", "Since", ""], blockRow, FIRST_ROWS)(blocks)
-      : empty("No block stands", "While one does, no root with its labels can be created or reauthorized."),
-  );
+  const [update, show] = [onChange(), listing(["Labels", "Reason", "Blocked by", "Since", ""], blockRow, FIRST_ROWS)];
+  await watch(page, signal, REFRESH_MS, async () => {
+    const { blocks } = await call("Authority/ListBlocks", {}, signal);
+    const none = empty("No block stands", "While one does, no root with its labels can be created or reauthorized.");
+    await update(blocks, () => fill(results, blocks.length > 0 ? show(blocks) : none));
+    return false;
+  });
 }
 
 /** @param {HTMLElement} problem @param {AbortSignal} signal */
@@ -111,19 +129,32 @@ function newBlockCard(problem, signal) {
   return card("Revoke and block", form("filters", preview, field("Labels", labels), el("button", {}, "Preview…")));
 }
 
-/** @param {Labels} labels @param {HTMLElement} problem @param {AbortSignal} signal */
-function liftButton(labels, problem, signal) {
+/** @param {Block} block @param {HTMLElement} problem @param {AbortSignal} signal */
+function liftButton({ labels, blockedAt }, problem, signal) {
   const request = { labels, requestId: requestId() };
-  const lift = () =>
-    call("Authority/Unblock", request, signal).then(
-      () => go(),
-      (error) => fill(problem, failure("The block may still stand.", error)),
-    );
+  /** @param {unknown} error */
+  const fail = (error) => fill(problem, failure(isPassing(error) ? "The block may still stand." : "Refused.", error));
+  async function lift() {
+    const newer = (await blocksAgainst(labels, signal)).same.find((block) => block.blockedAt > blockedAt);
+    if (newer) {
+      const who = [named(newer.blockedBy), " has blocked these labels again: ", named(newer.reason)];
+      return fill(problem, notice("bad", "Nothing was lifted.", who));
+    }
+    await call("Authority/Unblock", request, signal);
+    go();
+  }
   // The question is far from the button, so that a double click cannot answer it.
-  const ask = () => {
-    const answer = el("div", {}, button("Lift the block", lift, "danger"));
-    fill(problem, notice("caution", "Let roots be created again with", labelChips(labels), answer));
+  async function ask() {
+    const { broader } = await blocksAgainst(labels, signal);
+    const answer = el(
+      "div",
+      {},
+      button("Lift the block", () => lift().catch(fail), "danger"),
+    );
+    const others = broader.map((block) => el("div", {}, "Still refused by the block of ", labelChips(block.labels)));
+    const question = broader.length > 0 ? "Lift the block of" : "Let roots be created again with";
+    fill(problem, notice("caution", question, labelChips(labels), others, answer));
     problem.scrollIntoView({ block: "center" });
-  };
-  return button("Lift…", ask);
+  }
+  return button("Lift…", () => ask().catch(fail));
 }

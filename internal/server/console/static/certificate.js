@@ -1,13 +1,13 @@
 // Shows what a certificate says. It checks nothing: a page that came from the cluster cannot vouch for the cluster.
 
 /** @import {Amendment, Carrier, Ground, Predicate} from "./messages.js" */
-import { el } from "./dom.js";
+import { el, refill } from "./dom.js";
 import { download, fromBase64 } from "./download.js";
 import { count, number, time } from "./format.js";
-import { hasStopped } from "./report.js";
+import { hasStopped, keeperOf } from "./report.js";
 import { observedNotice } from "./survivors.js";
 import { outcome } from "./tree.js";
-import { button, card, listing, muted, named, notice, row, TONES } from "./widgets.js";
+import { button, card, failure, listing, muted, named, notice, row, TONES } from "./widgets.js";
 
 const FIRST_ROWS = 5;
 
@@ -17,6 +17,9 @@ const VERDICTS = {
   pending: ["Provisional.", "The revoke has not finished. Later versions change only the indeterminate carriers."],
   indeterminate: ["Indeterminate.", "The certificate is final, and it is not known whether some effects happened."],
 };
+
+/** An indeterminate carrier may go on under another root too. @param {Carrier} carrier */
+const isRebound = ({ id, bucket }) => bucket === "rebound" || (bucket === "indeterminate" && Boolean(keeperOf(id)));
 
 /** @param {string} envelope @returns {Predicate} */
 export function predicateOf(envelope) {
@@ -34,12 +37,21 @@ async function fileName({ root, epoch, final }) {
   return `${stem}.${epoch}${final ? "" : ".provisional"}.dsse.json`;
 }
 
-/** @param {string} envelope @param {Predicate} predicate @param {string} name */
-function summary(envelope, predicate, name) {
+/** Saves the newest version, which may have come since the last refresh. @param {() => Promise<string>} fetchEnvelope @param {HTMLElement} problem */
+async function save(fetchEnvelope, problem) {
+  try {
+    const envelope = await fetchEnvelope();
+    download(envelope, "application/json", await fileName(predicateOf(envelope)));
+    refill(problem);
+  } catch (error) {
+    refill(problem, failure("Nothing was saved.", error));
+  }
+}
+
+/** @param {Predicate} predicate @param {string} name @param {() => void} onDownload */
+function summary(predicate, name, onDownload) {
   const [verdict = "", meaning] = VERDICTS[predicate.verdict];
-  const rebound = predicate.carriers.filter(
-    (carrier) => carrier.bucket === "rebound" && !hasStopped(carrier.id),
-  ).length;
+  const rebound = predicate.carriers.filter((carrier) => isRebound(carrier) && !hasStopped(carrier.id)).length;
   const { amendments = [], revision } = predicate;
   const effects = predicate.incomplete
     ? "whose effects it does not count, since its cluster was lost"
@@ -63,12 +75,7 @@ function summary(envelope, predicate, name) {
         `It takes a person's word for ${count(amendments.length, "outcome")} that the first certificate calls unknown.`,
       ),
     rebound > 0 && notice("moved", `${count(rebound, "rebound carrier")} may still act under another root.`),
-    el(
-      "div",
-      "verify",
-      howToVerify,
-      button("Download", () => download(envelope, "application/json", name), "primary"),
-    ),
+    el("div", "verify", howToVerify, button("Download", onDownload, "primary")),
   );
 }
 
@@ -97,9 +104,11 @@ const groundRow = ({ service, outcome, count: rows, declaration = "", carrier = 
 
 /**
  * Returns the function that shows a version of one epoch's certificate, and keeps the reader's place between versions.
- * @param {ReturnType<typeof import("./tree.js").carrierTree>} showTree
+ * @param {ReturnType<typeof import("./tree.js").carrierTree>} showTree @param {() => Promise<string>} fetchEnvelope
  */
-export function certificateView(showTree) {
+export function certificateView(showTree, fetchEnvelope) {
+  const problem = el("div", "slot");
+  refill(problem);
   const exceptions = [
     { bucket: "indeterminate", title: "Not known", show: listing(["Carrier", "Id", "Why"], exceptionRow, FIRST_ROWS) },
     {
@@ -110,9 +119,9 @@ export function certificateView(showTree) {
   ];
   const showGrounds = listing(["Stands on", "Outcome", "Service", "Carrier"], groundRow, FIRST_ROWS);
   const showAmendments = listing(["Amended by", "Outcome", "Service", "Carrier", "When"], amendmentRow, FIRST_ROWS);
-  return async (/** @type {string} */ envelope, /** @type {Predicate} */ predicate) => {
+  return async (/** @type {Predicate} */ predicate) => {
     const cards = exceptions.flatMap(({ bucket, title, show }) => {
-      const carriers = predicate.carriers.filter((carrier) => carrier.bucket === bucket);
+      const carriers = predicate.carriers.filter((c) => (bucket === "rebound" ? isRebound(c) : c.bucket === bucket));
       return carriers.length > 0
         ? card(`${title}: ${count(carriers.length, `${bucket} carrier`)}`, show(carriers))
         : [];
@@ -121,7 +130,8 @@ export function certificateView(showTree) {
     const amended = new Set(amendments.map(({ carrier }) => carrier));
     const asSettled = amendments.length > 0 ? ", as settled before the amendments" : "";
     return [
-      summary(envelope, predicate, await fileName(predicate)),
+      summary(predicate, await fileName(predicate), () => save(fetchEnvelope, problem)),
+      problem,
       ...cards,
       amendments.length > 0 && card("Amendments", showAmendments(amendments)),
       grounds.length > 0 && card(`On a person's word, or a declaration${asSettled}`, showGrounds(grounds)),

@@ -17,6 +17,9 @@ export function fill(parent, ...children) {
   parent.replaceChildren(nodes);
 }
 
+/** Somebody holds each of these, and will draw into it again, so none may stand in for another. @type {WeakSet<Node>} */
+const refilled = new WeakSet();
+
 /**
  * Is fill for a refresh: it changes only what differs, so that selection, focus and scroll stay.
  * @param {Element} parent @param {(Child | Child[])[]} children
@@ -26,6 +29,7 @@ export function refill(parent, ...children) {
     if (!child) return [];
     return typeof child === "string" ? new Text(printable(child)) : child;
   });
+  refilled.add(parent);
   updateChildren(parent, nodes);
 }
 
@@ -47,6 +51,7 @@ function update(old, node) {
     return true;
   }
   if (!(old instanceof HTMLElement && node instanceof HTMLElement)) return false;
+  if (refilled.has(old) || refilled.has(node)) return false;
   if (old.tagName !== node.tagName || old.className !== node.className) return false;
   for (const name of new Set([...old.getAttributeNames(), ...node.getAttributeNames()])) {
     const value = node.getAttribute(name);

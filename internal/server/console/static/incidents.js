@@ -7,7 +7,7 @@ import { download, fromBase64 } from "./download.js";
 import { count, time } from "./format.js";
 import { address, go } from "./links.js";
 import { isFinal, progressView, rootsListing, uncleanFirst } from "./progress.js";
-import { hasStopped, stopReport } from "./report.js";
+import { stopReport } from "./report.js";
 import { withoutSecret } from "./secrets.js";
 import { onChange, watch } from "./watch.js";
 import {
@@ -27,6 +27,7 @@ import {
 } from "./widgets.js";
 
 const REFRESH_MS = 1000;
+const FINISHED_REFRESH_MS = 5000;
 
 /** @param {Incident} incident */
 const reasonOf = ({ reason }) => (reason ? named(reason) : muted("no reason given"));
@@ -44,7 +45,11 @@ const incidentRow = (incident) =>
 export async function incidentsPage(page, signal, query) {
   const contains = query.get("contains") ?? "";
   const text = el("input", { value: contains, spellcheck: false });
-  const search = () => go(address("incidents", [["contains", withoutSecret(text.value.trim())]]));
+  const search = () =>
+    withoutSecret(text.value.trim(), signal).then(
+      (safe) => go(address("incidents", [["contains", safe]])),
+      (error) => fill(results, failure("Nothing was searched for.", error)),
+    );
   const filters = form(
     "filters",
     search,
@@ -80,10 +85,14 @@ export async function incidentPage(page, signal, query) {
   const updateEvidence = onChange();
   /** @type {{incident: Incident, revocations: Revocation[]} | undefined} */
   let found;
+  let foundAt = 0;
   fill(page, heading("Incident"), top, evidence, rest);
+  // A finished incident can still get a root or an amendment, and its rebound carriers can stop.
   await watch(page, signal, REFRESH_MS, async () => {
-    if (!found?.revocations.every(isFinal))
+    if (!found?.revocations.every(isFinal) || performance.now() > foundAt + FINISHED_REFRESH_MS) {
       found = await call("Authority/GetIncident", { id: query.get("id") ?? "" }, signal);
+      foundAt = performance.now();
+    }
     const { incident, revocations } = found;
     const report = await stopReport(revocations, signal);
     const finished = revocations.every(isFinal);
@@ -97,10 +106,9 @@ export async function incidentPage(page, signal, query) {
       refill(rest, progress(revocations, report), card("Roots", showRoots(uncleanFirst(revocations))));
     });
     await updateEvidence([finished, incident.roots], () =>
-      fill(evidence, finished && incident.roots <= revocations.length && bundleCard(incident, revocations, signal)),
+      fill(evidence, finished && incident.roots <= revocations.length && bundleCard(incident, signal)),
     );
-    // The revoke of another root can still change what the page says of a rebound carrier.
-    return finished && report.shared.every(({ id }) => hasStopped(id));
+    return false;
   });
 }
 
@@ -114,13 +122,14 @@ const incidentFacts = (incident) =>
     ["Size", count(incident.roots, "root")],
   ]);
 
-/** @param {Incident} incident @param {Revocation[]} revocations @param {AbortSignal} signal */
-function bundleCard({ id, reason }, revocations, signal) {
+/** @param {Incident} incident @param {AbortSignal} signal */
+function bundleCard({ id, reason }, signal) {
   const name = `incident-${id}.zip`;
   const problem = el("div", "slot");
   async function fetchBundle() {
     save.disabled = true;
     try {
+      const { revocations } = await call("Authority/GetIncident", { id }, signal);
       const roots = revocations.map(({ root, epoch }) => ({ root, epoch }));
       const { bundle } = await call("Authority/GetBundle", { roots, incident: reason }, signal);
       download(fromBase64(bundle), "application/zip", name);

@@ -5,16 +5,18 @@
  * @typedef {"live" | "cut" | "fenced" | "acknowledged" | "forced"} State
  * @typedef {{step: string, service: string, group: string, carrier: string, attemptId: string,
  *   operation: string, holderState: string, wouldEnd: string}} Wait
- * @typedef {{carrier: string, name: string, why: string, reboundTo: string, reboundToEpoch: number}} Survivor
+ * @typedef {{carrier: string, name: string, bucket: string, why: string, reboundTo: string,
+ *   reboundToEpoch: number}} Survivor
  * @typedef {RootEpoch & {state: State, waitingOn: Wait[], carriers: number, services: string[],
  *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
  *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number,
  *   unconfirmed: boolean, observed: string[], incomplete: boolean, suspension?: Suspension | null}} Revocation
  * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string, state: string,
  *   others: Suspension[]}} Suspension
- * @typedef {RootEpoch & {state: string}} Holder
- * @typedef {{id: string, name: string, listedBy: RootEpoch[], holders: Holder[], keeper?: Holder | null}} SharedCarrier
- * @typedef {{revocations: Revocation[], shared: SharedCarrier[], findings: string[],
+ * @typedef {RootEpoch & {state: string, suspending: boolean}} Holder
+ * @typedef {{id: string, name: string, listedBy: RootEpoch[], holders: Holder[], keeper?: Holder | null,
+ *   abandoned: boolean}} SharedCarrier
+ * @typedef {{revocations: Revocation[], shared: SharedCarrier[], partial: boolean, findings: string[],
  *   next: {purpose: string, commands: string[]}[]}} StopReport
  * @typedef {{labels: Record<string, string>, blockedBy: string, reason: string, blockedAt: string}} Block
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
@@ -63,7 +65,7 @@
  * Each call's request and reply.
  * @typedef {{
  *   "Authority/ListRoots": [RootFilter & {ignoreCase: true, pageSize: number, pageToken: string},
- *     {roots: Root[], nextPageToken: string}],
+ *     {roots: Root[], nextPageToken: string, undecided: number}],
  *   "Authority/GetStopReport": [{roots: RootEpoch[]}, StopReport],
  *   "Authority/ParseLabels": [{text: string}, {labels: Record<string, string>}],
  *   "Authority/ListBlocks": [{labels?: Record<string, string>}, {blocks: Block[]}],
@@ -83,6 +85,7 @@
  *     {incidents: Incident[], more: boolean, nextPageToken: string}],
  *   "Authority/GetIncident": [{id: string}, {incident: Incident, revocations: Revocation[]}],
  *   "Authority/GetBundle": [{roots: RootEpoch[], incident: string}, {bundle: string}],
+ *   "Cluster/GetMap": [{}, {map: {clusterId: string}}],
  *   "Cluster/GetHealth": [{}, Health],
  *   "Cluster/GetNodeStatus": [{}, {caller: string, callerMayRevoke: boolean}],
  * }} Calls

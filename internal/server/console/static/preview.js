@@ -1,8 +1,8 @@
 // Shows what a revoke will hit, asks, and cuts.
 
 /** @import {Revocation, RootEpoch, SharedCarrier} from "./messages.js" */
-import { ApiError, call, hasReason, isPassing } from "./api.js";
-import { blocker } from "./blocks.js";
+import { ApiError, call, hasReason, isPassing, redact } from "./api.js";
+import { blocker, replacedNotice } from "./blocks.js";
 import { el, fill } from "./dom.js";
 import { count, number } from "./format.js";
 import { address, filterParameters, readFilter } from "./links.js";
@@ -43,7 +43,7 @@ function previewFacts(live, query, shared) {
 }
 
 /**
- * Resolves with the reason, once the user has confirmed, every epoch is cut, and any block stands.
+ * Resolves with the reason, once the user has confirmed, every epoch is cut, and any block stands or is refused.
  * @param {HTMLElement} summary @param {Revocation[]} live @param {URLSearchParams} query @param {AbortSignal} signal
  * @returns {Promise<string>}
  */
@@ -71,7 +71,13 @@ export function confirmAndCut(summary, live, query, signal) {
     ({ shared }) => fill(counts, previewFacts(live, query, shared)),
     () => undefined,
   );
-  const problem = el("div", "slot");
+  const [problem, replaced] = [el("div", "slot"), el("div", "slot")];
+  if (labels) {
+    replacedNotice(labels, signal).then(
+      (shown) => fill(replaced, shown),
+      () => undefined,
+    );
+  }
   const arm = () => {
     submit.disabled = live.length > 1 && typed.value.replace(/[,\s]/g, "") !== String(live.length);
   };
@@ -84,7 +90,7 @@ export function confirmAndCut(summary, live, query, signal) {
       submit.disabled = typed.disabled = true;
       let allCut = false;
       try {
-        const given = reason.value;
+        const given = redact(reason.value);
         // A block waits for every shard, which the cuts must not.
         if (live.length > 0) await cut(live, given, signal);
         allCut = true;
@@ -93,13 +99,19 @@ export function confirmAndCut(summary, live, query, signal) {
         resolve(given);
       } catch (error) {
         uncertain ||= isPassing(error);
+        if (allCut && live.length > 0 && !isPassing(error)) {
+          summary.before(failure("The roots in the preview are cut, and the block was refused.", error));
+          return resolve(redact(reason.value));
+        }
         const title = uncertain
           ? "The revoke is not confirmed: these roots may or may not be live. It is safe to revoke again."
           : "Nothing was revoked.";
         fill(
           problem,
           failure(
-            allCut ? "The roots in the preview are cut, but the block is not confirmed. Try again." : title,
+            allCut && uncertain
+              ? "The roots in the preview are cut, but the block is not confirmed. Try again."
+              : title,
             error,
           ),
         );
@@ -126,7 +138,7 @@ export function confirmAndCut(summary, live, query, signal) {
         : notice("calm", "No live root has these labels.", "A block refuses new ones, until it is lifted.");
     fill(
       summary,
-      card("Preview", counts, warning, problem, form("filters", revoke, blockChoice, fields, submit, cancel)),
+      card("Preview", counts, warning, replaced, problem, form("filters", revoke, blockChoice, fields, submit, cancel)),
     );
   });
 }

@@ -11,7 +11,7 @@ const MAX_SHARING = 5000;
 const MAX_STOPPING = 200;
 
 /** @type {StopReport} */
-const NOTHING = { revocations: [], shared: [], findings: [], next: [] };
+const NOTHING = { revocations: [], shared: [], partial: false, findings: [], next: [] };
 
 /** The last report's shared carriers, by id. @type {Map<string, SharedCarrier>} */
 let known = new Map();
@@ -23,7 +23,7 @@ const mayShare = (r) => r.shared + r.rebound + r.indeterminate > 0;
 const isStopping = (r) => r.state === "cut" || r.state === "fenced" || Boolean(r.suspension);
 
 /**
- * Asks about the epochs of which there may be something to say. Without an answer, nothing is known to have stopped.
+ * Asks about the epochs of which there may be something to say.
  * @param {Revocation[]} revocations @param {AbortSignal} signal
  */
 export async function stopReport(revocations, signal) {
@@ -31,35 +31,49 @@ export async function stopReport(revocations, signal) {
     ...revocations.filter(isStopping).slice(0, MAX_STOPPING),
     ...revocations.filter(mayShare).slice(0, MAX_SHARING),
   ].map(({ root, epoch }) => ({ root, epoch }));
-  let report = NOTHING;
-  try {
-    if (roots.length > 0) report = await call("Authority/GetStopReport", { roots }, signal);
-  } catch (error) {
-    if (!isPassing(error)) throw error;
-  }
+  const report = roots.length > 0 ? await call("Authority/GetStopReport", { roots }, signal) : NOTHING;
   known = new Map(report.shared.map((carrier) => [carrier.id, carrier]));
   return report;
 }
+
+/** Is for a page that can do without: nothing is then known to have stopped. @type {typeof stopReport} */
+export const anyStopReport = (revocations, signal) =>
+  stopReport(revocations, signal).catch((error) => {
+    if (!isPassing(error)) throw error;
+    known = new Map();
+    return { ...NOTHING, partial: true };
+  });
 
 /** Returns the report's state of a suspended epoch, which says what may still land. @param {Revocation} r @param {StopReport} report */
 export const asReported = (r, { revocations }) =>
   (r.suspension && revocations.find(({ root, epoch }) => root === r.root && epoch === r.epoch)) || r;
 
-/** Reports that every root that held the carrier is acknowledged. @param {string} id */
-export const hasStopped = (id) => known.get(id)?.holders.every(({ state }) => state === "acknowledged") ?? false;
+/** Returns the root under which the carrier can still do the most, if any is known. @param {string} id */
+export const keeperOf = (id) => known.get(id)?.keeper;
+
+/** Reports that no root holds the carrier, and that no call of it may still land. @param {string} id */
+export function hasStopped(id) {
+  const carrier = known.get(id);
+  return carrier !== undefined && !carrier.abandoned && carrier.holders.every(({ state }) => state === "acknowledged");
+}
+
+/** Reports that nothing that it says of shared carriers can change. @param {StopReport} report */
+export const allHaveStopped = ({ shared, partial }) => !partial && shared.every(({ id }) => hasStopped(id));
 
 /** Names the root that a carrier was rebound to, and says what has become of it. @param {string} id @param {{reboundTo?: string, reboundToEpoch?: number}} carrier */
 export function holderAndFate(id, { reboundTo: root = "", reboundToEpoch: epoch = 0 }) {
   const [holder, keeper] = [[rootLink({ root, epoch }), `, epoch ${epoch}, `], known.get(id)?.keeper];
   if (!known.has(id)) return [...holder, "and may run on there"];
-  if (!keeper) return [...holder, hasStopped(id) ? "which is revoked too, so it has stopped" : "which is revoked too"];
+  const end = hasStopped(id) ? "so it has stopped" : "but a call of it may still land";
+  if (!keeper) return [...holder, `which is revoked too, ${end}`];
   const stayed = keeper.root === root && keeper.epoch === epoch && keeper.state === "live";
   return stayed ? [...holder, "and runs on until that is revoked"] : [...holder, "and ", ...fate(keeper)];
 }
 
 /** @param {import("./messages.js").Holder} keeper */
 export function fate(keeper) {
-  const words = { live: "still acts under ", suspended: "is suspended under " }[keeper.state] ?? "may still act under ";
+  const suspended = keeper.suspending ? "may still have a call land under " : "is suspended under ";
+  const words = { live: "still acts under ", suspended }[keeper.state] ?? "may still act under ";
   return [words, rootLink(keeper), `, epoch ${keeper.epoch}`];
 }
 

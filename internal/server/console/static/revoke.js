@@ -10,7 +10,7 @@ import { count, number } from "./format.js";
 import { address, filterParameters, readEpochs, readFilter, selects } from "./links.js";
 import { blockable, confirmAndCut, inParts } from "./preview.js";
 import { isFinal, progressView, rootsListing, uncleanFirst } from "./progress.js";
-import { hasStopped, stopReport } from "./report.js";
+import { allHaveStopped, anyStopReport, asReported, stopReport } from "./report.js";
 import { ticked } from "./roots.js";
 import { survivorsView } from "./survivors.js";
 import { onChange, watch } from "./watch.js";
@@ -40,11 +40,26 @@ async function look(epochs, signal, explainWaits = false) {
 async function matching(query, states, most, signal) {
   const filter = readFilter(query);
   if (!selects(filter)) throw new Error("The address names no root and no filter. Start from the list of roots.");
-  const { roots } = await listRoots({ ...filter, states }, "", most, signal);
-  return roots.map(({ revocation }) => revocation);
+  const { roots, undecided } = await listRoots({ ...filter, states, revocable: true }, "", most, signal);
+  return Object.assign(
+    roots.map(({ revocation }) => revocation),
+    { undecided },
+  );
 }
 
-/** The epochs that the address names, or the unfinished ones that it matches. @param {URLSearchParams} query @param {AbortSignal} signal */
+/** @param {{undecided?: number}} found */
+const undecidedNotice = ({ undecided = 0 }) =>
+  undecided > 0 &&
+  notice(
+    "bad",
+    `Left out, and perhaps live: ${count(undecided, "root")}.`,
+    "Only the archive knows whether this key may revoke them, and it cannot be read. Try again, or use another key.",
+  );
+
+/**
+ * The epochs that the address names, or the unfinished ones that it matches and that the key may revoke.
+ * @param {URLSearchParams} query @param {AbortSignal} signal @returns {Promise<Revocation[] & {undecided?: number}>}
+ */
 const chosen = (query, signal) =>
   query.has("root") ? look(readEpochs(query), signal) : matching(query, ["live", "cut", "fenced"], Infinity, signal);
 
@@ -71,7 +86,7 @@ const partialNotice = (earlier) =>
 async function earlierCard(finding, signal) {
   try {
     const earlier = await finding;
-    const survivors = survivorsView()(earlier, await stopReport(earlier, signal));
+    const survivors = survivorsView()(earlier, await anyStopReport(earlier, signal));
     /** @type {Child[]} */
     const notices = [partialNotice(earlier), earlierNotice(earlier, undefined), ...survivors];
     return earlier.length > 0 && card("Revoked earlier", notices, rootsListing()(uncleanFirst(earlier)));
@@ -89,6 +104,7 @@ export async function revokePage(page, signal, query) {
     return fill(stage, el("section", "card", cannot));
   }
   const unfinished = await chosen(query, signal);
+  stage.before(undecidedNotice(unfinished) || "");
   const live = unfinished.filter(isLive);
   const finding = ended(query, unfinished, signal);
   const earlier = live.length > 0 ? [] : await finding;
@@ -103,13 +119,24 @@ export async function revokePage(page, signal, query) {
   const rootsTable = rootsListing();
   const [summary, past] = [el("div", "stack"), el("div", "slot", partialNotice(earlier))];
   const [verdict, listed] = [el("div", "stack slot"), el("div", "slot")];
-  const showRoots = () =>
-    refill(listed, revocations.length > 0 && card("Roots", rootsTable(uncleanFirst(revocations))));
-  fill(stage, verdict, summary, listed, past);
+  const showRoots = (shown = revocations) =>
+    refill(listed, shown.length > 0 && card("Roots", rootsTable(uncleanFirst(shown))));
+  const blocked = el("div", "slot");
+  fill(stage, verdict, blocked, summary, listed, past);
   showRoots();
+  // Only a report says whether a suspension has taken hold.
+  let previewing = true;
+  const suspended = live.filter(({ suspension }) => suspension);
+  if (suspended.length > 0) {
+    stopReport(suspended, signal).then(
+      (report) => previewing && showRoots(revocations.map((r) => asReported(r, report))),
+      () => undefined,
+    );
+  }
   const pastShown = live.length > 0 && earlierCard(finding, signal).then((shown) => fill(past, shown));
   if (asks && labels && live.length === 0) fill(verdict, await similarNotice(labels, signal));
   const reason = asks ? await confirmAndCut(summary, live, query, signal) : undefined;
+  previewing = false;
   ticked.clear();
   if (asks && labels) {
     history.replaceState(null, "", address("revoke", filterParameters(readFilter(query))));
@@ -122,6 +149,7 @@ export async function revokePage(page, signal, query) {
   }
 
   const [update, progress] = [onChange(), progressView()];
+  let blockAskedAt = -Infinity;
   async function refresh() {
     const places = [...revocations.entries()].filter(([, r]) => !isFinal(r));
     const fresh = await look(
@@ -135,21 +163,22 @@ export async function revokePage(page, signal, query) {
       refill(summary, earlierNotice(revocations, reason), revocations.length > 0 && progress(revocations, report));
       showRoots();
     });
+    if (labels && performance.now() > blockAskedAt + HOLDERS_REFRESH_MS) {
+      blockAskedAt = performance.now();
+      // It needs every shard, which the rest of the page must not wait for.
+      blockNotice(labels, signal).then((shown) => signal.aborted || refill(blocked, shown));
+    }
     return report;
   }
   await watch(page, signal, REFRESH_MS, async () => {
     await refresh();
     if (!revocations.every(isFinal)) return false;
     await pastShown;
-    const notices = [
-      revocations.length > 0 && (await conclusion(query, signal)),
-      labels && (await blockNotice(labels, signal)),
-    ];
-    verdict.append(...notices.flatMap((part) => part || []));
+    if (revocations.length > 0) verdict.append(await conclusion(query, signal));
     return true;
   });
-  // The revoke of another root can still change what the page says of a rebound carrier.
-  await watch(page, signal, HOLDERS_REFRESH_MS, async () => (await refresh()).shared.every(({ id }) => hasStopped(id)));
+  // The revoke of another root can still change what the page says of a rebound carrier, and a block can be lifted.
+  await watch(page, signal, HOLDERS_REFRESH_MS, async () => allHaveStopped(await refresh()) && !labels);
 }
 
 /** @param {Revocation} revocation */
@@ -166,7 +195,9 @@ function earlierNotice(revocations, reason) {
     .slice(0, FIRST_ROWS)
     .flatMap(([r, ...others]) => {
       const more = others.length > 0 && ` and ${number(others.length)} more`;
-      return r ? el("div", {}, named(r.root), more, ", by ", named(r.revokedBy), ": ", incidentLink(r)) : [];
+      if (!r) return [];
+      const who = r.revokedBy ? [", by ", named(r.revokedBy), ": ", incidentLink(r)] : ", now in the archive";
+      return el("div", {}, named(r.root), more, who);
     });
   const lost = reason !== undefined && "Only the first reason is kept, so yours is not recorded for:";
   return earlier.length > 0 && notice("caution", `Already revoked: ${count(earlier.length, "root")}.`, lost, lines);

@@ -9,7 +9,7 @@ import { el, fill, refill } from "./dom.js";
 import { time } from "./format.js";
 import { address, epochParameters, readEpochs } from "./links.js";
 import { isFinal, progressView } from "./progress.js";
-import { asReported, fate, hasStopped, stopReport } from "./report.js";
+import { allHaveStopped, asReported, fate, stopReport } from "./report.js";
 import { stateBadges } from "./survivors.js";
 import { suspensionsOf, suspensionView } from "./suspend.js";
 import { carrierTree } from "./tree.js";
@@ -17,6 +17,7 @@ import { onChange, watch } from "./watch.js";
 import { card, facts, heading, labelChips, muted, named, notice } from "./widgets.js";
 
 const REFRESH_MS = 1000;
+const AMENDMENTS_MS = 5000;
 
 /** @param {HTMLElement} page @param {AbortSignal} signal @param {URLSearchParams} query */
 export async function rootPage(page, signal, query) {
@@ -34,7 +35,8 @@ export async function rootPage(page, signal, query) {
   const [showActivity, progress] = [activityView(), progressView()];
   const manifest = card("Carriers");
   const showTree = carrierTree(carrier);
-  const showCertificate = certificateView(showTree);
+  const fetchEnvelope = async () => (await call("Authority/GetCertificate", wanted, signal)).envelope;
+  const showCertificate = certificateView(showTree, fetchEnvelope);
   const [updateTop, updateEvidence, updateEffects] = [onChange(), onChange(), onChange()];
   /** @type {Carrier[]} */
   let carriers = [];
@@ -55,18 +57,19 @@ export async function rootPage(page, signal, query) {
       const above = revocation.state === "acknowledged" ? evidence : top;
       if (above.nextSibling !== steps) above.after(steps);
     });
+    // An amendment that leaves its carrier indeterminate shows only in the certificate.
+    const round = isFinal(revocation) && revocation.indeterminate > 0 && Math.floor(Date.now() / AMENDMENTS_MS);
     await updateEvidence(
-      { ...revocation, waitingOn: revocation.waitingOn.length, holders: report.shared },
+      { ...revocation, waitingOn: revocation.waitingOn.length, holders: report.shared, round },
       async () => {
         if (live) {
           ({ carriers } = await call("Authority/ListCarriers", wanted, signal));
           refill(manifest, el("h2", {}, "Carriers"), showTree(carriers));
           refill(evidence, manifest);
         } else {
-          const { envelope } = await call("Authority/GetCertificate", wanted, signal);
-          const predicate = predicateOf(envelope);
+          const predicate = predicateOf(await fetchEnvelope());
           ({ carriers } = predicate);
-          fill(evidence, await showCertificate(envelope, predicate));
+          refill(evidence, await showCertificate(predicate));
         }
       },
     );
@@ -83,18 +86,18 @@ export async function rootPage(page, signal, query) {
     return (
       isFinal(revocation) &&
       revocation.indeterminate === 0 &&
-      report.shared.every(({ id }) => hasStopped(id)) &&
+      allHaveStopped(report) &&
       (revocation.rebound === 0 || report.shared.length > 0)
     );
   });
 }
 
-/** An epoch that has just become final has none. @param {RootEpoch} epoch @param {string} carrier @param {AbortSignal} signal */
+/** An epoch that has just become final has none, and another issuer's may be hidden. @param {RootEpoch} epoch @param {string} carrier @param {AbortSignal} signal */
 async function activityOf(epoch, carrier, signal) {
   try {
     return await call("Authority/GetActivity", { ...epoch, carrier }, signal);
   } catch (error) {
-    if (hasReason(error, "INVALID")) return false;
+    if (hasReason(error, "INVALID", "FORBIDDEN")) return false;
     throw error;
   }
 }

@@ -2,13 +2,15 @@
 
 /** @import {Root, RootEpoch, RootFilter} from "./messages.js" */
 /** @import {Parameter} from "./links.js" */
-import { call, hasReason, listRoots, parseLabels, session } from "./api.js";
+import { call, hasReason, listRoots, parseLabels, refuseSecret, session } from "./api.js";
 import { el, fill } from "./dom.js";
 import { count, number, time } from "./format.js";
 import { address, epochParameters, filterParameters, go, readFilter, selects } from "./links.js";
-import { asReported, stopReport } from "./report.js";
+import { isFinal } from "./progress.js";
+import { anyStopReport, asReported } from "./report.js";
 import { withoutSecret } from "./secrets.js";
 import { stateBadges } from "./survivors.js";
+import { onChange, watch } from "./watch.js";
 import {
   button,
   empty,
@@ -26,6 +28,7 @@ import {
 } from "./widgets.js";
 
 const PAGE_SIZE = 50;
+const REFRESH_MS = 3000;
 const STATES = {
   "": "Any",
   live: "Live",
@@ -67,13 +70,31 @@ export async function rootsPage(page, signal, query) {
     const meant = meanings.length === 1 ? meanings[0]?.href : meanings.length === 0 && (await asLabels(filter, signal));
     return meant ? location.replace(meant) : fill(results, meaningsNotice(meanings) || nothingFound(filter));
   }
-  const rows = roots.map((root) => rootRow(root, showActions));
-  fill(
-    results,
-    meaningsNotice(meanings),
-    table(["", "Root", "Epoch", "State", "Carriers", "Issuer", "Labels", "Created"], rows),
-    pager(filter, tokens, next, roots.length),
-  );
+  // The rows keep their places, so that a click never meets another root than the one that was aimed at.
+  const update = onChange();
+  let fresh = true;
+  await watch(page, signal, REFRESH_MS, async () => {
+    if (!fresh) await refreshStates(roots, signal);
+    fresh = false;
+    await update(roots, () => {
+      const rows = roots.map((root) => rootRow(root, showActions));
+      fill(
+        results,
+        meaningsNotice(meanings),
+        table(["", "Root", "Epoch", "State", "Carriers", "Issuer", "Labels", "Created"], rows),
+        pager(filter, tokens, next, roots.length),
+      );
+    });
+    return roots.every(({ revocation }) => isFinal(revocation));
+  });
+}
+
+/** @param {Root[]} roots @param {AbortSignal} signal */
+async function refreshStates(roots, signal) {
+  const open = roots.filter(({ revocation }) => !isFinal(revocation));
+  const epochs = open.map(({ root, epoch }) => ({ root, epoch }));
+  const { revocations } = await call("Authority/GetStopReport", { roots: epochs }, signal);
+  for (const [i, root] of open.entries()) root.revocation = revocations[i] ?? root.revocation;
 }
 
 /** @param {RootFilter} filter @param {string} token @param {AbortSignal} signal */
@@ -82,7 +103,7 @@ async function pageOfRoots(filter, token, signal) {
   // A token only says that the node has not looked further.
   const more = next !== "" && (await listRoots(filter, next, 1, signal)).roots.length > 0;
   const suspended = roots.map(({ revocation }) => revocation).filter(({ suspension }) => suspension);
-  const report = await stopReport(suspended, signal);
+  const report = await anyStopReport(suspended, signal);
   for (const root of roots) root.revocation = asReported(root.revocation, report);
   return { roots, next: more ? next : "" };
 }
@@ -145,13 +166,13 @@ function filterForm(filter, signal) {
   async function submit() {
     try {
       search({
-        contains: withoutSecret(contains.value.trim()),
-        issuer: issuer.value.trim(),
+        contains: await withoutSecret(contains.value.trim(), signal),
+        issuer: refuseSecret(issuer.value.trim()),
         labels: { ...filter.labels, ...(labels.value.trim() && (await parseLabels(labels.value, signal))) },
         states: state.value ? [state.value] : [],
       });
     } catch (error) {
-      fill(problem, failure("The labels could not be read.", error));
+      fill(problem, failure("Nothing was searched for.", error));
     }
   }
   const fields = [

@@ -11,6 +11,12 @@ const FIRST_ROWS = 20;
 /** @param {Revocation[]} revocations @param {"rebound" | "indeterminate" | "openPermits" | "shared"} field */
 export const total = (revocations, field) => revocations.reduce((sum, r) => sum + r[field], 0);
 
+/** A carrier that several of the epochs name counts once. @param {Revocation[]} revocations @param {"rebound" | "indeterminate"} bucket */
+function survivors(revocations, bucket) {
+  const ids = revocations.flatMap((r) => r.survivors.filter((s) => s.bucket === bucket).map((s) => s.carrier));
+  return total(revocations, bucket) - ids.length + new Set(ids).size;
+}
+
 /** An epoch's state, and what its revoke has not stopped. @param {Revocation} revocation */
 export const stateBadges = ({
   state,
@@ -79,7 +85,7 @@ function survivorLines(revocations, { shared }) {
 export function survivorsView() {
   const showLines = listing(["Not stopped, or not known"], (/** @type {Child[]} */ line) => row(line), FIRST_ROWS);
   return (/** @type {Revocation[]} */ revocations, /** @type {StopReport} */ report) => {
-    const [rebound, indeterminate] = [total(revocations, "rebound"), total(revocations, "indeterminate")];
+    const [rebound, indeterminate] = [survivors(revocations, "rebound"), survivors(revocations, "indeterminate")];
     if (rebound + indeterminate === 0) return [];
     const counts = [
       rebound > 0 && count(rebound, "rebound carrier"),

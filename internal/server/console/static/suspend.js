@@ -2,7 +2,7 @@
 // refresh, never from the answer to a click, so it is the same after a reload and for every operator.
 
 /** @import {Revocation, RootEpoch, StopReport, Suspension} from "./messages.js" */
-import { call, hasReason, requestId, session } from "./api.js";
+import { call, hasReason, isPassing, requestId, session } from "./api.js";
 import { el, fill, refill } from "./dom.js";
 import { nextSteps } from "./report.js";
 import { button, card, failure, field, form, named, notice } from "./widgets.js";
@@ -27,6 +27,8 @@ export function suspensionView(signal) {
   /** The numbers of the suspensions that the controls are for. @type {string | undefined} */
   let drawn;
   let resumed = false;
+  /** The refreshes that may still show how things stood before the last answer. */
+  let oldRefreshes = Infinity;
 
   /** The controls stay off until the page shows the change, so a second click does nothing. @param {() => Promise<unknown>} change */
   async function run(change) {
@@ -37,10 +39,15 @@ export function suspensionView(signal) {
     try {
       await change();
     } catch (error) {
-      if (hasReason(error, "PENDING", "FORCED") || signal.aborted || drawn !== before) return;
-      fill(outcome, failure("It is not confirmed. It is safe to try again.", error));
-      controls.disabled = false;
+      if (signal.aborted || drawn !== before) return;
+      if (!hasReason(error, "PENDING", "FORCED", "OVERRULED")) {
+        fill(outcome, failure(isPassing(error) ? "It is not confirmed. It is safe to try again." : "Refused.", error));
+        controls.disabled = false;
+        return;
+      }
     }
+    // Another key may undo it so soon that no refresh shows a change.
+    if (drawn === before) oldRefreshes = 1;
   }
 
   /** @param {RootEpoch[]} roots */
@@ -52,14 +59,25 @@ export function suspensionView(signal) {
   }
 
   /** @param {RootEpoch[]} roots @param {Suspension} suspension */
-  function resumeButton(roots, { number, suspendedBy }) {
+  function resumeButton(roots, { number, suspendedBy, reason }) {
     async function resume() {
       await call("Authority/Resume", { roots, suspension: number }, signal);
       resumed = true;
     }
-    return button(suspendedBy === session.name() ? "Resume" : `End the suspension by ${suspendedBy}`, () =>
-      run(resume),
-    );
+    if (suspendedBy === session.name()) return button("Resume", () => run(resume));
+    // This button can take the place of Resume. The question is elsewhere, so that no number of clicks can answer it.
+    const ask = () => {
+      const answer = el(
+        "div",
+        {},
+        button("End it", () => run(resume), "danger"),
+      );
+      fill(
+        outcome,
+        notice("caution", "End the suspension of another key?", named(suspendedBy), ": ", named(reason), answer),
+      );
+    };
+    return button(`End the suspension by ${suspendedBy}…`, ask);
   }
 
   /** @param {Revocation} revocation as the report has it @param {StopReport} report */
@@ -67,7 +85,9 @@ export function suspensionView(signal) {
     const { root, epoch, state, suspension } = revocation;
     const standing = suspensionsOf(revocation);
     const now = state === "live" ? standing.map(({ number }) => number).join() : "revoked";
-    if (now !== drawn) {
+    oldRefreshes--;
+    if (now !== drawn || oldRefreshes < 0) {
+      oldRefreshes = Infinity;
       resumed &&= now === "";
       drawn = now;
       controls.disabled = false;

@@ -6,7 +6,7 @@ import { counts, lastCall } from "./activity.js";
 import { el, fill, refill } from "./dom.js";
 import { number } from "./format.js";
 import { MAX_INDENT, matching, outline, unfolded } from "./outline.js";
-import { holderAndFate } from "./report.js";
+import { fate, holderAndFate, keeperOf } from "./report.js";
 import { badge, button, empty, listing, mark, muted, named, row, status, TONES } from "./widgets.js";
 
 const FIRST_ROWS = 200;
@@ -22,10 +22,11 @@ const BUCKETS = [
 ];
 
 /** Says why a carrier is not known to have stopped. @param {Carrier} carrier */
-export const outcome = (carrier) =>
-  carrier.reboundTo
-    ? [carrier.why && `${carrier.why}; `, "rebound to ", ...holderAndFate(carrier.id, carrier)]
-    : carrier.why;
+export function outcome(carrier) {
+  const [why, keeper] = [carrier.why && `${carrier.why}; `, keeperOf(carrier.id)];
+  if (carrier.reboundTo) return [why, "rebound to ", ...holderAndFate(carrier.id, carrier)];
+  return keeper && carrier.bucket === "indeterminate" ? [why, "it ", ...fate(keeper)] : carrier.why;
+}
 
 class Tree {
   /** @type {Line[]} */

@@ -3,7 +3,10 @@
 import { isPassing } from "./api.js";
 import { el, fill } from "./dom.js";
 import { time } from "./format.js";
-import { failure } from "./widgets.js";
+import { failure, notice } from "./widgets.js";
+
+// After this long without an answer, what the page shows may no longer be true.
+const LATE_MS = 3000;
 
 /**
  * Calls refresh until it returns true or the page is left. A passing error is shown above the old
@@ -16,6 +19,7 @@ export async function watch(page, signal, intervalMs, refresh) {
   let title = "Nothing could be loaded yet. Trying again.";
   while (!signal.aborted) {
     const began = performance.now();
+    const late = setTimeout(() => fill(warning, notice("bad", title, "The node is slow to answer.")), LATE_MS);
     try {
       const finished = await refresh();
       fill(warning);
@@ -24,6 +28,8 @@ export async function watch(page, signal, intervalMs, refresh) {
     } catch (error) {
       if (!isPassing(error)) throw error;
       fill(warning, failure(title, error));
+    } finally {
+      clearTimeout(late);
     }
     // Resting at least as long as the refresh took keeps a large one from occupying the node.
     await new Promise((resume) => setTimeout(resume, Math.max(intervalMs, performance.now() - began)));
