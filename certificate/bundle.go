@@ -90,8 +90,8 @@ func (b *Bundle) open(file io.ReaderAt, size int64) error {
 		if b.files[f.Name] != nil {
 			return fmt.Errorf("it holds two files named %.240q", f.Name)
 		}
-		// Zip tools add entries for directories.
-		if !strings.HasSuffix(f.Name, "/") {
+		// Zip tools add entries for directories, which hold nothing.
+		if !strings.HasSuffix(f.Name, "/") || f.UncompressedSize64 > 0 {
 			b.files[f.Name] = f
 		}
 	}

@@ -159,6 +159,10 @@ func TestWrongBundles(t *testing.T) {
 	file := incident(t)
 	_, err := verifyBundle(repack(file, func(files) {}, run))
 	wantError(t, err, "two files named")
+	// No writer puts data into a directory, so the name is changed afterwards.
+	padded := repack(file, func(f files) { f["hidden-notes!"] = []byte("text") })
+	_, err = verifyBundle(bytes.ReplaceAll(padded, []byte("hidden-notes!"), []byte("hidden-notes/")))
+	wantError(t, err, "which the index does not list")
 	_, err = verifyBundle(file[:len(file)-30])
 	wantError(t, err, "no complete zip file")
 }

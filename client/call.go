@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -49,6 +50,8 @@ type call struct {
 	// uncertain is set once any attempt may have taken effect.
 	uncertain bool
 	last      error
+	// rebound has the carriers that the failed attempts of a Rebind have rebound.
+	rebound []string
 	// retryAt is set between attempts.
 	retryAt instant
 	attempt
@@ -106,11 +109,30 @@ func (c *call) unanswered(why string) error {
 	return reason.Unavailable.Errorf("%s before the request was sent; try again", why)
 }
 
+// note remembers what a failed attempt has done, or may have.
+func (c *call) note(err error) {
+	c.uncertain = c.uncertain || reason.Of(err).Uncertain()
+	if e, ok := errors.AsType[*reason.Error](err); ok {
+		for _, carrier := range e.Rebound {
+			if !slices.Contains(c.rebound, carrier) {
+				c.rebound = append(c.rebound, carrier)
+			}
+		}
+	}
+}
+
 // verdict returns the last attempt's error in a form that is true of every attempt.
 func (c *call) verdict(err error) error {
 	e, ok := errors.AsType[*reason.Error](err)
 	if !ok {
 		return reason.OutcomeUnknown.Errorf("%v", err)
+	}
+	if len(c.rebound) > 0 {
+		partial := *e
+		if partial.Rebound = c.rebound; e.Reason.Temporary() { // That would say that nothing happened.
+			partial.Reason, partial.Message = reason.OutcomeUnknown, "only some carriers are rebound: "+e.Error()
+		}
+		e = &partial
 	}
 	if c.unary != nil && c.unary.reads {
 		if e.Reason == reason.OutcomeUnknown {

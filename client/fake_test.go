@@ -52,6 +52,11 @@ type fakeNode struct {
 	// onCommit may refuse a call, or return errSwallow.
 	onCommit func(service string, r *apiv1.CommitRequest) error
 	onRevoke func(ctx context.Context, r *apiv1.RevokeRequest) error
+	onRebind func() error
+}
+
+func (n *fakeNode) Rebind(context.Context, *apiv1.RebindRequest) (*apiv1.RebindResponse, error) {
+	return &apiv1.RebindResponse{}, n.onRebind()
 }
 
 var errSwallow = fmt.Errorf("no answer")

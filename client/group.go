@@ -250,7 +250,7 @@ func (g *group) conclude(c *call, answer any, err error, now instant, out *endin
 		g.answeredAt = now
 		g.retries.earn(retryPace, 1)
 	}
-	c.uncertain = c.uncertain || r.Uncertain()
+	c.note(err)
 	passes := r.Temporary() && r != reason.Suspended || r.Uncertain()
 	if passes && !c.options.Once && !c.ended(now) && g.client.life.Err() == nil {
 		g.register(c, nil)

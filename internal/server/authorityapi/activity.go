@@ -26,7 +26,7 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 	}
 	root := ident.NewRoot(r.Root, detail.Root.Epoch)
 	if isFinal(detail.Root.Revocation) {
-		return nil, reason.Invalid.Errorf("%s is revoked; its certificate and its ledger say what it did", root)
+		return nil, errOver(root)
 	}
 	out := &apiv1.Activity{Root: root.Name(), Epoch: root.Epoch()}
 	for _, c := range authority.Carriers(detail) {
@@ -45,13 +45,19 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, activityTimeout)
+	asking, cancel := context.WithTimeout(ctx, activityTimeout)
 	defer cancel()
 	request, parts := &pb.GetActivity{Root: []byte(root), Carrier: r.Carrier}, make([]*apiv1.Activity, len(partitions))
 	failures := relay.Concurrently(len(partitions), func(i int) (err error) {
-		parts[i], err = relay.Ask(ctx, a.config.Caller, request, inBackground(partitions[i]))
+		parts[i], err = relay.Ask(asking, a.config.Caller, request, inBackground(partitions[i]))
 		return err
 	})
+	// An epoch that has become final meanwhile may have lost rows to the archive, which are then not counted.
+	if states, err := a.look(ctx, []ident.Root{root}); err != nil {
+		return nil, err
+	} else if isFinal(states[0]) {
+		return nil, errOver(root)
+	}
 	for i, failure := range failures {
 		if failure != nil {
 			out.Unreachable = append(out.Unreachable, partitions[i].Name)
@@ -59,6 +65,10 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 	}
 	addUp(out, parts)
 	return out, nil
+}
+
+func errOver(root ident.Root) error {
+	return reason.Invalid.Errorf("%s is revoked; its certificate and its ledger say what it did", root)
 }
 
 // addUp leaves out a carrier that was spawned after the manifest was read.

@@ -107,7 +107,8 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 // lift lifts the blocks that have the labels in any spelling. A request id pins those spellings, or that there was
 // none, so that a retry lifts no block that was set since.
 func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string) error {
-	id, pinID, asked := cmp.Or(r.RequestId, rand.Text()), "", digestSelector(&apiv1.RevokeRequest{Labels: r.Labels}, nil)
+	id, pinID := cmp.Or(r.RequestId, rand.Text()), ""
+	asked := digestSelector(&apiv1.RevokeRequest{Labels: r.Labels}, nil)
 	if r.RequestId != "" {
 		pinID = r.RequestId + "\nunblock"
 	}

@@ -220,9 +220,8 @@ func (a *Server) visibleRoots(
 	ctx context.Context, limit reach, roots []*apiv1.Root,
 ) (visible []*apiv1.Root, undecided int, _ error) {
 	isOwn := func(root *apiv1.Root) bool { return limit == nil || slices.Contains(limit, root.Issuer) }
-	sorted, err := a.sortByReach(ctx, limit, rootsOf(slices.DeleteFunc(slices.Clone(roots), func(root *apiv1.Root) bool {
-		return isOwn(root) || root.Epoch == 1
-	})))
+	isPlain := func(root *apiv1.Root) bool { return isOwn(root) || root.Epoch == 1 }
+	sorted, err := a.sortByReach(ctx, limit, rootsOf(slices.DeleteFunc(slices.Clone(roots), isPlain)))
 	for _, root := range roots {
 		if isOwn(root) || slices.Contains(sorted.own, ident.NewRoot(root.Root, root.Epoch)) {
 			visible = append(visible, root)
