@@ -13,5 +13,5 @@ var staleS3Token = regexp.MustCompile(
 // It must not become its key's lasting answer, since the request may succeed once the credential is mended.
 func (x *exchange) refusesCredential(status int) bool {
 	return x.secrets.Signs() &&
-		(status == http.StatusForbidden || status == http.StatusBadRequest && staleS3Token.Match(x.answer.body.Head()))
+		(status == http.StatusForbidden || status == http.StatusBadRequest && staleS3Token.Match(x.seen.head))
 }

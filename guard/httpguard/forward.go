@@ -41,6 +41,7 @@ type exchange struct {
 	attempt string
 	// answer is set once the upstream has sent a status.
 	answer *answer
+	seen   *sighting
 	// ended says that the answer did not break off.
 	ended bool
 	// fenced ends when a revoke waits for the attempt.
@@ -84,6 +85,10 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 	}
 	kind := guard.KindOfAnswer(response.StatusCode, response.Header)
 	if err := x.receive(response); errors.Is(err, outbound.ErrCutShort) && kind == guard.Done {
+		// The part that the upstream took may have started a job.
+		if result := x.withJob(ctx, guard.Result{Kind: kind}, attempt); result.Kind == guard.Started {
+			return result, nil
+		}
 		return guard.Result{}, guard.ResultLost(err)
 	} else if err != nil {
 		return guard.Result{}, err
@@ -142,7 +147,8 @@ func endIsProved(response *http.Response, method string) bool {
 // receive reads the whole answer, even one that the agent cannot have, since only its end settles the permit.
 func (x *exchange) receive(response *http.Response) error {
 	a := &answer{status: response.StatusCode, header: response.Header, body: x.newBody(x.relay.r, x.call)}
-	x.answer = a
+	x.answer, x.seen = a, x.watch(response)
+	defer x.seen.finish()
 	a.withheld = x.prepareHead(response)
 	encoded := x.margin > 0 && needsDecoding(a.header)
 	// An object's encoding is a label that its writer chose. Bytes that it does not open are like any other object's.

@@ -171,11 +171,16 @@ func (h *headerRules) meaningful(header http.Header) http.Header {
 	return pick(header, h.changesMeaning)
 }
 
-// ofTenant returns the headers that must go with every question about the request, or nil.
-func (h *headerRules) ofTenant(header http.Header) http.Header {
+// ofQuestions returns the headers that must go with every question about the request, or nil.
+func (h *headerRules) ofQuestions(header http.Header) http.Header {
 	return pick(header, func(name string) bool {
-		return h.tenant.has(name) && h.changesMeaning(name) && !changeMeaning.has(name)
+		return h.tenant.has(name) && h.changesMeaning(name) && !changeMeaning.has(name) || choosesVersion(name)
 	})
+}
+
+// choosesVersion reports a header without which a versioned API may not know a job's URL.
+func choosesVersion(name string) bool {
+	return incidental.whole[name] && strings.HasSuffix(name, "-Version")
 }
 
 func pick(header http.Header, wanted func(name string) bool) (found http.Header) {

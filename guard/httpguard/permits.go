@@ -62,6 +62,16 @@ func addresseeOf(voidScope string) (addressee, error) {
 	return addressee{at[0], at[1], http.Header(fields)}, err
 }
 
+// isSameTenant reports whether two permits' requests went to one upstream, with the same credential and tenant.
+func isSameTenant(voidScope, other string) bool {
+	own := func(scope string) string {
+		a, _ := addresseeOf(scope)
+		maps.DeleteFunc(a.tenant, func(name string, _ []string) bool { return choosesVersion(name) })
+		return a.String()
+	}
+	return own(voidScope) == own(other)
+}
+
 // bind says in the call's effect how its permit may be decided, whatever is set later.
 func (r *rules) bind(c *call) {
 	e := &c.effect
@@ -75,7 +85,7 @@ func (r *rules) bind(c *call) {
 	if !e.Voidable {
 		return
 	}
-	private := addressee{r.fingerprint, r.identity, r.headers.ofTenant(c.header)}
+	private := addressee{r.fingerprint, r.identity, r.headers.ofQuestions(c.header)}
 	// Asking without the tenant's headers would get another tenant's answer, so then nobody asks.
 	scope := externalref.WithPrivate(e.VoidScope, private.String())
 	if e.Voidable = len(scope) <= limits.VoidScope; e.Voidable {

@@ -187,9 +187,12 @@ func TestWhatStartsAJob(t *testing.T) {
 		{template, `DELETE /?body={"id":7,"state":"queued"}`, "open", "done", "committed"},
 		{template, `POST /?body={"id":7,"state":"queued"}`, "open", "rejected", "unknown"},
 		{template, `POST /?body={"id":7,"state":"done"}`, "committed", "", "committed"},
-		{template, `POST /?body={"id":7}`, "committed", "", "committed"},
+		{template, `POST /?body={"id":7}`, "open", "done", "committed"},
+		{template, `POST /?body={"id":7,"state":null}`, "open", "done", "committed"},
+		{template, `POST /?body={"state":"queued"}`, "committed", "", "committed"},
 		{template, `GET /?body={"id":7,"state":"queued"}`, "committed", "", "committed"},
-		{template, `POST /?body={"id":8,"state":"paid"}`, "open", "", "committed"},
+		{template, `POST /?body={"id":8}`, "open", "", "committed"},
+		{"{self}", `POST /?body={"self":"/v1/orders/8"}`, "committed", "", "committed"},
 	} {
 		t.Run(c.line, func(t *testing.T) {
 			r.set(t, &apiv1.ProxySettings{Jobs: &apiv1.Jobs{
@@ -242,6 +245,7 @@ func TestS3sAnswers(t *testing.T) {
 		"GET /?body=a&header=Content-Encoding:br":                                            "committed",
 		"GET /?body=a&header=Content-Encoding:gzip":                                          "committed",
 		"GET /?body=a&header=Content-Encoding:aws-chunked":                                   "committed",
+		"POST /?uploadId=1": "open", "POST /?uploadId=1&body=<CompleteMultipartUploadResult/>": "committed",
 		"POST /?status=421": "not_processed", "POST /?status=407": "not_processed",
 	} {
 		if a := (request{line: line, token: token}).send(t, r.proxies[0], ""); a.outcome() != want {

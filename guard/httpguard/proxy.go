@@ -81,8 +81,8 @@ type Proxy struct {
 	room     *spool.Room
 	// redirects has the requests with which clients may follow recent redirects.
 	redirects recent.Map[struct{}]
-	// statusPaths has the places and paths at which recent jobs have their status.
-	statusPaths recent.Map[struct{}]
+	// recentJobs has them by their root, their place and the path of their status, without its query.
+	recentJobs recent.Map[job]
 }
 
 // New checks the configuration and reads the credential. It connects to nothing.

@@ -113,11 +113,20 @@ func (x *exchange) statusOfS3Error() int {
 	if x.answer.status != http.StatusOK || x.call.effect.Read || !x.isS3() {
 		return 0
 	}
-	match := s3Error.FindSubmatch(x.answer.body.Head())
+	if len(x.seen.head) == 0 && x.isAnsweredEarly() {
+		return http.StatusInternalServerError // It broke off before it said how the work had ended.
+	}
+	match := s3Error.FindSubmatch(x.seen.head)
 	if match == nil {
 		return 0
 	}
 	return cmp.Or(s3Statuses[string(match[1])], http.StatusInternalServerError)
+}
+
+// isAnsweredEarly reports a request for such a copy or completion.
+func (x *exchange) isAnsweredEarly() bool {
+	return x.call.method == http.MethodPost && x.relay.r.URL.Query().Has("uploadId") ||
+		x.call.method == http.MethodPut && x.call.header["X-Amz-Copy-Source"] != nil
 }
 
 // writeS3Error gives one of the proxy's own errors in S3's form, since AWS's clients fail to parse any other.

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,8 +25,9 @@ const (
 
 // expiry ends the permits that a declaration of the service's owner covers.
 //
-// It never touches a permit whose holder has not stopped, since a paused holder can still send. The declared
-// time runs on one node's own clock, from when that node first saw the stop, so a new leader waits it out again.
+// Unless the call has no effects, it leaves a permit whose holder has not stopped: a paused one can still send.
+// The declared time runs on one node's own clock, from when that node first saw the stop,
+// so a new leader waits it out again.
 type expiry struct {
 	next replica.Instant
 	// busy says that settlements are on their way through the log.
@@ -42,37 +44,60 @@ func (r *role) declarations() *apiv1.Declarations {
 // endDeclared returns when it next has work.
 func (r *role) endDeclared(now replica.Instant) replica.Instant {
 	e := &r.expiry
-	if len(r.permits.stopped) == 0 {
+	if len(r.permits.stopped) == 0 && len(r.permits.awaited)+len(r.permits.contestedReads) == 0 {
 		return replica.Never
 	}
 	if now < e.next {
 		return e.next
 	}
-	e.next = now + max(expiryInterval, time.Duration(len(r.permits.stopped))*restToSearch)
 	owner := r.declarations()
-	var due []*permit
+	var due []ending
 	for _, p := range r.permits.stopped {
 		p.stoppedAt = cmp.Or(p.stoppedAt, now)
-		if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
-			due = append(due, p)
+		if outcome, reliesOn := p.declaredEnd(owner, now); outcome != ident.Open {
+			due = append(due, ending{p, outcome, reliesOn})
 		}
 	}
+	inTheWay := r.permitsInTheWay(owner)
+	for _, p := range inTheWay {
+		if reliesOn := r.readUnderWay(p, owner); reliesOn != "" {
+			due = append(due, ending{p, ident.Read, reliesOn})
+		}
+	}
+	e.next = now + max(expiryInterval, time.Duration(len(r.permits.stopped)+len(inTheWay))*restToSearch)
 	if e.busy || len(due) == 0 {
 		return e.next
 	}
-	slices.SortFunc(due, byAttempt)
+	slices.SortFunc(due, func(a, b ending) int { return byAttempt(a.permit, b.permit) })
 	var ops []byte
 	for _, p := range due[:min(len(due), maxExpiring)] {
-		outcome, reliesOn := p.declaredEnd(owner, now)
 		settle := Op{
 			Kind: Settle, Carrier: p.carrier, Layout: p.admit().Layout, Key: p.admit().Key, Attempt: p.attempt,
-			Outcome: outcome, Declaration: []byte(reliesOn),
+			Outcome: p.outcome, Declaration: []byte(p.reliesOn),
 		}
 		ops = settle.Append(ops)
 	}
 	e.busy = true
 	r.takeOps(&pb.Ops{Data: ops}, func(*pb.Results, error) { e.busy = false })
 	return e.next
+}
+
+// ending is how a declaration ends a permit.
+type ending struct {
+	*permit
+	outcome  ident.Outcome
+	reliesOn string
+}
+
+// permitsInTheWay returns those that may be reads, whose holder has not stopped, and that somebody waits for.
+func (r *role) permitsInTheWay(owner *apiv1.Declarations) []*permit {
+	waitedFor := slices.Collect(maps.Values(r.permits.contestedReads))
+	if owner != nil {
+		for root := range r.permits.awaited {
+			waitedFor = append(waitedFor, r.permits.byRoot.of(root)...)
+		}
+	}
+	return slices.DeleteFunc(waitedFor, func(p *permit) bool { return p.stop != nil })
 }
 
 // declaredEnd returns the outcome that the declarations give a permit now, and the one relied on, or ident.Open.
@@ -88,6 +113,7 @@ func (p *permit) declaredEnd(owner *apiv1.Declarations, now replica.Instant) (id
 		return ident.Committed, declared.FinalStatus(p.status)
 	case declared.IsFinal(owner, p.status):
 		return ident.Unknown, declared.FinalStatus(p.status)
+	case p.isJob(): // The declared time is about a request, and this one has finished.
 	case declared.Time(owner) > 0 && p.timeLeft(owner, now) == 0:
 		return ident.Unknown, declared.FinishedWithin(declared.Time(owner))
 	}
@@ -107,7 +133,7 @@ func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
 	if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
 		return "", uint64(expiryInterval.Milliseconds())
 	}
-	if declared.Time(owner) > 0 {
+	if declared.Time(owner) > 0 && !p.isJob() {
 		endsInMs = uint64(p.timeLeft(owner, now).Milliseconds()) + 1
 	}
 	switch {

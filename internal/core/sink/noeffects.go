@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/token"
 )
 
 // A call that the service's owner has declared to have no effects holds no revoke. Its Admit names that declaration,
@@ -70,17 +71,66 @@ func (m *machine) releaseUnused(op *Op) {
 	}
 }
 
+// An Admit's operation is only a label. What patterns match is its call, which the Admit keeps in its ExternalRef.
+const (
+	sameCall = "="
+	// otherCall is followed by the call, unless that is too long to keep, or is no call.
+	otherCall = ":"
+)
+
+// SetCall makes an Admit, which has its Operation, keep its call for the declarations that are made later.
+func (o *Op) SetCall(call string) {
+	switch {
+	case len(call) > limits.Operation || call == token.NoCall:
+		o.ExternalRef = codec.BytesOf(otherCall)
+	case call == codec.View(o.Operation):
+		o.ExternalRef = codec.BytesOf(sameCall)
+	default:
+		o.ExternalRef = []byte(otherCall + call)
+	}
+}
+
+// call returns what the permit was admitted for, or "" if that is not known.
+func (p *permit) call() string {
+	admit := p.admit()
+	kept, operation := codec.View(admit.ExternalRef), codec.View(admit.Operation)
+	// Up to release 0.4.0 only the operation was kept. A guard shortens a long one, by up to one character too many.
+	const longestCharacter = 4
+	switch {
+	case kept == sameCall:
+		return operation
+	case kept != "":
+		return kept[len(otherCall):]
+	case p.stop == nil || len(operation) > limits.Operation-longestCharacter:
+		return ""
+	case admit.Voidable && !callpattern.IsRequest(operation):
+		// The gateway's operation is the tool's name, and only its tools' calls are voidable.
+		return callpattern.ToolPrefix + operation
+	}
+	return operation
+}
+
 // laterNoEffects returns the declaration that covers a permit which is older than it, or "".
 func (p *permit) laterNoEffects(owner *apiv1.Declarations) string {
-	// A guard shortens a long operation, by up to one character more than it must.
-	const longestCharacter = 4
-	operation := codec.View(p.admit().Operation)
-	if len(owner.GetNoEffects()) == 0 || len(operation) > limits.Operation-longestCharacter {
+	if len(owner.GetNoEffects()) == 0 || p.call() == "" {
 		return ""
 	}
-	// The gateway's operation is the tool's name, and only its tools' calls are voidable.
-	if p.admit().Voidable && !callpattern.IsRequest(operation) {
-		operation = callpattern.ToolPrefix + operation
+	return declared.NoEffects(owner, p.call())
+}
+
+// readUnderWay returns the declaration by which a call has no effects, or "". That is safe to end while its holder may
+// still send. A read of a live holder is left to it, since its key would keep the end in place of the answer.
+func (r *role) readUnderWay(p *permit, all *apiv1.Declarations) string {
+	owner := declared.At(all, codec.View(p.admit().VoidScope))
+	silent := r.holderState(p) == ident.HolderSilent
+	switch later := p.laterNoEffects(owner); {
+	case p.hasNoEffects() && silent:
+		return string(p.admit().Declaration)
+	case p.hasNoEffects():
+	case later != "":
+		return later
+	case silent && p.admit().Read && owner.GetReadsHaveNoEffects():
+		return declared.Reads
 	}
-	return declared.NoEffects(owner, operation)
+	return ""
 }

@@ -15,7 +15,7 @@ const (
 	// Commit applies Payload to an atomic service.
 	Commit OpKind = 1
 	// Admit opens a permit for Holder, with PayloadDigest and Operation.
-	// Its Declaration, if it has one, says that the call has no effects.
+	// Its Declaration, if it has one, says that the call has no effects. SetCall uses its ExternalRef.
 	Admit OpKind = 2
 	// GiveUp takes Admit's fields. It fails the holder's attempt, or bars it from opening one.
 	GiveUp OpKind = 3

@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -75,9 +74,9 @@ func (p *permit) row() ledger.Row {
 
 func (p *permit) publicRef() []byte { return []byte(externalref.Public(string(p.stop.ExternalRef))) }
 
-// isJob reports that the permit waits for a job, which the proxy follows to its end.
+// isJob reports that the permit waits for a job or a task, and no longer for its request.
 func (p *permit) isJob() bool {
-	return p.stop != nil && p.admit().Voidable && bytes.HasPrefix(p.stop.ExternalRef, []byte(externalref.Job))
+	return p.stop != nil && externalref.OutlastsRequest(codec.View(p.stop.ExternalRef))
 }
 
 // Answers that open permits keep are stored with them, so they are bounded. The same
@@ -100,6 +99,8 @@ type permits struct {
 	unanswered map[twinID]*permit
 	// stopped has, by attempt, those whose holder has stopped sending.
 	stopped map[uint64]*permit
+	// contestedReads is a hint that has, by attempt, the calls with no effects whose key another holder waits for.
+	contestedReads map[uint64]*permit
 	// kept and keptByRoot are the bytes of their answers, which bytes leaves out.
 	kept       int
 	keptByRoot map[ident.Root]int
@@ -125,6 +126,7 @@ func loadPermits(records []*pb.PermitRecord) permits {
 	ps := permits{
 		byEffect: effectIndex{}, byRoot: new(rootIndex), awaited: map[ident.Root]bool{},
 		stopped: map[uint64]*permit{}, keptByRoot: map[ident.Root]int{}, unanswered: map[twinID]*permit{},
+		contestedReads: map[uint64]*permit{},
 	}
 	for _, r := range records {
 		p := ps.open(r.Admit, ident.Root(r.Root), r.Attempt, r.TimeMs)
@@ -183,6 +185,13 @@ func (ps *permits) setStop(p *permit, encoded []byte) {
 	ps.countStop(p, 1)
 }
 
+// contest notes that another holder waits for the permit.
+func (ps *permits) contest(p *permit) {
+	if p.contested = true; p.hasNoEffects() {
+		ps.contestedReads[p.attempt] = p
+	}
+}
+
 // countStop adds the report's size to the totals or, with the sign -1, takes it away.
 func (ps *permits) countStop(p *permit, sign int) {
 	answer := len(p.stop.Payload)
@@ -217,6 +226,9 @@ func (ps *permits) close(p *permit) (last bool) {
 	ps.admitTwins(p)
 	ps.bytes -= len(p.root) + len(p.encoded)
 	ps.fencedBytes -= p.fencedBytes
+	if p.contested {
+		delete(ps.contestedReads, p.attempt)
+	}
 	if p.stop != nil {
 		delete(ps.stopped, p.attempt)
 		ps.countStop(p, -1)

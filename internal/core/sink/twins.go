@@ -20,7 +20,7 @@ func (ps *permits) awaitsTwin(admit *Op) bool {
 	}
 	twin := ps.unanswered[twinOf(admit)]
 	if twin != nil {
-		twin.contested = true
+		ps.contest(twin)
 	}
 	return twin != nil
 }

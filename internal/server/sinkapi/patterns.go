@@ -22,6 +22,7 @@ func (h *hosted) applyPatterns(r *apiv1.AdmitRequest, op *sink.Op) error {
 	}
 	m, leased := h.server.config.Leased()
 	call := cmp.Or(r.Call, r.Operation)
+	op.SetCall(call)
 	switch {
 	case !leased && m.ClusterVersion() < topology.FourthVersion:
 		return control.ErrUnleased // The partition may not know the mark.

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -89,6 +91,10 @@ type sentOp struct {
 }
 
 func (r *request) add(id uint64, op *sink.Op) {
+	if op.Kind == sink.Amend || op.Kind == sink.Settle && op.Outcome != ident.Open {
+		// Every settlement passes here, and this one makes a row.
+		op.ExternalRef = codec.BytesOf(externalref.Public(codec.View(op.ExternalRef)))
+	}
 	d := r.draft
 	d.ops = append(d.ops, sentOp{id: id, at: uint32(len(d.data)), unleased: op.Unleased})
 	if d.data = op.Append(d.data); op.Kind == sink.Commit {

@@ -27,3 +27,14 @@ func Private(ref string) string {
 
 // Job begins the reference of a permit whose answer started a job. The path of the job's status follows it.
 const Job = "202 Accepted: "
+
+// UnfollowedJob is the reference of a permit whose answer started a job, or may have, that cannot be followed.
+const UnfollowedJob = Job + "not followed"
+
+// task begins the private part of the reference of a permit whose answer gave an MCP task.
+const task = `{"task":`
+
+// OutlastsRequest reports a job or a task. It works on after the request that began it has finished.
+func OutlastsRequest(ref string) bool {
+	return strings.HasPrefix(ref, Job) || strings.HasPrefix(Private(ref), task)
+}

@@ -1,0 +1,206 @@
+package httpguard_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/test/guardtest"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func followingJobs(where string) *apiv1.ProxySettings {
+	return &apiv1.ProxySettings{Jobs: &apiv1.Jobs{Url: where, Field: "state", Committed: []string{"done"}}}
+}
+
+// sendUntilTaken repeats the request for as long as the proxy says that nothing happened. It fails no test.
+func (q request) sendUntilTaken(ctx context.Context, proxy string) reply {
+	for {
+		if a := q.sendOnce(ctx, proxy); !a.reason().Temporary() {
+			return a
+		}
+	}
+}
+
+// runsUntilDone checks that a root's one job holds its revoke until it has ended.
+func (r *rig) runsUntilDone(t *testing.T, root *guardtest.Root, state *atomic.Value) {
+	t.Helper()
+	root.RevokeAndBeHeldUp()
+	state.Store("done")
+	r.checkLedger(t, root, "committed")
+}
+
+func TestAnAnswerThatTheAgentCannotHaveStillShowsItsJob(t *testing.T) {
+	t.Parallel()
+	const space, job = "team-blue", `"id": 7, "state": "queued"}`
+	var state atomic.Value
+	padding := func(size int) string { return `{"items": "` + strings.Repeat("x ", size/2) + `", ` }
+	begun, rest := make(chan struct{}), make(chan struct{})
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/jobs/7", "/v1/jobs/" + space:
+			fmt.Fprintf(w, `{"state": %q}`, state.Load())
+		case "/v1/withheld":
+			fmt.Fprint(w, `{"space": "`+space+`", `+job)
+		case "/v1/named-by-the-credential":
+			fmt.Fprint(w, `{"id": "`+space+`", "state": "queued"}`)
+		case "/v1/huge":
+			fmt.Fprint(w, padding(9<<20)+job)
+		case "/v1/gzip", "/v1/br":
+			w.Header().Set("Content-Encoding", r.URL.Path[len("/v1/"):])
+			fmt.Fprint(w, encoded("gzip", "{"+job))
+		case "/v1/evicted":
+			fmt.Fprint(w, padding(200<<10))
+			w.(http.Flusher).Flush()
+			close(begun)
+			<-rest
+			fmt.Fprint(w, job)
+		}
+	}), false, func(s *local.Service) {
+		must.Do(t, os.WriteFile(s.CredentialFile, []byte(credentials+"X-Space: "+space), 0o600))
+	})
+	r.set(t, followingJobs("/jobs/{id}"))
+	start := func(t *testing.T, path string) *guardtest.Root {
+		state.Store("running")
+		root := r.root(t)
+		request{line: "POST /" + path, token: root.Token}.sendUntilTaken(t.Context(), r.proxies[0])
+		return root
+	}
+	for _, path := range []string{"withheld", "named-by-the-credential", "huge", "gzip"} {
+		t.Run(path, func(t *testing.T) {
+			root := start(t, path)
+			if len(root.OpenPermits()) != 1 {
+				t.Fatal("the job has no open permit")
+			}
+			r.runsUntilDone(t, root, &state)
+			if rows := fmt.Sprint(r.ledger(t, root)); strings.Contains(rows, space) {
+				t.Errorf("an export has %s", rows)
+			}
+		})
+	}
+	t.Run("an answer that cannot be read stays open", func(t *testing.T) {
+		if len(start(t, "br").OpenPermits()) != 1 {
+			t.Error("it has no open permit")
+		}
+	})
+	t.Run("the revoke drops the answer", func(t *testing.T) {
+		state.Store("running")
+		root, answered := r.root(t), make(chan struct{})
+		go func() {
+			defer close(answered)
+			request{line: "POST /evicted", token: root.Token}.sendUntilTaken(t.Context(), r.proxies[0])
+		}()
+		<-begun
+		// Each try gives the proxy time to notice the fence.
+		for range 5 {
+			root.RevokeAndBeHeldUp()
+		}
+		close(rest)
+		<-answered
+		if len(root.OpenPermits()) != 1 {
+			t.Fatal("the job has no open permit")
+		}
+		r.runsUntilDone(t, root, &state)
+	})
+}
+
+func TestOnlyItsFinalStatusEndsAJob(t *testing.T) {
+	t.Parallel()
+	var state atomic.Value
+	var polls atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			echo(w, r)
+			return
+		}
+		if polls.Add(1); state.Load() == "not listed yet" || r.Header.Get("Api-Version") != "2" {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		fmt.Fprintf(w, `{"state": %q}`, state.Load())
+	}), false)
+	r.set(t, followingJobs("/jobs/{id}"))
+	check := func(t *testing.T, meanwhile, query string) {
+		state.Store(meanwhile)
+		root := r.root(t)
+		q := request{line: "POST /?" + query, token: root.Token, headers: []string{"Api-Version: 2"}}
+		q.send(t, r.proxies[0], "")
+		before := polls.Load()
+		root.RevokeAndBeHeldUp()
+		localtest.Eventually(t, func() error {
+			if len(root.OpenPermits()) == 0 {
+				t.Fatal("the permit has ended")
+			} else if polls.Load() < before+3 {
+				return errors.New("the job is not followed")
+			}
+			return nil
+		})
+		r.runsUntilDone(t, root, &state)
+	}
+	t.Run("not a 404", func(t *testing.T) { check(t, "not listed yet", `body={"id":7,"state":"queued"}`) })
+	t.Run("not a 404 for an escaped id", func(t *testing.T) { check(t, "not listed yet", `body={"id":"a/7"}`) })
+	t.Run("not a declared time", func(t *testing.T) {
+		r.declare(t, &apiv1.Declarations{FinishedWithinMs: 1})
+		unfollowed := r.root(t)
+		request{line: "POST /?status=202", token: unfollowed.Token}.send(t, r.proxies[0], "")
+		check(t, "running", `status=202&body={"id":7}`)
+		unfollowed.RevokeAndBeHeldUp()
+	})
+}
+
+// The API makes a report on demand, at the URL that asks for it.
+func TestAReadThatStartsAJobIsNoPollOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	var state atomic.Value
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if state.Load() != "done" {
+			w.Header().Set("Location", r.URL.Path)
+			w.WriteHeader(http.StatusAccepted)
+		}
+		fmt.Fprintf(w, `{"state": %q}`, state.Load())
+	}), false)
+	r.set(t, followingJobs("Location"))
+	for range 2 {
+		state.Store("running")
+		root := r.root(t)
+		q := request{line: "GET /reports/sales", token: root.Token}
+		if a := q.send(t, r.proxies[0], ""); a.outcome() != "open" {
+			t.Fatalf("got %v", a)
+		}
+		r.runsUntilDone(t, root, &state)
+	}
+}
+
+func TestAnUploadThatIsCutShortMayStillStartAJob(t *testing.T) {
+	t.Parallel()
+	var state atomic.Value
+	holds := newHolds(t)
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprintf(w, `{"state": %q}`, state.Load())
+			return
+		}
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "HTTP/1.1 201 Created\r\nLocation: /v1/jobs/7\r\nContent-Length: 2\r\n\r\nok")
+		holds.hold(r.URL.Path)
+	}), false)
+	r.set(t, followingJobs("Location"))
+	state.Store("running")
+	root, answered := r.root(t), make(chan reply, 1)
+	q := request{line: "PUT /held", token: root.Token, body: strings.Repeat("x", 30<<20)}
+	go func() { answered <- q.sendUntilTaken(t.Context(), r.proxies[0]) }()
+	release := <-holds.arrived
+	root.RevokeAndBeHeldUp()
+	close(release)
+	<-answered
+	r.runsUntilDone(t, root, &state)
+}

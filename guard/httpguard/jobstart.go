@@ -1,0 +1,158 @@
+package httpguard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+)
+
+// withJob returns what the answer means, given what the owner has said about jobs.
+// An answer that may start a job, for all that the proxy can see, counts as one that does.
+func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt guard.Attempt) guard.Result {
+	if x.jobs == nil {
+		return result
+	}
+	certain := result.Kind == guard.Started || x.hasJobHeader()
+	if !certain && (result.Kind != guard.Done || x.call.effect.Read || !x.mayDescribeJob()) {
+		return result
+	}
+	started, err := x.findJob(attempt.Carrier)
+	if x.call.effect.Read && x.isPoll(ctx, attempt, started.path) {
+		if result.Kind == guard.Started {
+			result.Kind = guard.Done
+		}
+		return result
+	}
+	if result.Kind != guard.Started {
+		// What the owner has declared about this status is not about a job.
+		result = guard.Result{Kind: guard.Started}
+	}
+	if started.presumed = !certain; started.presumed {
+		_, hasStatus := x.seen.fields[x.jobs.Field]
+		// If an id had to be escaped, a 404 may only mean that the API reads it otherwise.
+		started.bare = !hasStatus && x.seen.unread == nil && !strings.Contains(started.path, "%")
+	}
+	if err == nil {
+		result.ExternalRef = started.ref(x.upstream.Credential)
+		err = limits.Text("the URL of its status", result.ExternalRef, limits.ExternalRef)
+	}
+	if err != nil {
+		x.log.Warn("a job cannot be followed, so its permit stays open", "attempt", x.attempt, "err", err)
+		result.ExternalRef = externalref.UnfollowedJob
+		return result
+	}
+	x.recentJobs.Put(x.nameOfJob(attempt.Carrier, started.path), started)
+	return result
+}
+
+// hasJobHeader leaves out a Location that only says where to send the same request.
+func (x *exchange) hasJobHeader() bool {
+	status := x.answer.status
+	movesRequest := status == http.StatusTemporaryRedirect || status == http.StatusPermanentRedirect ||
+		x.call.effect.Read && status/100 == 3
+	return len(x.seen.jobHeader) > 0 && (!movesRequest || !strings.EqualFold(x.jobs.Url, "Location"))
+}
+
+// mayDescribeJob is false only for an answer that is seen to have a final status, or to lack a job's fields.
+// Meilisearch describes one, with 200, when it queues a deletion of tasks.
+func (x *exchange) mayDescribeJob() bool {
+	if !strings.Contains(x.jobs.Url, "{") || x.outcomeOf(x.seen.fields) != ident.Open {
+		return false
+	}
+	if x.seen.unread != nil {
+		return true
+	}
+	// A whole URL is also how a plain resource names itself, and asking there would show no more. So such an answer
+	// needs the field for a status, unless that is a boolean, which many APIs leave out while it is false.
+	_, hasStatus := x.seen.fields[x.jobs.Field]
+	isBoolean := x.outcomeOf(fields{x.jobs.Field: "true"}) != ident.Open
+	_, missing := x.namedPath()
+	return missing == nil && (hasStatus || isBoolean || x.jobs.Url[0] != '{')
+}
+
+// isPoll reports a read that needs no permit of its own: it shows a job that is over, or it asked for the status of one
+// whose open permit holds the same revoke. named is the path of the job in its answer, or "".
+func (x *exchange) isPoll(ctx context.Context, own guard.Attempt, named string) bool {
+	if x.outcomeOf(x.seen.fields) != ident.Open && x.answer.status == http.StatusOK {
+		return true
+	}
+	// Without the list, the read counts as a job. So does that of a rebound carrier, whose own attempt is not in it.
+	open, _ := x.guard.OpenAttempts(ctx, own.Carrier.Birth.Name())
+	answered, err := url.ParseRequestURI(cmp.Or(named, x.relay.r.URL.RequestURI()))
+	return err == nil && slices.ContainsFunc(open, func(a guard.Attempt) bool { return a.ID == own.ID }) &&
+		slices.ContainsFunc(open, func(a guard.Attempt) bool {
+			started, isJob := jobOf(a.ExternalRef)
+			return isJob && a.Carrier.Birth == own.Carrier.Birth && isSameTenant(a.VoidScope, own.VoidScope) &&
+				started.isAskedBy(x.relay.r.URL) && started.isAskedBy(answered)
+		})
+}
+
+// isAskedBy lets the request have more parameters, such as how long to wait.
+func (j job) isAskedBy(request *url.URL) bool {
+	status, err := url.ParseRequestURI(j.path)
+	if err != nil || status.Path != request.Path {
+		return false
+	}
+	for name, values := range status.Query() {
+		if !slices.Equal(values, request.Query()[name]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (x *exchange) nameOfJob(carrier ident.Carrier, path string) string {
+	path, _, _ = strings.Cut(path, "?")
+	return carrier.Birth.Name() + " " + x.place + " " + path
+}
+
+// findJob returns the job that the answer names. A read that names none may have asked for a job's status.
+func (x *exchange) findJob(carrier ident.Carrier) (job, error) {
+	path, err := x.namedPath()
+	if err != nil && x.call.effect.Read {
+		asked := x.relay.r.URL
+		if known, _ := x.recentJobs.Get(x.nameOfJob(carrier, asked.RequestURI())); known.isAskedBy(asked) {
+			path, err = known.path, nil
+		}
+	}
+	if path, _, _ = strings.Cut(path, "#"); err == nil {
+		_, err = x.jobTarget(path)
+	}
+	if err != nil {
+		return job{}, cmp.Or(x.seen.unread, err)
+	}
+	return job{path: path}, nil
+}
+
+// namedPath returns the path and query of the job's status, below the upstream's base URL.
+func (x *exchange) namedPath() (path string, err error) {
+	where := x.jobs.Url
+	if !strings.Contains(where, "{") {
+		if len(x.seen.jobHeader) != 1 {
+			return "", fmt.Errorf("the answer does not have one %s header", where)
+		}
+		return x.bases.pathAtProxy(x.seen.jobHeader[0], x.call.target), nil
+	}
+	path = jobField.ReplaceAllStringFunc(where, func(field string) string {
+		value := x.seen.fields[strings.Trim(field, "{}")]
+		if value == "" {
+			err = errors.Join(err, fmt.Errorf("the answer is not JSON with a value in %s", field))
+		}
+		if where[0] == '{' {
+			return x.bases.pathAtProxy(value, x.call.target)
+		}
+		// This is right in a path and in a query.
+		return strings.ReplaceAll(url.QueryEscape(value), "+", "%20")
+	})
+	return path, err
+}
