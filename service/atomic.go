@@ -8,6 +8,7 @@ import "github.com/rootfence/rootfence/ident"
 //
 // The partition's leader runs Apply for one effect after another, and the result
 // and the writes are replicated. It must be quick, and a panic stops the node.
+// A node's partitions share the value, and do run at once.
 //
 // A run counts only once its entry commits. One that a fence or a change of
 // leader overtakes is dropped, and may be repeated. So Apply must have no effect

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -75,20 +76,9 @@ func TestAnImplementationMustFitItsService(t *testing.T) {
 	}
 }
 
-// The nodes run in this process, so the race detector sees all of their wiring.
-func TestAnExternalServiceActsThroughCommitAndThroughItsOwnPort(t *testing.T) {
-	var acts atomic.Int32
-	upstream := guard.Func(func(_ context.Context, _ guard.Attempt, payload []byte) (guard.Result, error) {
-		return guard.Result{Body: fmt.Appendf(nil, "%s %d", payload, acts.Add(1))}, nil
-	})
-	code := sinknode.Implementation{Upstream: upstream, HTTP: func(effects *guard.Guard) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			done, err := effects.Do(r.Context(),
-				guard.Effect{Token: r.FormValue("token"), Key: r.FormValue("key"), Payload: []byte("act")}, upstream)
-			fmt.Fprint(w, string(done.GetReceipt().GetResult()), reason.Of(err))
-		})
-	}}
-	dir, plan := planFor(t, config.ServiceDescription{Name: "orders", External: true, Listener: true})
+// runNodes runs the external service "orders" in this process, so the race detector sees all of the nodes' wiring.
+func runNodes(t *testing.T, code sinknode.Implementation) *client.ClusterFile {
+	dir, plan := planFor(t, config.ServiceDescription{Name: "orders", External: true, Listener: code.HTTP != nil})
 	var nodes sync.WaitGroup
 	t.Cleanup(nodes.Wait)
 	for _, n := range plan.Nodes {
@@ -111,6 +101,22 @@ func TestAnExternalServiceActsThroughCommitAndThroughItsOwnPort(t *testing.T) {
 		}
 		return probe.Close()
 	})
+	return file
+}
+
+func TestAnExternalServiceActsThroughCommitAndThroughItsOwnPort(t *testing.T) {
+	var acts atomic.Int32
+	upstream := guard.Func(func(_ context.Context, _ guard.Attempt, payload []byte) (guard.Result, error) {
+		return guard.Result{Body: fmt.Appendf(nil, "%s %d", payload, acts.Add(1))}, nil
+	})
+	code := sinknode.Implementation{Upstream: upstream, HTTP: func(effects *guard.Guard) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			done, err := effects.Do(r.Context(),
+				guard.Effect{Token: r.FormValue("token"), Key: r.FormValue("key"), Payload: []byte("act")}, upstream)
+			fmt.Fprint(w, string(done.GetReceipt().GetResult()), reason.Of(err))
+		})
+	}}
+	file := runNodes(t, code)
 	operator := localtest.Connect(t, file)
 	token := localtest.Carrier(t, operator, "r", "orders")
 	answers := func(key, want string) {
@@ -140,4 +146,34 @@ func TestAnExternalServiceActsThroughCommitAndThroughItsOwnPort(t *testing.T) {
 	if acts.Load() != 2 {
 		t.Errorf("the upstream acted %d times, want 2", acts.Load())
 	}
+}
+
+func TestCommitGivesOnlyAReceiptThatLasts(t *testing.T) {
+	var busy atomic.Bool
+	upstream := guard.Func(func(_ context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+		if attempt.Key == "job" {
+			return guard.Result{Status: http.StatusAccepted, Body: []byte("queued")}, nil
+		} else if !busy.Swap(true) {
+			return guard.Result{Status: http.StatusTooManyRequests}, nil
+		}
+		return guard.Result{Status: http.StatusOK}, nil
+	})
+	operator := localtest.Connect(t, runNodes(t, sinknode.Implementation{Upstream: upstream}))
+	token := localtest.Carrier(t, operator, "r", "orders")
+	done := must.Get(operator.Commit(t.Context(), "orders", &apiv1.CommitRequest{Token: token, Key: "sms"}))
+	if done.Receipt.Outcome != "committed" {
+		t.Errorf("after a 429 it got %v", done)
+	}
+	localtest.Eventually(t, func() error {
+		answered := make(chan error, 1)
+		operator.CommitFunc(t.Context(), "orders", &apiv1.CommitRequest{Token: token, Key: "job"},
+			client.Options{Once: true}, func(_ *apiv1.CommitResponse, err error) { answered <- err })
+		err := <-answered
+		if err == nil {
+			t.Fatal("after a 202 it got a receipt")
+		} else if reason.Of(err) == reason.InProgress {
+			return nil
+		}
+		return err
+	})
 }

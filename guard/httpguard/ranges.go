@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"regexp"
@@ -20,6 +21,8 @@ import (
 var (
 	oneRange     = regexp.MustCompile(`^(?i:bytes)=(\d{0,18})-(\d{0,18})$`)
 	contentRange = regexp.MustCompile(`^(?i:bytes) (\d{1,18})-(\d{1,18})/(\d{1,18}|\*)$`)
+
+	checksumsOfBody = newNames("Content-Md5 Content-Digest X-Amz-Checksum-*")
 
 	errUncheckedRange = errors.New("it is a range of bytes that cannot be searched for the service's credential; " +
 		"ask for one range with GET or, if the API does not say which bytes it sends, for the whole")
@@ -103,9 +106,8 @@ func (wanted *byteRange) narrow(a *answer, margin int64) (skip, keep int64, err 
 	if first < 0 {
 		first, last = max(gotLast+1-wanted.suffix, 0), gotLast
 	}
-	for _, name := range []string{"Content-Md5", "Content-Digest"} {
-		a.header.Del(name)
-	}
+	// These are about the bytes that the upstream sent. S3 gives its own for a range that is a whole object or part.
+	maps.DeleteFunc(a.header, func(name string, _ []string) bool { return checksumsOfBody.has(name) })
 	if total > 0 && first >= total {
 		a.status, a.header = http.StatusRequestedRangeNotSatisfiable, http.Header{"Content-Length": {"0"}}
 		a.header.Set("Content-Range", fmt.Sprint("bytes */", total))

@@ -3,7 +3,9 @@ package httpguard_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
@@ -125,4 +128,65 @@ func TestObserveModeShowsNoCredential(t *testing.T) {
 		}
 	}
 	request{line: "GET /?charset=utf-16"}.send(t, r.proxies[0], reason.AnswerUnavailable)
+}
+
+func TestAnAnswersHeadIsTrueOfItsBody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			w.Header().Set("X-Amz-Checksum-Crc32", "AAAAAA==")
+			w.Header().Set("X-Host", r.Host)
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader("0123456789"))
+			return
+		}
+		half := strings.Repeat("x ", 50_000)
+		w.Header().Set("Content-Length", fmt.Sprint(2*len(half)))
+		fmt.Fprint(w, half)
+		w.(http.Flusher).Flush()
+		// The proxy begins to relay an answer that takes over a second.
+		time.Sleep(2 * time.Second)
+		fmt.Fprint(w, half)
+	}), false, func(s *local.Service) {
+		must.Do(t, os.WriteFile(s.CredentialFile, []byte(credentials+"Host: crm.example\n"), 0o600))
+	})
+	token := r.root(t).Token
+	got := request{line: "GET /", token: token, headers: []string{"Range: bytes=2-5"}}.send(t, r.proxies[0], "")
+	if got.body != "2345" || got.header.Get("X-Amz-Checksum-Crc32") != "" || got.header.Get("X-Host") != "crm.example" {
+		t.Errorf("a range came as %v", got)
+	}
+	got = request{line: "POST /", token: token, headers: []string{"TE: trailers"}}.send(t, r.proxies[0], "")
+	if len(got.body) != 200_000 || got.outcome() != "committed" || got.header.Get("Rootfence-Receipt") == "" {
+		t.Errorf("a slow answer came with %d bytes and %v", len(got.body), got.header)
+	}
+}
+
+func TestObserveModeLetsAnUploadFlowOn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		n, _ := io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, n)
+	}), false)
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	must.Get(cluster.Observe(t.Context(), &apiv1.ObserveRequest{Service: service, On: new(true)}))
+	localtest.Eventually(t, func() error {
+		if got := (request{line: "GET /"}).sendOnce(t.Context(), r.proxies[0]); got.outcome() != "unfenced" {
+			return errors.New(got.body)
+		}
+		return nil
+	})
+	// It takes longer than the 30 s that the port allows a request.
+	const parts, size = 35, 512 << 10
+	body, upload := io.Pipe()
+	go func() {
+		defer upload.Close()
+		for range parts {
+			_, _ = upload.Write(make([]byte, size))
+			time.Sleep(time.Second)
+		}
+	}()
+	response := must.Get(http.Post(r.proxies[0], "application/octet-stream", body))
+	defer response.Body.Close()
+	if got := string(must.Get(io.ReadAll(response.Body))); got != fmt.Sprint(parts*size) {
+		t.Errorf("the upload got %d %.200s", response.StatusCode, got)
+	}
 }

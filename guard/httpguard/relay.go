@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // relayAfter is how long an answer may take to end before the agent starts to get it. One that ends
@@ -60,7 +62,15 @@ func signal(to chan struct{}) {
 func (y *relay) run(a *answer, attempt string) {
 	y.begun = true
 	y.w.Header().Set(attemptHeader, attempt)
-	a.writeHead(y.w, y.r)
+	if httpguts.HeaderValuesContainsToken(y.r.Header["Te"], "trailers") && y.r.Method != http.MethodHead {
+		// The receipt is a trailer, which only a chunked body can have. Other clients need the length more.
+		y.w.Header().Set("Transfer-Encoding", "chunked")
+		head := answer{status: a.status, header: a.header.Clone()}
+		head.header.Del("Content-Length")
+		head.writeHead(y.w, y.r)
+	} else {
+		a.writeHead(y.w, y.r)
+	}
 	// The last byte of a known length waits for the settlement, as the end of a chunked body does.
 	last := int64(MaxBody)
 	if length := a.header.Get("Content-Length"); length != "" {

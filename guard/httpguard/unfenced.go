@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +19,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -42,11 +44,23 @@ func newUnfenced(base *url.URL, config Config) (*unfenced, error) {
 	return &unfenced{upstream, config.Timeout, rate.Sometimes{Interval: 10 * time.Second}}, err
 }
 
-// RoundTrip bounds the time until the answer begins. The request's context must end with its handler.
+// RoundTrip bounds the time from the request's last byte until the answer begins.
+// The request's context must end with its handler.
 func (u *unfenced) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
-	defer time.AfterFunc(u.timeout, func() { cancel(errTimeout) }).Stop()
-	response, err := u.upstream.RoundTrip(request.WithContext(ctx))
+	timeout := time.AfterFunc(u.timeout, func() { cancel(errTimeout) })
+	var answered atomic.Bool
+	defer timeout.Stop()
+	defer answered.Store(true)
+	request = request.WithContext(ctx)
+	if request.Body != nil {
+		request.Body = &watchedBody{ReadCloser: request.Body, flowed: func(int64) {
+			if timeout.Reset(u.timeout); answered.Load() {
+				timeout.Stop()
+			}
+		}}
+	}
+	response, err := u.upstream.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +92,8 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 		if h.margin > 0 {
 			out.Header.Set("Accept-Encoding", "identity")
 		}
+		renewAt := int64(spool.Small)
+		out.Body = &watchedBody{ReadCloser: r.Body, flowed: func(read int64) { renewDeadline(w, read, &renewAt) }}
 		var withheld error
 		proxy := &httputil.ReverseProxy{
 			Transport: h.unfenced, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
@@ -151,6 +167,21 @@ func (h *handler) maskUnfenced(response *http.Response, asked *call) (err error)
 	response.Body = readCloser{io.LimitReader(masked, keep), masked}
 	_, err = io.CopyN(io.Discard, masked, skip)
 	return err
+}
+
+// watchedBody tells how many bytes have come, each time that more have.
+type watchedBody struct {
+	io.ReadCloser
+	flowed func(read int64)
+	read   int64
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if b.read += int64(n); n > 0 && err == nil {
+		b.flowed(b.read)
+	}
+	return n, err
 }
 
 type readCloser struct {

@@ -69,10 +69,8 @@ func (u *upload) store(part []byte, readErr error) error {
 		return reason.Invalid.Errorf("the body did not arrive whole (%v); send it again", readErr)
 	case u.read > MaxBody:
 		return errTooLarge
-	case u.read > u.renewAt && readErr == nil:
-		u.renewAt = u.read + uploadStep
-		// A server that has no deadlines sets no limit.
-		_ = http.NewResponseController(u.w).SetReadDeadline(time.Now().Add(uploadTimeout))
+	case readErr == nil:
+		renewDeadline(u.w, u.read, &u.renewAt)
 	}
 	if u.fenced != nil {
 		return nil //nolint:nilerr // It is read only for its digest.
@@ -81,6 +79,16 @@ func (u *upload) store(part []byte, readErr error) error {
 		return reason.Overloaded.Errorf("the request was not sent, since %v; send fewer large bodies at once", err)
 	}
 	return nil
+}
+
+// renewDeadline gives an agent more time once it has sent more than renewAt bytes.
+func renewDeadline(w http.ResponseWriter, read int64, renewAt *int64) {
+	if read <= *renewAt {
+		return
+	}
+	*renewAt = read + uploadStep
+	// A server that has no deadlines sets no limit.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 }
 
 // checkToken asks the sink once, and from then on watches for a fence.

@@ -51,8 +51,9 @@ type Config struct {
 	// MaxProcesses bounds the processes of the Command that serve one root each. It is DefaultMaxProcesses if zero.
 	MaxProcesses int
 	// SharedProcess is the owner's word that one process may serve all roots, so that each sees what the others store.
-	// That saves a start for each root. It is off since no revoke ends that process or its helpers. Turn it on for a
-	// server that keeps and starts nothing, if more roots are busy than MaxProcesses. See journal/caveats.md.
+	// That saves a start for each root. It is off since no revoke can end that process, and each waits for its helpers.
+	// Turn it on for a server that keeps and starts nothing, if more roots are busy than MaxProcesses.
+	// See journal/mcp-unseen-helpers.md.
 	SharedProcess bool
 	// Inherit is an open file that the Command gets as its descriptor 3, such as a lock for it to hold. It may be nil.
 	Inherit *os.File

@@ -23,6 +23,7 @@ func TestProcesses(t *testing.T) {
 	forEach(t, cluster, "a root is told that it has lost its own", stdioSetups, processMakesRoom)
 	forEach(t, cluster, "one that ends takes only its root's state", stdioSetups, processEnds)
 	forEach(t, cluster, "the owner may share one", stdioSetups, sharedProcess)
+	forEach(t, cluster, "a revoke waits for a shared one's helpers", stdioSetups, sharedHelpers)
 	forEach(t, cluster, "its helpers end with it", stdioSetups, helpersEnd)
 	forEach(t, cluster, "an acknowledgement waits for its helpers", stdioSetups, helpersHoldARevoke)
 	forEach(t, cluster, "a worker that it starts at once is a helper", stdioSetups, workerHoldsARevoke)
@@ -257,4 +258,20 @@ func sharedProcess(t *testing.T, r *rig) {
 	if r.agent(t, sessions).pid() != r.agent(t, stateless).pid() {
 		t.Error("two roots have two processes")
 	}
+}
+
+func sharedHelpers(t *testing.T, r *rig) {
+	r.shareProcess(t)
+	a, other := r.agent(t, r.version), r.agent(t, r.version)
+	server, helper := other.pid(), helperOf(a)
+	a.RevokeAndBeHeldUp()
+	must.Do(t, syscall.Kill(helper, syscall.SIGKILL))
+	a.Revoke()
+	if other.pid() != server {
+		t.Error("another root has lost the process")
+	}
+	helper = helperOf(other)
+	r.stopGateway()
+	other.Revoke()
+	awaitEnd(t, helper)
 }

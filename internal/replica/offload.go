@@ -2,7 +2,8 @@ package replica
 
 import "slices"
 
-// maxOffloaded is how many jobs of a class run at once for one group. Urgent ones never wait.
+// maxOffloaded is how many jobs of a class run at once for one group. Urgent ones wait only for those of
+// an earlier leadership, since a service's code must not run twice at once for one partition.
 var maxOffloaded = map[Priority]int{Normal: 8, Background: 2}
 
 // offloads is the jobs that one machine's Roles have handed to other goroutines.
@@ -14,7 +15,9 @@ type offloads struct {
 
 type offloadClass struct {
 	running int
-	waiting []offloaded
+	// startedBy is the leadership that has last started one.
+	startedBy *leadership
+	waiting   []offloaded
 }
 
 type offloaded struct {
@@ -48,12 +51,15 @@ func (r *replica) startOffloaded(priority Priority) {
 	}
 	for len(class.waiting) > 0 && (priority == Urgent || class.running < maxOffloaded[priority]) {
 		next := class.waiting[0]
+		if priority == Urgent && class.running > 0 && next.owner == r.leadership && next.owner != class.startedBy {
+			return
+		}
 		class.waiting = slices.Delete(class.waiting, 0, 1)
 		if next.owner != r.leadership {
 			next.round.finishOne()
 			continue
 		}
-		class.running++
+		class.running, class.startedBy = class.running+1, next.owner
 		r.startJob(start, func() error {
 			next.job()
 			return nil

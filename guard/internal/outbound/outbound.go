@@ -146,6 +146,12 @@ func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, errNoToken
 	}
 	maps.Copy(request.Header, u.header)
+	// net/http takes this one from the request, and ignores the header.
+	if host := u.header.Get("Host"); host != "" {
+		request = request.WithContext(request.Context())
+		request.Host = host
+		request.Header.Del("Host")
+	}
 	if u.secrets.Signs() {
 		request = u.secrets.file.sign(request)
 	}

@@ -152,6 +152,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 			return
 		}
 		r.leader.Propose([]byte(request.Value), func(index any) { reply(wrapperspb.UInt64(index.(uint64)), nil) })
+	case *wrapperspb.BoolValue:
+		r.leader.Offload(replica.Urgent, func() {}, func() { reply(request, nil) })
 	case *durationpb.Duration:
 		r.waiters = append(r.waiters, waiter{r.leader.Now() + request.AsDuration(), reply})
 	default:

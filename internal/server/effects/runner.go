@@ -2,6 +2,7 @@
 package effects
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/inflight"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -57,7 +59,25 @@ func (r *Runner) Commit(carrier ident.Carrier, request *apiv1.CommitRequest) (*a
 		return nil, err
 	}
 	defer r.places.Leave(carrier)
-	return r.guard.Do(r.actContext(), copyEffect(request), r.upstream)
+	done, err := r.guard.Do(r.actContext(), copyEffect(request), r.upstream)
+	return done, cmp.Or(err, checkLasting(done))
+}
+
+var (
+	errNotProcessed = reason.Unavailable.Errorf("the upstream did not process the effect; try again with the same key")
+	errStillOpen    = reason.InProgress.Errorf("the upstream may still be at work on the effect; " +
+		"try again with the same key")
+)
+
+// checkLasting refuses a receipt that is not for good, since a caller of Commit takes any receipt as final.
+func checkLasting(done *apiv1.CommitResponse) error {
+	switch ident.ParseOutcome(done.GetReceipt().GetOutcome()) {
+	case ident.NotProcessed:
+		return errNotProcessed
+	case ident.Open:
+		return errStillOpen
+	}
+	return nil
 }
 
 // actContext returns a context that ends a little over actTimeout from now. The effects of one second share it.
@@ -107,8 +127,9 @@ func (b *Batch) Add(carrier ident.Carrier, request *apiv1.CommitRequest) error {
 func (b *Batch) Start(report func([]guard.Finished)) {
 	r, carriers := b.runner, b.carriers
 	r.pipeline.Start(r.actContext(), *b.effects, func(finished []guard.Finished) {
-		for _, f := range finished {
+		for i, f := range finished {
 			r.places.Leave(carriers[f.Index])
+			finished[i].Err = cmp.Or(f.Err, checkLasting(f.Response))
 		}
 		report(finished)
 	})

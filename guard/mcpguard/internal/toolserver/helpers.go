@@ -3,6 +3,7 @@ package toolserver
 import (
 	"context"
 	"fmt"
+	"maps"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -15,7 +16,7 @@ import (
 var errEnding = fmt.Errorf("%w: its process is ending, since it has helpers of a root that was stopped; try again",
 	ErrNotSent)
 
-var errHelpersLeft = fmt.Errorf("%w: some of its helper processes may not have been killed", ErrNoAnswer)
+var errHelpersLeft = fmt.Errorf("%w: some of its helper processes may still run", ErrNoAnswer)
 
 // hold is one carrier's permit for a process's helpers.
 type hold struct {
@@ -75,16 +76,30 @@ func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold
 			break
 		}
 	}
-	h.safe = t.kill(p)
+	if p.shared {
+		t.mu.Lock()
+		maps.DeleteFunc(p.holds, func(_ ident.Carrier, other *hold) bool { return other == h })
+		t.mu.Unlock()
+		h.safe = p.link.broken() && p.link.process.command.KilledAll() || !p.link.process.command.HasHelpers()
+	} else {
+		h.safe = t.kill(p)
+	}
 	close(h.decided)
 }
 
 // outlastHelpers returns when the helpers have ended, by themselves or because of a fence.
 func (t *rootProcesses) outlastHelpers(fenced context.Context, p *rootProcess, h *hold) (over bool) {
+	if p.shared {
+		fenced = context.Background()
+	}
 	select {
 	case <-fenced.Done():
 		return t.kill(p)
 	case <-p.life.Done():
+		if p.shared {
+			// The gateway stops, or the process has ended. Close waits for this hold before it would end the process.
+			p.link.process.stop()
+		}
 		return p.link.process.command.KilledAll()
 	case <-h.over:
 		return true
@@ -131,6 +146,9 @@ func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier
 	if p != nil {
 		delete(p.tasks, task.ID)
 		token = p.tokens[carrier]
+		if p.shared {
+			token, _ = t.sharersTokens.Get(carrier.String())
+		}
 	}
 	t.mu.Unlock()
 	if p == nil {

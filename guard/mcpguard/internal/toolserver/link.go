@@ -25,6 +25,8 @@ type link struct {
 	restarts int
 	// stateless and session are nil if the server does not speak such a version. A process has just one of them.
 	stateless, session *conn
+	// shared is set if the process serves all roots.
+	shared *rootProcess
 	// greeted is the offer without its tools.
 	greeted Offer
 

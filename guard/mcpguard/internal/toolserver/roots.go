@@ -27,6 +27,8 @@ type rootProcess struct {
 	err         error
 	life        context.Context
 	end         context.CancelFunc
+	// shared means that it is the one that serves all roots instead.
+	shared bool
 	// ownTools means that it has announced a change to its tools.
 	ownTools atomic.Bool
 
@@ -44,6 +46,16 @@ type rootProcess struct {
 	holds   map[ident.Carrier]*hold
 	// ending means that its helpers have lost their authority. It takes no more calls, and is killed after the last.
 	ending bool
+}
+
+func newRootProcess(serverLife context.Context, root ident.Root) *rootProcess {
+	p := &rootProcess{
+		root: root, ready: make(chan struct{}), gone: make(chan struct{}),
+		tokens: map[ident.Carrier]string{}, tasks: map[string]bool{},
+		effects: map[ident.Carrier]int{}, holds: map[ident.Carrier]*hold{},
+	}
+	p.life, p.end = context.WithCancel(serverLife)
+	return p
 }
 
 func (p *rootProcess) started() bool {
@@ -68,6 +80,8 @@ type rootProcesses struct {
 	lostUpTo recent.Map[uint64]
 	// untold has the carriers that have yet to hear of such a loss.
 	untold recent.Map[bool]
+	// sharersTokens has those of the carriers that have begun a task at a shared process.
+	sharersTokens recent.Map[string]
 }
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.
@@ -132,12 +146,7 @@ func (t *rootProcesses) take(client Client, isEffect bool) (*rootProcess, error)
 			}
 			t.drop(victim)
 		}
-		p = &rootProcess{
-			root: root, ready: make(chan struct{}), gone: make(chan struct{}),
-			tokens: map[ident.Carrier]string{}, tasks: map[string]bool{},
-			effects: map[ident.Carrier]int{}, holds: map[ident.Carrier]*hold{},
-		}
-		p.life, p.end = context.WithCancel(t.server.life)
+		p = newRootProcess(t.server.life, root)
 		t.byRoot[root] = p
 		t.server.workers.Go(func() { t.run(p, victim) })
 	}

@@ -208,6 +208,9 @@ func (s *Server) connect(old *link) (l *link, err error) {
 		s.closeLink(l)
 		return nil, err
 	}
+	if l.process != nil && s.roots.limit == 0 {
+		s.roots.share(l)
+	}
 	s.offer.Store(offer)
 	s.link.Store(l)
 	if old != nil {
@@ -346,7 +349,12 @@ func (s *Server) Call(ctx context.Context, client Client, request Request) (Repl
 			request.ParamHeaders.Set(name, mcpwire.EncodeHeader(text))
 		}
 	}
-	reply, err := c.call(ctx, request)
+	var reply Reply
+	if l.shared != nil {
+		reply, err = s.roots.callShared(ctx, l.shared, client, request)
+	} else {
+		reply, err = c.call(ctx, request)
+	}
 	return reply, Route{Version: c.version, Run: l.run}, err
 }
 

@@ -1,0 +1,48 @@
+package toolserver
+
+import (
+	"context"
+	"time"
+)
+
+// A process that all roots share is never killed for one of them. So a carrier's hold lasts until its helpers have
+// ended by themselves, and a call that leaves some after its root's fence keeps its own permit open.
+
+// share makes the link's process one whose helpers can be covered, for as long as it runs.
+func (t *rootProcesses) share(l *link) {
+	l.process.command.NoteServer(int(l.process.answerer.Load()))
+	p := newRootProcess(t.server.life, "")
+	p.link, p.shared = l, true
+	close(p.ready)
+	l.shared = p
+	t.mu.Lock()
+	t.running[l.run] = p
+	t.mu.Unlock()
+	go func() {
+		for ticks := time.Tick(rootCheckInterval); p.life.Err() == nil; {
+			select {
+			case <-l.process.exited:
+				p.end()
+			case <-p.life.Done():
+			case <-ticks:
+				t.endHoldsIfDone(p)
+			}
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.running, l.run)
+	}()
+}
+
+// callShared is a call of an agent at that process.
+func (t *rootProcesses) callShared(ctx context.Context, p *rootProcess, client Client, request Request) (Reply, error) {
+	reply, err := p.link.own().call(ctx, request)
+	if reply.Result().AnnouncedTask().Text("taskId") != "" {
+		// The task's own permit covers its helpers, until AfterTask needs this.
+		t.sharersTokens.Put(client.Carrier.String(), client.Token)
+	} else if request.HoldsRevoke && !t.coverHelpers(p, client.Carrier, client.Token, request.Fenced) {
+		reply.Text.Release()
+		return Reply{}, errHelpersLeft
+	}
+	return reply, err
+}
