@@ -34,29 +34,37 @@ func failOnSurprise(err *error) {
 	}
 }
 
-// hasOwnMiddleware reports whether the job's worker has middleware that River has wrapped around the client's.
-func hasOwnMiddleware(ctx context.Context, job *rivertype.JobRow) (has bool, err error) {
+// workUnit is River's pairing of a job with its worker.
+type workUnit interface {
+	// Middleware returns the worker's own, which River wraps around the client's.
+	Middleware() []rivertype.WorkerMiddleware
+	// UnmarshalJob decodes the job's arguments, which River does just before it calls the worker.
+	UnmarshalJob() error
+}
+
+// noUnit is for a job whose worker the client lacks, which only rivertest works.
+type noUnit struct{}
+
+func (noUnit) Middleware() []rivertype.WorkerMiddleware { return nil }
+func (noUnit) UnmarshalJob() error                      { return nil }
+
+// unitOf returns a unit beside the one that River runs.
+func unitOf(ctx context.Context, job *rivertype.JobRow) (_ workUnit, err error) {
 	defer failOnSurprise(&err)
 	s := &spy{Context: ctx}
 	_, _ = river.ClientFromContextSafely[any](s)
 	workers := reflect.ValueOf(s.found).Elem().FieldByName("config").Elem().FieldByName("Workers")
 	if workers.IsNil() {
-		return false, nil // Only rivertest works a job whose worker the client lacks.
+		return noUnit{}, nil
 	}
 	entry := workers.Elem().FieldByName("workersMap").MapIndex(reflect.ValueOf(job.Kind))
 	if !entry.IsValid() {
-		return false, nil
+		return noUnit{}, nil
 	}
 	factory := entry.FieldByName("workUnitFactory").Elem()
 	unit := reflect.NewAt(factory.Type().Elem(), factory.UnsafePointer()).
 		MethodByName("MakeUnit").Call([]reflect.Value{reflect.ValueOf(job)})[0]
-	worker, ok := unit.Interface().(interface {
-		Middleware() []rivertype.WorkerMiddleware
-	})
-	if !ok {
-		return false, errUnknownRiver
-	}
-	return len(worker.Middleware()) > 0, nil
+	return unit.Interface().(workUnit), nil //nolint:forcetypeassert // failOnSurprise covers it.
 }
 
 // steps points into River's state of one run's resumable steps.

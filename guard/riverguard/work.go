@@ -49,10 +49,12 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 	if m.exempts(job.Kind) {
 		return work(ctx)
 	}
-	if !isWrapped {
-		if err := checkUnwrapped(ctx, job); err != nil {
-			return err
-		}
+	unit, err := unitOf(ctx, job)
+	if err == nil && !isWrapped {
+		err = checkUnwrapped(unit, job)
+	}
+	if err != nil {
+		return err
 	}
 	steps, err := stepsOf(ctx)
 	if err != nil {
@@ -81,7 +83,7 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 		}
 	}()
 	if d.begin(ctx, slices.Contains(m.OnlyAct, job.Kind)) {
-		return d.report(ctx, d.run(ctx, work))
+		return d.report(ctx, d.run(ctx, markingUnreadable(unit, work)))
 	}
 	if err = d.report(ctx, nil); err == nil {
 		steps.skipAll()

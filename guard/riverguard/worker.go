@@ -61,11 +61,29 @@ func wholeWorker(
 }
 
 // checkUnwrapped refuses a worker of which a part runs outside the permit.
-func checkUnwrapped(ctx context.Context, job *rivertype.JobRow) error {
-	has, err := hasOwnMiddleware(ctx, job)
-	if has {
+func checkUnwrapped(unit workUnit, job *rivertype.JobRow) error {
+	if len(unit.Middleware()) > 0 {
 		return fmt.Errorf("the worker of kind %q has middleware of its own, which River runs outside the fence; "+
 			"add it as river.AddWorker(workers, riverguard.Worker(worker))", job.Kind)
 	}
-	return err
+	return nil
+}
+
+// markingUnreadable returns work, whose error is marked if it is River's failure to decode the job's arguments.
+// Work was then never called, but hooks and middleware have run. They may change the arguments, so it looks afterwards.
+func markingUnreadable(unit workUnit, work func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		err := work(ctx)
+		if hasEnded(err) {
+			return err
+		}
+		if unreadable := unit.UnmarshalJob(); unreadable != nil {
+			for cause := err; cause != nil; cause = errors.Unwrap(cause) {
+				if cause.Error() == unreadable.Error() {
+					return Finished(err)
+				}
+			}
+		}
+		return err
+	}
 }

@@ -165,3 +165,21 @@ func TestARepeatedInsertIsATwinWheneverItIsScheduledFor(t *testing.T) {
 		t.Errorf("the twins have the carriers %s and %s", want, got)
 	}
 }
+
+// laterInvoice is an invoice of a release in which its field has another type.
+type laterInvoice struct {
+	Customer int `json:"customer"`
+}
+
+func (laterInvoice) Kind() string { return "invoice" }
+
+func TestAJobWhoseArgumentsCannotBeReadHoldsNoRevoke(t *testing.T) {
+	r := start(t)
+	inserted, err := r.inserter.Insert(riverguard.WithParent(r.Ctx, r.agent("run").Token, "order"), laterInvoice{17},
+		&river.InsertOpts{MaxAttempts: 2})
+	r.Must(err)
+	r.plainWorker(succeed)
+	r.reaches(inserted.Job.ID, "state = 'discarded' AND errors::text LIKE '%cannot unmarshal%'")
+	r.Acknowledge("run")
+	r.ran(0)
+}
