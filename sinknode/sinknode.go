@@ -8,12 +8,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net/http"
+	"os"
 	"sync/atomic"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/internal/base/logqueue"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/config"
@@ -70,7 +73,8 @@ type Implementation struct {
 }
 
 // Run runs the node whose node.json is at configPath, until ctx ends. It calls
-// implement once for each of the node's services, and logs to slog.Default.
+// implement once for each of the node's services, and logs to slog.Default. If the program has set its own
+// handler there, that must not block: the node's replicas would stop with it.
 //
 // It applies the configuration's runtime settings to the whole process, except for
 // the timer slack. An error means that the node could not start or that its disk
@@ -142,6 +146,11 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 		if code.CheckSettings != nil && s.Upstream != "" {
 			proxies[s.Name] = upstream
 		}
+	}
+	// Unless the program has set a handler, slog writes through package log.
+	if queue := logqueue.New(os.Stderr); log.Writer() == os.Stderr {
+		log.SetOutput(queue)
+		defer queue.Flush()
 	}
 	return node.Run(ctx, c, services, slog.Default().With("node", c.Name))
 }

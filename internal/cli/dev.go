@@ -80,7 +80,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 
 func runDev(command *cobra.Command, spec local.Spec) error {
 	ctx := command.Context()
-	spec.Log = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	spec.Log = slog.New(slog.NewTextHandler(serverLog(command), nil))
 	isNew := !local.Exists(spec.Dir)
 	cluster, err := local.Start(ctx, spec)
 	if errors.Is(err, context.Canceled) {

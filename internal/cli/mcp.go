@@ -54,7 +54,7 @@ of a command, so that their permits settle.`,
 	}
 	cluster, flags := addClusterFlags(command), command.Flags()
 	command.RunE = func(command *cobra.Command, args []string) error {
-		f.Command, f.Log = args, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		f.Command, f.Log = args, slog.New(slog.NewTextHandler(serverLog(command), nil))
 		return f.run(command, cluster)
 	}
 	flags.StringVar(&f.service, "service", "", "the `NAME` of the external service")

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/logqueue"
 	"github.com/rootfence/rootfence/internal/base/release"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 )
@@ -48,6 +49,9 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	err := root.ExecuteContext(ctx)
+	if queue, ok := root.ErrOrStderr().(*logqueue.Writer); ok {
+		defer queue.Flush()
+	}
 	if err == nil {
 		return 0
 	}
@@ -77,6 +81,13 @@ func exitStatus(err error) (status int) {
 		return status
 	}
 	return 1
+}
+
+// serverLog returns the standard error of a command that serves, and must go on whatever becomes of its reader.
+func serverLog(command *cobra.Command) io.Writer {
+	queue := logqueue.New(command.ErrOrStderr())
+	command.Root().SetErr(queue)
+	return queue
 }
 
 func newRootCommand() *cobra.Command {

@@ -27,7 +27,7 @@ first, and one that has lost its disk catches up from its peers.`,
 		Example: "  rootfence serve --config /etc/rootfence/sink-0/node.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
+			slog.SetDefault(slog.New(slog.NewTextHandler(serverLog(command), &slog.HandlerOptions{Level: level})))
 			c, err := config.Load(configPath)
 			if err != nil {
 				return err
