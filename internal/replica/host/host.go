@@ -22,6 +22,9 @@ import (
 const (
 	handOverLimit = time.Second
 	handOverPoll  = 5 * time.Millisecond
+	// Close waits this long for the disk, or for one that has failed. The directory stays locked while it is in use.
+	closeLimit       = 30 * time.Second
+	failedCloseLimit = 3 * time.Second
 )
 
 // Config describes a node.
@@ -83,11 +86,13 @@ func Start(config Config) (*Host, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Store.Log = cmp.Or(config.Store.Log, config.Log)
 	injectIntoNode := injectFaults(&config)
+	h := &Host{shell: newShell(config.Network)}
+	config.Store.Failed = h.shell.Fail
 	data, err := openDataDir(config.DataDir, config.Map, config.Store, setStoresAside(config.Log))
-	if err != nil {
+	if h.data = data; err != nil {
+		h.shell.stop()
 		return nil, err
 	}
-	h := &Host{shell: newShell(config.Network), data: data}
 	node := replica.Config{
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
 		Synced: data.lastBatch.set,
@@ -115,8 +120,21 @@ func (h *Host) shutDown() error {
 	for deadline := time.Now().Add(handOverLimit); h.handingOver() && time.Now().Before(deadline); {
 		time.Sleep(handOverPoll)
 	}
-	h.shell.stop()
-	return errors.Join(h.Node.Close(), h.data.close())
+	limit := closeLimit
+	if h.shell.stopped.Err() != nil {
+		limit = failedCloseLimit
+	}
+	closed := make(chan error, 1)
+	go func() {
+		h.shell.stop()
+		closed <- errors.Join(h.Node.Close(), h.data.close())
+	}()
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(limit):
+		return fmt.Errorf("the disk has not finished its writes in %s; to the node's data, this is a crash", limit)
+	}
 }
 
 // handingOver reports that the node still leads a group that another member could lead.

@@ -6,16 +6,15 @@ import (
 	"sync"
 )
 
-const (
-	// Pebble flushes a batch of minLentBytes from its own buffer, and keeps the buffer of a smaller one for itself.
-	minLentBytes = memTableBytes
-	// maxKeptBytes bounds a volume's spare buffers together.
-	maxKeptBytes = 96 << 20
-)
+// Pebble flushes a batch of minLentBytes from its own buffer, and keeps the buffer of a smaller one for itself.
+const minLentBytes = memTableBytes
 
 // batchBuffers has the memory of a volume's batches between commits. Pebble keeps pointing to a store's last batch
 // until the next, so a new buffer for each would keep a whole checkpoint of every store in memory for good.
 type batchBuffers struct {
+	// limit bounds the spare buffers together.
+	limit int
+
 	mu sync.Mutex
 	// spare ascends by capacity.
 	spare [][]byte
@@ -58,7 +57,7 @@ func (b *batchBuffers) give(buffer []byte) {
 	defer b.mu.Unlock()
 	at, _ := slices.BinarySearchFunc(b.spare, cap(buffer), byCapacity)
 	b.spare, b.bytes = slices.Insert(b.spare, at, buffer), b.bytes+cap(buffer)
-	for b.bytes > maxKeptBytes {
+	for b.bytes > b.limit {
 		b.remove(0)
 	}
 }
@@ -84,7 +83,7 @@ func (o *openIterators) add(n int) {
 
 // noteFlushed takes a batch's bytes.
 func (o *openIterators) noteFlushed(batch []byte) {
-	if len(batch) >= minLentBytes && cap(batch) <= maxKeptBytes {
+	if len(batch) >= minLentBytes && cap(batch) <= o.buffers.limit {
 		o.mu.Lock()
 		o.flushed = batch
 		o.mu.Unlock()

@@ -77,7 +77,7 @@ func TestAScanNeverSeesAnotherStoresBatch(t *testing.T) {
 }
 
 func TestSpareBuffersAreFewAndBounded(t *testing.T) {
-	var b batchBuffers
+	b := batchBuffers{limit: DefaultSpareBytes}
 	for bytes := minLentBytes; bytes < 8<<20; bytes *= 2 {
 		b.give(b.take(bytes))
 	}
@@ -85,9 +85,19 @@ func TestSpareBuffersAreFewAndBounded(t *testing.T) {
 		t.Errorf("growing batches, one at a time, left %d buffers", len(b.spare))
 	}
 	for range 3 {
-		b.give(make([]byte, 0, maxKeptBytes/2))
+		b.give(make([]byte, 0, DefaultSpareBytes/2))
 	}
-	if len(b.spare) != 2 || b.bytes != maxKeptBytes {
+	if len(b.spare) != 2 || b.bytes != DefaultSpareBytes {
 		t.Errorf("%d buffers of %d bytes are kept", len(b.spare), b.bytes)
+	}
+}
+
+func TestAVolumeKeepsNoMoreSpareBuffersThanItMay(t *testing.T) {
+	volume := must.Get(OpenVolume(t.TempDir(), Options{SpareBytes: minLentBytes}))
+	db := must.Get(volume.Open("a"))
+	defer db.Close()
+	must.Do(t, db.Commit(fillWith(1)))
+	if kept := volume.(*diskVolume).buffers.bytes; kept > minLentBytes {
+		t.Errorf("%d bytes are kept", kept)
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,10 @@ type pebbleDB struct {
 	filters      *keyFilters
 	pace         *pace
 	reclaimer    *reclaimer
+	// stuck is set once a commit has been left behind in Pebble, which then cannot be closed.
+	stuck atomic.Bool
+	// unwatch ends the reports to Options.Failed.
+	unwatch func() bool
 }
 
 func openPebble(v *diskVolume, name string, create bool) (DB, error) {
@@ -56,6 +61,12 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		filters:      newKeyFilters(db),
 		pace:         pace,
 		reclaimer:    newReclaimer(db),
+		unwatch: context.AfterFunc(h.stopped, func() {
+			// Damage is for the next read or commit to report, since the replica can repair that.
+			if v.failed != nil && h.corrupt.Load() == nil && !isDamage(context.Cause(h.stopped)) {
+				v.failed(fmt.Errorf("writing %s: %w", v.path(name), context.Cause(h.stopped)))
+			}
+		}),
 	}, nil
 }
 
@@ -85,9 +96,13 @@ func openUnlessWritesFail(dir string, options *pebble.Options, h *health) (*pebb
 }
 
 func (p *pebbleDB) Close() error {
+	p.unwatch()
 	p.pace.lifted.Store(true)
-	p.reclaimer.close()
 	p.stopPrefetch()
+	if p.stuck.Load() {
+		return p.health.writeError()
+	}
+	p.reclaimer.close()
 	p.filters.close()
 	return p.db.Close()
 }
@@ -175,14 +190,44 @@ func (p *pebbleDB) Commit(fill func(Writer)) error {
 	w := batchWriter{filters: p.filters}
 	fill(&w)
 	batch := p.db.NewBatch()
-	defer batch.Close()
 	err := w.moveTo(batch, p.open.buffers)
 	metrics := p.db.Metrics()
 	p.pace.noteCommit(time.Now(), batch.Len(), int(metrics.Levels[0].Sublevels))
 	p.reclaimer.consider(metrics, batch.Len())
 	if err := errors.Join(err, p.health.writeError()); err != nil || batch.Empty() {
+		_ = batch.Close() // It was never committed.
 		return err
 	}
+	// Pebble retries a failed flush for ever, and a sync that has failed once proves nothing later.
+	// A large batch waits for its flush inside Pebble, so it needs a goroutine that can be left there.
+	written := make(chan error, 1)
+	go func() { written <- p.write(batch) }()
+	select {
+	case err = <-written:
+	case <-p.health.stopped.Done():
+		err = p.awaitFailed(written)
+	}
+	return cmp.Or(p.health.writeError(), err)
+}
+
+func (p *pebbleDB) awaitFailed(written <-chan error) error {
+	if p.health.corrupt.Load() != nil {
+		return <-written // Its flush can end, and nothing may still be writing a store that is moved aside.
+	}
+	select {
+	case err := <-written:
+		return err
+	case <-time.After(stuckAfter):
+		p.stuck.Store(true)
+		return nil
+	}
+}
+
+// stuckAfter is how long after a failure a commit may still leave Pebble by itself, so that the store can be closed.
+const stuckAfter = time.Second
+
+func (p *pebbleDB) write(batch *pebble.Batch) error {
+	defer batch.Close()
 	buffer := batch.Repr()
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return fmt.Errorf("store: commit: %w", err)
@@ -191,13 +236,12 @@ func (p *pebbleDB) Commit(fill func(Writer)) error {
 	if err != nil {
 		return fmt.Errorf("store: flush: %w", err)
 	}
-	// Pebble retries a failed flush for ever, and a sync that has failed once proves nothing later.
 	select {
 	case <-flushed:
 		p.open.noteFlushed(buffer)
 	case <-p.health.stopped.Done():
 	}
-	return p.health.writeError()
+	return nil
 }
 
 func (p *pebbleDB) Snapshot() Snapshot { return pebbleReader{p.db.NewSnapshot(), p.health, p.open} }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -95,6 +96,38 @@ func TestFailedWriteFailsTheCommit(t *testing.T) {
 			_ = db.Close()
 			expect(t, onDisk(t, disk, "/stores"), "s", version(1))
 		})
+	}
+}
+
+// Pebble keeps a batch of this size waiting for its flush, which fails again and again.
+func TestAFailedWriteFailsALargeCommitAndIsReported(t *testing.T) {
+	var broken atomic.Bool
+	t.Cleanup(func() { broken.Store(false) })
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	reported, returned := make(chan error, 1), make(chan error, 1)
+	db := opened(t, must.Get(store.OpenVolume("/stores", store.Options{
+		FS: disk, Log: slog.New(slog.DiscardHandler), Failed: func(err error) { reported <- err },
+	})), "s")
+	broken.Store(true)
+	go func() {
+		err := put(db, map[string]string{"a": strings.Repeat("x", 2<<20)})
+		_ = db.Close()
+		returned <- err
+	}()
+	for _, outcome := range []chan error{returned, reported} {
+		select {
+		case err := <-outcome:
+			if !errors.Is(err, syscall.ENOSPC) {
+				t.Errorf("the failure is %v", err)
+			}
+		case <-time.After(time.Minute):
+			t.Fatal("the commit hangs, or its failure is not reported")
+		}
 	}
 }
 

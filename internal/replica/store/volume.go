@@ -20,14 +20,21 @@ type Options struct {
 	FS vfs.FS
 	// CacheBytes sizes the one block cache that all the stores share.
 	CacheBytes int64
+	// SpareBytes bounds the buffers that are kept between commits.
+	SpareBytes int
+	// Failed, if set, is told of a write that has failed for good, also if no Commit is there to return the error.
+	Failed func(error)
 	// OpenTables bounds the files that all the stores keep open for reading. It defaults to 1,000.
 	OpenTables int
 	// Log defaults to slog's default logger.
 	Log *slog.Logger
 }
 
-// DefaultCacheBytes is the default of Options.CacheBytes.
-const DefaultCacheBytes = 64 << 20
+// The defaults of Options.CacheBytes and Options.SpareBytes.
+const (
+	DefaultCacheBytes = 64 << 20
+	DefaultSpareBytes = 96 << 20
+)
 
 const (
 	defaultOpenTables = 1000
@@ -44,12 +51,14 @@ type diskVolume struct {
 	files   *pebble.FileCache
 	log     *slog.Logger
 	buffers batchBuffers
+	failed  func(error)
 }
 
 // OpenVolume opens the stores under dir, and creates dir if it is missing. The
 // volume holds no files of its own, so only its stores need closing.
 func OpenVolume(dir string, options Options) (Volume, error) {
 	v := &diskVolume{dir: dir, fs: cmp.Or(options.FS, vfs.Default), log: cmp.Or(options.Log, slog.Default())}
+	v.buffers.limit, v.failed = cmp.Or(options.SpareBytes, DefaultSpareBytes), options.Failed
 	if err := v.prepare(); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, err)
 	}
