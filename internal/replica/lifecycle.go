@@ -27,6 +27,7 @@ func (r *replica) replaceStores(change func() error, done func()) {
 			if err := errors.Join(unclosed, r.stores.close()); err != nil {
 				r.logger.Warn("a store did not close cleanly", "error", err)
 			}
+			defer r.node.intake.leave(r.id)
 			return change()
 		}, done)
 	}

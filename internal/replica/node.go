@@ -25,6 +25,7 @@ type Node struct {
 	writer *writer
 	calls  *calls
 	seen   seenRequests
+	intake intake
 
 	// changing orders the changes of clusterMap and replicas.
 	changing   sync.Mutex

@@ -188,7 +188,7 @@ func (r *replica) write(rec *record, local []*raftpb.Message, remote []outgoing)
 		priority = Quiet
 	}
 	r.writes++
-	r.node.writer.submit(write{rec, r.node.shell.Now(), func() {
+	r.node.writer.submit(write{record: rec, queued: r.node.shell.Now(), durable: func() {
 		for _, o := range remote {
 			o.send(r.node)
 		}

@@ -9,10 +9,20 @@ import (
 
 // A snapshot is the keys of the leader's store, in chunks. The receiver asks for the next chunk as it begins
 // to write one. Raft never sees the snapshot there: the replica swaps the stores and starts raft again.
+//
+// The first chunk is empty, and only an offer. A node that has no room for a snapshot just now refuses it cheaply.
 
 const (
-	chunkResend     = time.Second
-	transferTimeout = 10 * time.Second
+	// A chunk is sent again after firstResend, and then after twice as long each time, since it may only be on its way.
+	firstResend, lastResend = time.Second, 4 * time.Second
+	transferTimeout         = 10 * time.Second
+	// offerPause follows a refusal.
+	offerPause = 100 * time.Millisecond
+	// A chunk should take about chunkTime, so that none is sent twice on a slow link. Sizes begin at firstChunkBytes.
+	chunkTime                        = firstResend / 3
+	leastChunkBytes, firstChunkBytes = 64 << 10, 256 << 10
+	// chunksPart divides the memory's limit for the largest chunk.
+	chunksPart = 16
 )
 
 type chunk struct {

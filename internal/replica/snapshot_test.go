@@ -63,3 +63,58 @@ func TestASnapshotCarriesValuesLargerThanAFrame(t *testing.T) {
 		w.heal(A, B, C)
 	}
 }
+
+func TestASnapshotCrossesASlowLinkAboutOnce(t *testing.T) {
+	const storeBytes, bytesPerSecond = 4 << 20, 250 << 10
+	w := newWorld(t, 1, 3, A, B, C)
+	w.chunkBytes = replica.DefaultTuning().ChunkBytes
+	for _, id := range w.everyone() {
+		w.restore(id, w.node(id).disks, w.everyone()...)
+		w.resumes(A)
+	}
+	for range 16 {
+		w.submitPadded(A, storeBytes/16)
+		w.run(time.Second, A, B, C)
+	}
+	w.run(10*time.Second, A, B, C)
+
+	var queue []packet
+	w.carry = func(p packet) []packet {
+		if p.lane != replica.LaneSnapshots || p.to != C {
+			return []packet{p}
+		}
+		queue = append(queue, p)
+		return nil
+	}
+	w.restore(C, w.node(C).emptied(), A, B)
+	credit, carried := 0, 0
+	w.await("the snapshot", func() bool {
+		if credit += bytesPerSecond / int(time.Second/pace); len(queue) == 0 {
+			credit = 0
+		} else if p := queue[0]; credit >= len(p.frame) {
+			queue, credit, carried = queue[1:], 0, carried+len(p.frame)
+			w.node(C).Receive(p.from, p.frame)
+		}
+		return w.ready(C)
+	})
+	if carried < storeBytes || carried > storeBytes*5/4 {
+		t.Errorf("the link carried %d bytes for a store of %d", carried, storeBytes)
+	}
+}
+
+func TestASnapshotWaitsForRoom(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.mustWrite(1, A, A, B, C)
+	w.mustWrite(200, A, A, B)
+	disk := w.node(C).log
+	disk.Space = 1000
+	w.run(5*time.Second, A, B, C)
+	if s := w.node(C).status(); !s.LacksRoom || s.Checkpoint > 100 || !slices.Equal(w.stores(C), []string{mainStore}) {
+		t.Fatalf("on a full disk C is %+v, with the stores %v", s, w.stores(C))
+	}
+	disk.Space = 1 << 30
+	w.heal(A, B, C)
+	if w.node(C).status().LacksRoom {
+		t.Error("C still says that it lacks room")
+	}
+}

@@ -12,13 +12,17 @@ type snapshotReceiver struct {
 	current *incomingSnapshot
 	// storing is set while a job has the incoming store.
 	storing bool
+	// shortage is set while the last snapshot has not fitted on the disk.
+	shortage *shortage
 }
 
 type incomingSnapshot struct {
 	from           topology.NodeID
 	transfer, next uint64
+	of             position
 	queued         *chunk
 	heard          Instant
+	bytes          int64
 	// partial is the beginning of a pair. It belongs to the job that has the incoming store.
 	partial []byte
 }
@@ -44,13 +48,36 @@ func writePairs(w store.Writer, pairs []byte) (rest []byte) {
 	}
 }
 
-// tick gives up a snapshot whose sender has fallen silent.
+// tick gives up a snapshot that is no longer needed, or whose sender has been replaced or has fallen silent.
 func (receiver *snapshotReceiver) tick() {
 	r := receiver.replica
-	if in := receiver.current; in != nil && !receiver.storing && r.now-in.heard > 2*transferTimeout {
-		receiver.current = nil
-		receiver.inBackground(r.stores.discardIncoming, receiver.storeChunk)
+	if in := receiver.current; in != nil && !receiver.storing &&
+		(r.log.has(in.of) || r.leader != 0 && r.leader != in.from || r.now-in.heard > 2*transferTimeout) {
+		receiver.discard()
 	}
+	if s := receiver.shortage; s != nil && r.log.has(s.of) {
+		receiver.shortage = nil
+	}
+}
+
+func (receiver *snapshotReceiver) discard() {
+	r := receiver.replica
+	receiver.current = nil
+	receiver.inBackground(r.stores.discardIncoming, func() {
+		if receiver.current == nil {
+			r.node.intake.leave(r.id)
+		}
+		receiver.storeChunk()
+	})
+}
+
+// takes decides on a snapshot's first chunk. Release 0.4.0 makes no offer, and would send a whole chunk at each retry.
+func (receiver *snapshotReceiver) takes(c *chunk) bool {
+	r := receiver.replica
+	if s := receiver.shortage; s != nil && r.now < s.retryAt && r.node.writer.free.Load() < s.needs {
+		return false
+	}
+	return r.node.intake.enter(r.id, r.committed.index > 0) || len(c.pairs) > 0
 }
 
 func (receiver *snapshotReceiver) ack(to topology.NodeID, a chunkAck) {
@@ -70,11 +97,12 @@ func (receiver *snapshotReceiver) onChunk(from topology.NodeID, e envelope, c *c
 		return
 	}
 	if receiver.current == nil || receiver.current.transfer != c.transfer {
-		if c.sequence != 0 || from != r.leader {
+		if c.sequence != 0 || from != r.leader || !receiver.takes(c) {
 			receiver.ack(from, chunkAck{transfer: c.transfer, verdict: verdictRefused})
 			return
 		}
-		receiver.current = &incomingSnapshot{from: from, transfer: c.transfer}
+		receiver.shortage = nil
+		receiver.current = &incomingSnapshot{from: from, transfer: c.transfer, of: c.of}
 	}
 	in := receiver.current
 	in.heard = r.now
@@ -102,11 +130,23 @@ func (receiver *snapshotReceiver) storeChunk() {
 		return
 	}
 	c := in.queued
-	in.queued, in.next = nil, in.next+1
+	in.queued, in.next, in.bytes = nil, in.next+1, in.bytes+int64(len(c.pairs))
 	receiver.ack(in.from, chunkAck{in.transfer, in.next, verdictMore})
 	fill := func(w store.Writer) { in.write(w, c.pairs) }
-	receiver.inBackground(func() error { return r.stores.receive(c.sequence == 0, fill) }, func() {
+	fits := false
+	receiver.inBackground(func() error {
+		free, err := r.node.config.Disk.Free()
+		if fits = free >= r.node.snapshotFloor(); err != nil || !fits {
+			return err
+		}
+		return r.stores.receive(c.sequence == 0, fill)
+	}, func() {
 		switch {
+		case !fits:
+			r.logger.Error("this replica "+LacksRoomAdvice, "bytes_so_far", in.bytes)
+			receiver.shortage = &shortage{in.of, in.bytes + 2*r.node.snapshotFloor(), r.node.shell.Now() + roomRetry}
+			receiver.ack(in.from, chunkAck{transfer: in.transfer, verdict: verdictRefused})
+			receiver.discard()
 		case !c.final || receiver.current != in:
 			receiver.storeChunk()
 		case len(in.partial) > 0:

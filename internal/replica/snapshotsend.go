@@ -28,6 +28,20 @@ type outgoingSnapshot struct {
 	cursor         snapshotCursor
 	reading, ended bool
 	sent, answered Instant
+	// size is that of the next chunk. timed says that the last one has gone into it.
+	size  int
+	timed bool
+	// resendAt is when the chunk is sent again. A transfer that was refused ends then.
+	resendAt Instant
+	refused  bool
+}
+
+// noteAnswer fits the next chunk to the time that this one took.
+func (s *outgoingSnapshot) noteAnswer(now Instant) {
+	if s.answered = now; !s.timed && len(s.chunk.pairs) > 0 {
+		factor := min(float64(chunkTime)/float64(max(now-s.sent, 1)), 4)
+		s.size, s.timed = max(int(factor*float64(len(s.chunk.pairs))), leastChunkBytes), true
+	}
 }
 
 // snapshotCursor cuts a store into chunks.
@@ -73,9 +87,10 @@ func (sender *snapshotSender) begin(to topology.NodeID) {
 	for _, s := range sender.transfers {
 		s.ended = s.ended || s.to == to
 	}
-	r.logger.Info("sending a snapshot", "to", to, "index", r.saved.index)
 	r.peer(to).snapshot = r.saved.index
-	s := &outgoingSnapshot{to: to, run: r.peer(to).run, view: r.stores.main.Snapshot(), answered: r.now}
+	s := &outgoingSnapshot{
+		to: to, run: r.peer(to).run, view: r.stores.main.Snapshot(), answered: r.now, size: firstChunkBytes,
+	}
 	sender.transfers = append(sender.transfers, s)
 	sender.readChunk(s, &chunk{transfer: r.node.nonce()})
 }
@@ -83,21 +98,26 @@ func (sender *snapshotSender) begin(to topology.NodeID) {
 func (sender *snapshotSender) readChunk(s *outgoingSnapshot, c *chunk) {
 	r := sender.replica
 	s.reading = true
-	size := r.node.config.Tuning.ChunkBytes
+	if c.sequence == 1 {
+		r.logger.Info("sending a snapshot", "to", s.to, "index", s.chunk.of.index)
+	}
+	size := min(s.size, r.node.within(r.node.config.Tuning.ChunkBytes, chunksPart))
 	r.background(func() error {
 		saved, err := readCheckpoint(s.view)
-		c.of = saved.position
-		c.pairs, c.final = s.cursor.next(s.view, size)
+		if c.of = saved.position; c.sequence > 0 {
+			c.pairs, c.final = s.cursor.next(s.view, size)
+		}
 		return err
 	}, func() {
-		s.reading, s.chunk = false, c
+		s.reading, s.chunk, s.sent, s.timed = false, c, r.node.shell.Now(), false
 		sender.sendChunk(s)
 	})
 }
 
 func (sender *snapshotSender) sendChunk(s *outgoingSnapshot) {
 	r := sender.replica
-	s.sent = r.now
+	now := r.node.shell.Now()
+	s.resendAt = now + min(firstResend+now-s.sent, lastResend)
 	if frame := r.beginFrame(frameChunk, s.to, len(s.chunk.pairs)); frame != nil && !s.ended {
 		r.node.send(s.to, LaneSnapshots, s.chunk.appendTo(frame))
 	}
@@ -112,12 +132,13 @@ func (sender *snapshotSender) onAck(from topology.NodeID, e envelope, a chunkAck
 		return
 	}
 	s := sender.transfers[at]
-	s.answered = r.now
+	s.noteAnswer(r.node.shell.Now())
 	switch {
 	case a.verdict == verdictInstalled:
 		sender.end(s, raft.SnapshotFinish)
+	case s.refused:
 	case a.verdict == verdictRefused:
-		sender.end(s, raft.SnapshotFailure)
+		s.refused, s.resendAt = true, s.answered+offerPause
 	case a.next == s.chunk.sequence+1 && !s.chunk.final && !s.reading:
 		sender.readChunk(s, &chunk{transfer: a.transfer, sequence: a.next})
 	}
@@ -141,9 +162,9 @@ func (sender *snapshotSender) tick() {
 		case s.ended || s.reading:
 		case r.raft.progressOf(s.to).State != tracker.StateSnapshot:
 			s.ended = true
-		case r.peer(s.to).run != s.run || r.now-s.answered > transferTimeout:
+		case r.peer(s.to).run != s.run || r.now-s.answered > transferTimeout || s.refused && r.now > s.resendAt:
 			sender.end(s, raft.SnapshotFailure)
-		case r.now-s.sent > chunkResend:
+		case r.now > s.resendAt:
 			sender.sendChunk(s)
 		}
 	}

@@ -37,6 +37,8 @@ type Status struct {
 	// Incomplete reports that it is empty, or knows that it has lost committed entries.
 	Incomplete bool
 	LowOnDisk  bool
+	// LacksRoom reports that it needs a snapshot, and that the last one did not fit on the disk.
+	LacksRoom bool
 	// Suspect is Leader.Suspect.
 	Suspect bool
 	// WaitingFor has the members whose answers the restart rule still needs.
@@ -73,6 +75,7 @@ func (r *replica) publish() {
 		// An entry of this term shows that the commit index is the leader's, not one left from before.
 		current := r.applied.term == r.term && r.applied.index+maxApplyLag >= r.commit
 		s.Ready = s.Leader != 0 && current && !r.restart.underFloor(r.log.last())
+		s.LacksRoom = r.receiver.shortage != nil
 	}
 	if r.leadership != nil {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

@@ -49,6 +49,8 @@ type world struct {
 	// These, if set, make checkpoints rarer in those nodes.
 	checkpointAge   time.Duration
 	checkpointBytes int
+	// chunkBytes, if set, makes their snapshots' chunks larger.
+	chunkBytes int
 
 	applied  map[uint64]string
 	outcomes map[string]error
@@ -254,7 +256,8 @@ func (w *world) start(id nodeID) {
 		Tuning: replica.Tuning{
 			SegmentBytes: 1024, CheckpointBytes: cmp.Or(w.checkpointBytes, 4096),
 			CheckpointAge: cmp.Or(w.checkpointAge, 3*time.Second),
-			TailBytes:     512, CatchUpBytes: max(4096, w.catchUpBytes), ChunkBytes: 256, ReserveBytes: 1 << 20,
+			TailBytes:     512, CatchUpBytes: max(4096, w.catchUpBytes), ChunkBytes: cmp.Or(w.chunkBytes, 256),
+			ReserveBytes: 1 << 20,
 		},
 	})
 	if err != nil {

@@ -33,6 +33,7 @@ type writer struct {
 
 	nextSpaceCheck Instant
 	lowOnDisk      atomic.Bool
+	free           atomic.Int64
 	// These are Instants and a Duration, for any actor to read.
 	waitingSince, worstDelay, worstUntil atomic.Int64
 }
@@ -40,6 +41,8 @@ type writer struct {
 // write is a record, or nil to wait for the earlier ones.
 type write struct {
 	record *record
+	// trial has a batch written even if there is no record.
+	trial  bool
 	queued Instant
 	// durable runs on the writer's actor.
 	durable func()
@@ -105,6 +108,11 @@ func (w *writer) note(rec *record, segment wal.Segment) {
 func (w *writer) submit(job write) {
 	w.waitingSince.CompareAndSwap(0, int64(job.queued))
 	w.mailbox.Post(Internal, func() { w.queue = append(w.queue, job) })
+}
+
+// TryDisk appends to the log, and calls synced, which must not block, once that is durable.
+func (n *Node) TryDisk(synced func()) {
+	n.writer.submit(write{trial: true, queued: n.shell.Now(), durable: synced})
 }
 
 // release says, from any actor, that a group's store holds its entries up to an index.
@@ -173,7 +181,7 @@ func (w *writer) flush() error {
 	}
 	since := w.queue[0].queued
 	w.waitingSince.Store(int64(since))
-	if slices.ContainsFunc(w.queue, func(job write) bool { return job.record != nil }) {
+	if slices.ContainsFunc(w.queue, func(job write) bool { return job.record != nil || job.trial }) {
 		if err := w.append(); err != nil {
 			return err
 		}
@@ -235,6 +243,7 @@ func (w *writer) tidy() error {
 	if err != nil {
 		return err
 	}
+	w.free.Store(free)
 	low := free < w.node.ReserveBytes()
 	wasLow := w.lowOnDisk.Swap(low)
 	if low != wasLow {
