@@ -1015,6 +1015,11 @@ type NodeStatus struct {
 	SecretsRevision uint64 `protobuf:"varint,8,opt,name=secrets_revision,json=secretsRevision,proto3" json:"secrets_revision,omitempty"`
 	// Its groups refuse new work, to keep room for fences and certificates.
 	LowOnDisk bool `protobuf:"varint,9,opt,name=low_on_disk,json=lowOnDisk,proto3" json:"low_on_disk,omitempty"`
+	// It has been told to stop, and lets its calls end.
+	Stopping bool `protobuf:"varint,40,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// In Health: its disk did not finish a write when it was tried, and these nodes of its groups did not answer it.
+	DiskStalled bool     `protobuf:"varint,41,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	Unreachable []string `protobuf:"bytes,42,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// The newest cluster version that its program knows.
 	HighestVersion uint32 `protobuf:"varint,20,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
 	// What else it knows to need attention, in words.
@@ -1139,6 +1144,27 @@ func (x *NodeStatus) GetLowOnDisk() bool {
 		return x.LowOnDisk
 	}
 	return false
+}
+
+func (x *NodeStatus) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *NodeStatus) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetHighestVersion() uint32 {
@@ -3208,7 +3234,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xa3\x06\n" +
+	"\x14GetNodeStatusRequest\"\x84\a\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -3222,7 +3248,10 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\tauthority\x18\x06 \x01(\bR\tauthority\x12\x1a\n" +
 	"\bservices\x18\a \x03(\tR\bservices\x12)\n" +
 	"\x10secrets_revision\x18\b \x01(\x04R\x0fsecretsRevision\x12\x1e\n" +
-	"\vlow_on_disk\x18\t \x01(\bR\tlowOnDisk\x12'\n" +
+	"\vlow_on_disk\x18\t \x01(\bR\tlowOnDisk\x12\x1a\n" +
+	"\bstopping\x18( \x01(\bR\bstopping\x12!\n" +
+	"\fdisk_stalled\x18) \x01(\bR\vdiskStalled\x12 \n" +
+	"\vunreachable\x18* \x03(\tR\vunreachable\x12'\n" +
 	"\x0fhighest_version\x18\x14 \x01(\rR\x0ehighestVersion\x12\x1a\n" +
 	"\bproblems\x18\x15 \x03(\tR\bproblems\x12\x1b\n" +
 	"\ttoken_key\x18\x16 \x01(\rR\btokenKey\x12\x16\n" +

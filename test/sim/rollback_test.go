@@ -102,6 +102,9 @@ func controlIsRolledBack(w *world) {
 	w.sleep(3 * time.Second)
 	w.storeIsDown(true)
 	w.onOldDisks(nodes(5), old, func() {
+		if !insist(w, topology.Control, &pb.WatchControl{}).Suspect {
+			history.Violate(history.P1, "old disks give a full lease on a revoked key")
+		}
 		for range 5 {
 			if _, err := call(w, topology.Control, createKey("leaked", "another")); err == nil {
 				history.Violate(history.P1, "a revoked key has made another")

@@ -27,6 +27,18 @@ func needsCurrentKeys(request proto.Message) bool {
 	return ok && change.GetRevokeKey() == nil
 }
 
+// markingSuspicion tells a node that renews its lease not to let keys read that cannot cut.
+func (m *pointMaker) markingSuspicion(request proto.Message, reply replica.Reply) replica.Reply {
+	_, watches := request.(*pb.WatchControl)
+	return func(message proto.Message, err error) {
+		if state, ok := message.(*pb.ControlState); ok && err == nil && watches && m.leader.Suspect() {
+			state = proto.CloneOf(state)
+			state.Suspect, message = true, state
+		}
+		reply(message, err)
+	}
+}
+
 func (m *pointMaker) holdChange(request proto.Message, reply replica.Reply) {
 	if m.leader.Now() >= m.holdUntil || len(m.held) >= maxAskers {
 		reply(nil, errControlSuspect)

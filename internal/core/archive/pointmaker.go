@@ -84,6 +84,8 @@ func (m *pointMaker) Request(request proto.Message, reply replica.Reply) {
 	switch _, asks := request.(*pb.GetGauges); {
 	case m.leader.Suspect() && needsCurrentKeys(request):
 		m.holdChange(request, reply)
+	case m.leader.Suspect() && m.leader.Version() >= topology.FifthVersion && !asks:
+		m.Role.Request(request, m.markingSuspicion(request, reply))
 	case !asks:
 		m.Role.Request(request, reply)
 	case m.config != nil && !m.looked && len(m.waiting) < maxAskers:

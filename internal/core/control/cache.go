@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,6 +88,8 @@ func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
 type lease struct {
 	// asked is when the last answered poll was sent.
 	asked time.Time
+	// suspect says that the group had yet to rule out that its disks were rolled back.
+	suspect bool
 	// failures counts the polls since.
 	failures int
 	// replaced is closed when there is a later lease.
@@ -172,7 +175,17 @@ func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err e
 		return "", reason.StaleView.Errorf("this node has not heard from the control group lately, " +
 			"so it cannot tell whether the API key was revoked; try again, or try another node")
 	}
-	return c.AuthorizeLastKnown(key, anyOf...)
+	suspect := c.lease.Load().suspect
+	if actor, err = c.AuthorizeLastKnown(key, anyOf...); err != nil || !suspect {
+		return actor, err
+	}
+	// Old disks may have brought a revoked key back. Cuts and renewals must go on, and an audit can wait.
+	acting := slices.DeleteFunc(slices.Clone(anyOf), func(role access.Role) bool { return role == access.Auditor })
+	if _, err := c.AuthorizeLastKnown(key, acting...); err != nil {
+		return "", reason.Unavailable.Errorf("every member of the control group has restarted, so it cannot tell " +
+			"whether the API key was revoked until the archive has shown that its disks are current; try again")
+	}
+	return actor, nil
 }
 
 // RevokesOnly implements access.Authorizer.

@@ -34,6 +34,8 @@ type soloGroup struct {
 	// delay is added to each answer, and cutOff loses each request.
 	delay  time.Duration
 	cutOff bool
+	// suspect marks each state that is an answer.
+	suspect bool
 }
 
 func newSoloGroup(t *testing.T, state store.Reader) *soloGroup {
@@ -74,7 +76,13 @@ func (g *soloGroup) Call(_ topology.GroupID, request proto.Message, options repl
 			time.AfterFunc(options.Timeout, func() { done(nil, reason.Unavailable) })
 			return
 		}
-		g.role.Request(request, func(m proto.Message, err error) { time.AfterFunc(g.delay, func() { done(m, err) }) })
+		g.role.Request(request, func(m proto.Message, err error) {
+			if state, ok := m.(*pb.ControlState); ok && g.suspect {
+				state = proto.CloneOf(state)
+				state.Suspect, m = true, state
+			}
+			time.AfterFunc(g.delay, func() { done(m, err) })
+		})
 	})
 }
 
@@ -146,6 +154,25 @@ func TestAnOldDiskNeverRevivesAKey(t *testing.T) {
 		g.run(func() { g.cutOff = false })
 		time.Sleep(2 * pollSlack)
 		expect(t, "healed", wiped, operatorKey, reason.Unauthenticated)
+	})
+}
+
+func TestASuspectGroupLetsNoKeyReadThatCannotCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, c := newSoloGroup(t, emptyDB(t)), newCache(t, t.TempDir())
+		auditor, revoker := access.NewKey(), access.NewKey()
+		ask(t, g, createKey("auditor", auditor, "auditor"))
+		ask(t, g, createKey("revoker", revoker, "revoker"))
+		g.run(func() { g.suspect = true })
+		follow(t, c, g)
+		expect(t, "an auditor", c, auditor, reason.Unavailable)
+		expect(t, "an operator", c, operatorKey, nil)
+		if _, err := c.Authorize(revoker, access.Auditor, access.Revoker); err != nil || c.State().Suspect {
+			t.Fatalf("a revoker got %v, and the state is %v", err, c.State())
+		}
+		g.run(func() { g.suspect = false })
+		time.Sleep(2 * suspectWait)
+		expect(t, "once it is cleared", c, auditor, nil)
 	})
 }
 

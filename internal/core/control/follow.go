@@ -18,6 +18,8 @@ import (
 const (
 	// pollWait is how long the leader holds a poll that has no news.
 	pollWait = 2 * time.Second
+	// suspectWait is pollWait while the control group is suspect, since the end of that is no news.
+	suspectWait = 100 * time.Millisecond
 	// pollSlack is how much longer a node waits for the answer.
 	pollSlack = time.Second
 	saveRetry = time.Second
@@ -35,11 +37,13 @@ func (c *Cache) Follow(ctx context.Context, caller replica.Caller, onMap func(*t
 		// A poll is held only on a fresh lease, so that a late one is renewed at once.
 		var wait time.Duration
 		if old.failures == 0 && old.holds(next.asked.Add(KeyLease-pollWait-pollSlack)) {
-			wait = pollWait
+			if wait = pollWait; old.suspect {
+				wait = suspectWait
+			}
 		}
-		err := c.poll(ctx, caller, wait)
-		if err != nil {
-			next.asked, next.failures = old.asked, old.failures+1
+		var err error
+		if next.suspect, err = c.poll(ctx, caller, wait); err != nil {
+			next.asked, next.suspect, next.failures = old.asked, old.suspect, old.failures+1
 		}
 		c.lease.Store(next)
 		close(old.replaced)
@@ -50,22 +54,26 @@ func (c *Cache) Follow(ctx context.Context, caller replica.Caller, onMap func(*t
 	}
 }
 
-func (c *Cache) poll(ctx context.Context, caller replica.Caller, wait time.Duration) error {
+func (c *Cache) poll(ctx context.Context, caller replica.Caller, wait time.Duration) (suspect bool, err error) {
 	watch := &pb.WatchControl{Version: c.State().Version, WaitMs: uint32(wait.Milliseconds())}
 	options := replica.CallOptions{Timeout: wait + pollSlack, Urgent: true}
 	state, err := Ask(ctx, caller, topology.Control, watch, options)
 	if err != nil {
-		return err
+		return false, err
 	}
 	// The leader's answer is at least as new as any state that was ever committed before the poll.
 	c.diverged.Store(state.Version < watch.Version)
 	if state.Version < watch.Version {
-		return fmt.Errorf("this node has version %d of the state, and the cluster %d", watch.Version, state.Version)
+		return false, fmt.Errorf("this node has version %d of the state, and the cluster %d",
+			watch.Version, state.Version)
 	}
 	if state.Version == watch.Version {
-		return nil
+		return state.Suspect, nil
 	}
-	return c.Adopt(state)
+	if suspect = state.Suspect; suspect {
+		state.Suspect = false // Only such an answer is this node's own copy.
+	}
+	return suspect, c.Adopt(state)
 }
 
 // keepSaved saves each new state. It announces a map only once it is saved, or a

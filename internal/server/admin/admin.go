@@ -42,6 +42,7 @@ type Host interface {
 	replica.Caller
 	Status() []replica.Status
 	Vouch(group topology.GroupID) error
+	TryDisk(synced func())
 }
 
 // Config describes the node that a Server runs on.
@@ -74,6 +75,8 @@ type Config struct {
 	DiskDaysLeft func() *float64
 	// Unfenced counts the requests without a token that have passed, by service. It may be nil.
 	Unfenced func() map[string]uint64
+	// Stopping reports that the node has been told to stop.
+	Stopping func() bool
 	Log      *slog.Logger
 }
 
@@ -84,7 +87,8 @@ type Server struct {
 
 	questions chan question
 	// surveys maps the nonce of each running survey to its channel of answers.
-	surveys sync.Map
+	surveys  sync.Map
+	examiner examiner
 }
 
 // New returns a server. It needs Run and Receive to be called too.

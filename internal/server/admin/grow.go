@@ -40,6 +40,9 @@ func (c *cluster) checkGrowth(m *topology.Map, service string, added int) error 
 			case n == nil:
 				return reason.Unavailable.Errorf("node %s does not answer, and a new partition needs all of its nodes "+
 					"to start; bring it back, or name other nodes with --node", name)
+			case c.unfitForMore(name) != "":
+				return reason.Unavailable.Errorf("node %s %s, and a new partition needs all of its nodes to start; "+
+					"mend that, or name other nodes with --node", name, c.unfitForMore(name))
 			case !slices.Contains(n.Services, service):
 				return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; "+
 					"`rootfence node add --like` makes a node that has them", name, service)

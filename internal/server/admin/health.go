@@ -101,14 +101,6 @@ type cluster struct {
 	groups []*apiv1.GroupHealth
 }
 
-func (s *Server) inspect(ctx context.Context, m *topology.Map) *cluster {
-	var statuses []*apiv1.NodeStatus
-	for _, answer := range s.survey(ctx, nil) {
-		statuses = append(statuses, answer.Status)
-	}
-	return assemble(m, statuses)
-}
-
 // assemble moves the replicas from their nodes to their groups.
 func assemble(m *topology.Map, statuses []*apiv1.NodeStatus) *cluster {
 	c := &cluster{nodes: map[string]*apiv1.NodeStatus{}}
@@ -157,8 +149,8 @@ func replicaOn(g *apiv1.GroupHealth, node string) *apiv1.ReplicaStatus {
 
 func (c *cluster) nodeProblems(name string) []string {
 	switch status := c.nodes[name]; {
-	case status == nil:
-		return []string{fmt.Sprintf("node %s does not answer", name)}
+	case c.unfit(name) != "":
+		return []string{fmt.Sprintf("node %s %s", name, c.unfit(name))}
 	case status.LowOnDisk:
 		return []string{fmt.Sprintf("node %s is low on disk, so its groups refuse new effects and spawns", name)}
 	case !status.KeysCurrent:
@@ -171,7 +163,7 @@ func (c *cluster) nodeProblems(name string) []string {
 func (c *cluster) groupProblems(g *apiv1.GroupHealth) []string {
 	problems := unsettled(g)
 	for _, member := range g.Members {
-		if c.nodes[member] != nil {
+		if c.unfit(member) == "" {
 			problems = append(problems, c.memberProblems(g, member)...)
 		}
 	}
@@ -193,8 +185,10 @@ func unsettled(g *apiv1.GroupHealth) []string {
 func (c *cluster) memberProblems(g *apiv1.GroupHealth, member string) []string {
 	var problem string
 	switch r := replicaOn(g, member); {
-	case c.nodes[member] == nil:
-		problem = "does not answer"
+	case c.unfit(member) != "":
+		problem = c.unfit(member)
+	case c.brokenLinks(member, g.Members) != "":
+		problem = c.brokenLinks(member, g.Members)
 	case r == nil:
 		problem = "has not started"
 	case len(r.WaitingFor) > 0:

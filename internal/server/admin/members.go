@@ -124,12 +124,16 @@ func (c *cluster) checkMove(from, to string, dead bool, moves func(*apiv1.GroupH
 	switch {
 	case c.nodes[to] == nil:
 		return reason.Unavailable.Errorf("node %s does not answer; start it, and try again", to)
+	case c.unfitForMore(to) != "":
+		return reason.Unavailable.Errorf("node %s %s; mend that, or choose another", to, c.unfitForMore(to))
 	case dead && c.nodes[from] != nil:
 		return reason.Invalid.Errorf("node %s answers, so it is not dead; replace it without saying so, "+
 			"or stop it first", from)
 	case !dead && c.nodes[from] == nil:
 		return reason.Unavailable.Errorf("node %s does not answer; bring it back or, if it is gone for good, "+
 			"use `rootfence node replace --dead`", from)
+	case !dead && c.nodes[from].Stopping:
+		return reason.Unavailable.Errorf("node %s is stopping; try again when it is back", from)
 	}
 	var obstacles []string
 	for _, g := range c.groups {
@@ -189,9 +193,13 @@ func (c *cluster) checkAuthorityOutlasts(node string) error {
 			continue
 		}
 		silent := slices.DeleteFunc(slices.Clone(g.Members), func(member string) bool {
-			return member == node || c.nodes[member] != nil
+			return member == node || c.unfit(member) == ""
 		})
 		if len(silent) > 0 && 2*(len(g.Members)-len(silent)-1) <= len(g.Members) {
+			if c.nodes[silent[0]] != nil {
+				return reason.Unavailable.Errorf("%s would stop without %s, since %s %s; try again when "+
+					"`rootfence status` no longer shows this", g.Name, node, silent[0], c.unfit(silent[0]))
+			}
 			return reason.Unavailable.Errorf("%s would stop without %s, since there is no answer from %s; "+
 				"first start that at its address, or correct its address, or use --offline",
 				g.Name, node, strings.Join(silent, ", "))

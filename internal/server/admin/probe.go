@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -82,14 +83,23 @@ func (s *Server) send(to topology.NodeID, probe *pb.Probe) {
 }
 
 func (s *Server) answerQuestions(ctx context.Context) {
+	var examining sync.WaitGroup
+	defer examining.Wait()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case q := <-s.questions:
-			answer := s.answer(q.probe)
-			answer.Note = s.hear(q.from, q.probe.Note)
-			s.send(q.from, answer)
+			if q.probe.Examination == nil {
+				answer := s.answer(q.probe)
+				answer.Note = s.hear(q.from, q.probe.Note)
+				s.send(q.from, answer)
+			} else if s.examiner.begin(q.probe.Nonce) {
+				examining.Go(func() {
+					defer s.examiner.end(q.probe.Nonce)
+					s.send(q.from, s.examine(ctx, q.probe))
+				})
+			}
 		}
 	}
 }
@@ -133,17 +143,27 @@ func (s *Server) askAll(ctx context.Context, probe *pb.Probe) map[topology.NodeI
 
 // ask is askAll for this node and some others.
 func (s *Server) ask(ctx context.Context, others []topology.NodeID, probe *pb.Probe) map[topology.NodeID]*pb.Probe {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
 	probe.Nonce, probe.Version = rand.Uint64(), s.config.Cache.State().Version
+	own := s.answer(probe)
+	answers := s.collect(ctx, others, probe, statusTimeout)
+	answers[s.config.Self] = own
+	return answers
+}
+
+// collect sends a probe with a fresh nonce to other nodes, and returns the answers that came in time.
+func (s *Server) collect(
+	ctx context.Context, others []topology.NodeID, probe *pb.Probe, patience time.Duration,
+) map[topology.NodeID]*pb.Probe {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	arrivals := make(chan question, 2*len(others))
 	s.surveys.Store(probe.Nonce, arrivals)
 	defer s.surveys.Delete(probe.Nonce)
 
-	answers := map[topology.NodeID]*pb.Probe{s.config.Self: s.answer(probe)}
+	answers := map[topology.NodeID]*pb.Probe{}
 	resend := time.NewTimer(0)
 	defer resend.Stop()
-	for len(answers) <= len(others) {
+	for len(answers) < len(others) {
 		select {
 		case <-ctx.Done():
 			return answers
@@ -165,10 +185,17 @@ func (s *Server) ask(ctx context.Context, others []topology.NodeID, probe *pb.Pr
 
 // gossip asks a few authority nodes for a newer state. A node whose map is old may not
 // know where the control group is now, or that a member it waits for was removed.
+// An authority node also offers its own: one whose disk was wiped may have no address to ask at, and until that one
+// has answered the others' polls, the control group has no leader to inform it.
 func (s *Server) gossip() {
 	others := slices.DeleteFunc(s.others(), func(id topology.NodeID) bool { return !s.config.Peers.IsAuthority(id) })
+	state := s.config.Cache.State()
+	probe := &pb.Probe{Version: state.Version}
+	if s.config.Authority {
+		probe.State = state
+	}
 	for _, i := range rand.Perm(len(others))[:min(gossipFanout, len(others))] {
-		s.send(others[i], &pb.Probe{Version: s.config.Cache.State().Version})
+		s.send(others[i], probe)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -31,6 +32,7 @@ func (s *Server) status() *apiv1.NodeStatus {
 		Authority: s.config.Authority, Services: s.config.Services, Problems: s.config.Problems(),
 		SecretsRevision: s.config.Secrets.Revision, TokenKey: s.config.Secrets.TokenKey,
 		Issuer: s.config.Secrets.Issuer, PartitionableServices: s.config.Partitionable,
+		Stopping: s.config.Stopping(),
 	}
 	if status.Archives = s.config.Archives; s.config.DiskDaysLeft != nil {
 		status.DiskDaysLeft = s.config.DiskDaysLeft()
@@ -46,6 +48,9 @@ func (s *Server) status() *apiv1.NodeStatus {
 	}
 	for _, r := range s.config.Host.Status() {
 		status.LowOnDisk = status.LowOnDisk || r.LowOnDisk
+		if g := m.Group(r.Group); g != nil && r.LacksRoom {
+			status.Problems = append(status.Problems, g.Name+" on "+status.Name+" "+replica.LacksRoomAdvice)
+		}
 		status.Replicas = append(status.Replicas, &apiv1.ReplicaStatus{
 			Group: uint32(r.Group), Node: status.Name, Role: r.Role,
 			Term: r.Term, Applied: r.Applied, Commit: r.Commit, Ready: r.Ready, Version: uint32(r.Version),

@@ -26,6 +26,7 @@ const (
 	clientsPart   = 16
 	operatorsPart = 16
 	blocksPart    = 32
+	buffersPart   = 10
 	// A node with more groups of a kind than fullShares spreads the caches of that many over them all.
 	fullShares = 16
 

@@ -167,6 +167,7 @@ func (n *node) startHost(services Services) (err error) {
 		Peers: n.peerRules(), HighestVersion: c.HighestVersion,
 		Store: store.Options{
 			OpenTables: n.files.tables, CacheBytes: n.memory.within(store.DefaultCacheBytes, blocksPart),
+			SpareBytes: int(n.memory.within(store.DefaultSpareBytes, buffersPart)),
 		},
 		Open: map[string]replica.Open{
 			topology.KindControl: archive.WithPoints(control.Open(c.State), n.keeper.Groups()),
@@ -227,7 +228,7 @@ func (n *node) startFront(services Services) error {
 		Secrets: admin.Secrets{
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},
-		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems,
+		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems, Stopping: n.stopping.Load,
 		CheckSettings: services.CheckSettings, Proxy: services.Proxy, Hear: services.Hear,
 		Unfenced: func() map[string]uint64 { return n.front.Unfenced() },
 		Archives: c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },

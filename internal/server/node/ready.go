@@ -57,6 +57,8 @@ func (n *node) awaitedReplicas(m *topology.Map) (waits []string) {
 			waits = append(waits, g.Name+": waiting to hear from "+nodeNames(m, statuses[at].WaitingFor))
 		case statuses[at].Leader == 0:
 			waits = append(waits, g.Name+": no leader is known"+bootstrapHint(statuses[at]))
+		case statuses[at].LacksRoom:
+			waits = append(waits, g.Name+": the replica "+replica.LacksRoomAdvice)
 		case !statuses[at].Ready:
 			waits = append(waits, fmt.Sprintf("%s: catching up, at entry %d", g.Name, statuses[at].Applied))
 		}

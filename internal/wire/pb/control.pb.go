@@ -38,6 +38,8 @@ type ControlState struct {
 	Observations     []*Observation    `protobuf:"bytes,123,rep,name=observations,proto3" json:"observations,omitempty"`
 	// They are not in the map, which agents may read.
 	Settings []*ServiceSettings `protobuf:"bytes,150,rep,name=settings,proto3" json:"settings,omitempty"`
+	// From version 5, and only in the answer to a WatchControl: the group's disks may be old, and revoked keys be back.
+	Suspect bool `protobuf:"varint,40,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// From version 5.
 	FirstUpstreams []*FirstUpstream `protobuf:"bytes,151,rep,name=first_upstreams,json=firstUpstreams,proto3" json:"first_upstreams,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -135,6 +137,13 @@ func (x *ControlState) GetSettings() []*ServiceSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ControlState) GetSuspect() bool {
+	if x != nil {
+		return x.Suspect
+	}
+	return false
 }
 
 func (x *ControlState) GetFirstUpstreams() []*FirstUpstream {
@@ -1005,7 +1014,9 @@ type Probe struct {
 	// From a service's handler to that on another node, and in the answer back.
 	Note *ServiceNote `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
 	// In the answer to a trial: the node's proxy for that service, if it has one.
-	Proxy         *ConfiguredProxy `protobuf:"bytes,150,opt,name=proxy,proto3" json:"proxy,omitempty"`
+	Proxy *ConfiguredProxy `protobuf:"bytes,150,opt,name=proxy,proto3" json:"proxy,omitempty"`
+	// Asks the node to try its disk, and its links to these nodes, before it answers.
+	Examination   *Examination `protobuf:"bytes,40,opt,name=examination,proto3" json:"examination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1107,57 @@ func (x *Probe) GetProxy() *ConfiguredProxy {
 	return nil
 }
 
+func (x *Probe) GetExamination() *Examination {
+	if x != nil {
+		return x.Examination
+	}
+	return nil
+}
+
+type Examination struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peers         []uint64               `protobuf:"varint,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Examination) Reset() {
+	*x = Examination{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Examination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Examination) ProtoMessage() {}
+
+func (x *Examination) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Examination.ProtoReflect.Descriptor instead.
+func (*Examination) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Examination) GetPeers() []uint64 {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
 type ServiceNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1106,7 +1168,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1180,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1193,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -1161,7 +1223,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1235,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1248,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -1214,7 +1276,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\x95\x04\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xaf\x04\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -1224,7 +1286,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\x124\n" +
 	"\tproviders\x18z \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12F\n" +
 	"\fobservations\x18{ \x03(\v2\".rootfence.internal.v1.ObservationR\fobservations\x12C\n" +
-	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\x12N\n" +
+	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\x12\x18\n" +
+	"\asuspect\x18( \x01(\bR\asuspect\x12N\n" +
 	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\"A\n" +
 	"\rFirstUpstream\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
@@ -1285,7 +1348,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\x05state\x18\x02 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x12.\n" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
-	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xf3\x02\n" +
+	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xb9\x03\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
@@ -1294,7 +1357,10 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x05trial\x18\x05 \x01(\v2&.rootfence.internal.v1.ServiceSettingsR\x05trial\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x126\n" +
 	"\x04note\x18\a \x01(\v2\".rootfence.internal.v1.ServiceNoteR\x04note\x12=\n" +
-	"\x05proxy\x18\x96\x01 \x01(\v2&.rootfence.internal.v1.ConfiguredProxyR\x05proxy\";\n" +
+	"\x05proxy\x18\x96\x01 \x01(\v2&.rootfence.internal.v1.ConfiguredProxyR\x05proxy\x12D\n" +
+	"\vexamination\x18( \x01(\v2\".rootfence.internal.v1.ExaminationR\vexamination\"#\n" +
+	"\vExamination\x12\x14\n" +
+	"\x05peers\x18\x01 \x03(\x04R\x05peers\";\n" +
 	"\vServiceNote\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\"\xc2\x01\n" +
@@ -1318,7 +1384,7 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
 	(*FirstUpstream)(nil),               // 1: rootfence.internal.v1.FirstUpstream
@@ -1332,76 +1398,78 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*RecordEvent)(nil),                 // 9: rootfence.internal.v1.RecordEvent
 	(*ControlEntry)(nil),                // 10: rootfence.internal.v1.ControlEntry
 	(*Probe)(nil),                       // 11: rootfence.internal.v1.Probe
-	(*ServiceNote)(nil),                 // 12: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 13: rootfence.internal.v1.AuditCursor
-	nil,                                 // 14: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 15: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),               // 16: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 17: rootfence.v1.Provider
-	(*Observation)(nil),                 // 18: rootfence.internal.v1.Observation
-	(*apiv1.ProxySettings)(nil),         // 19: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 20: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 21: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 22: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 23: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 24: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 25: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 26: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 27: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 28: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 29: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 30: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 31: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 32: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 33: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 34: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 35: rootfence.v1.ObserveRequest
-	(*apiv1.SetServiceRequest)(nil),     // 36: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 37: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 38: rootfence.v1.NodeStatus
+	(*Examination)(nil),                 // 12: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 13: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 14: rootfence.internal.v1.AuditCursor
+	nil,                                 // 15: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 16: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),               // 17: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 18: rootfence.v1.Provider
+	(*Observation)(nil),                 // 19: rootfence.internal.v1.Observation
+	(*apiv1.ProxySettings)(nil),         // 20: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 21: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 22: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 23: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 24: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 25: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 26: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 27: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 28: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 29: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 30: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 31: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 32: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 33: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 34: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 35: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 36: rootfence.v1.ObserveRequest
+	(*apiv1.SetServiceRequest)(nil),     // 37: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 38: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 39: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	15, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	16, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	4,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	16, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	17, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	18, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	17, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	18, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	19, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
 	3,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
 	1,  // 6: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
 	1,  // 7: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	19, // 8: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	20, // 9: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	21, // 10: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	22, // 11: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	23, // 12: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	24, // 13: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	25, // 14: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	26, // 15: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	27, // 16: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	20, // 8: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	21, // 9: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	22, // 10: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	23, // 11: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	24, // 12: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	25, // 13: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	26, // 14: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	27, // 15: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	28, // 16: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
 	4,  // 17: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	28, // 18: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	29, // 19: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	30, // 20: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	31, // 21: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	32, // 22: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	33, // 23: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	34, // 24: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	35, // 25: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	36, // 26: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	37, // 27: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	29, // 18: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	30, // 19: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	31, // 20: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	32, // 21: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	33, // 22: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	34, // 23: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	35, // 24: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	36, // 25: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	37, // 26: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	38, // 27: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
 	0,  // 28: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	37, // 29: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	38, // 29: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
 	0,  // 30: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	38, // 31: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	39, // 31: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
 	3,  // 32: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	12, // 33: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	13, // 33: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
 	2,  // 34: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	14, // 35: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 35: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	15, // 36: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1435,7 +1503,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
