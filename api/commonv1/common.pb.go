@@ -1284,7 +1284,10 @@ type ListPermitsResponse struct {
 	Permits       []*Permit              `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// Partitions that did not answer. Their permits are missing from the list.
-	Unreachable   []string `protobuf:"bytes,3,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []string `protobuf:"bytes,3,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// How many partitions the list is about. A node that has missed a service's growth knows only its first ones.
+	// It is 0 from a release before 0.5.0.
+	Partitions    uint32 `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1338,6 +1341,13 @@ func (x *ListPermitsResponse) GetUnreachable() []string {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *ListPermitsResponse) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
 }
 
 var File_rootfence_v1_common_proto protoreflect.FileDescriptor
@@ -1480,11 +1490,14 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12#\n" +
 	"\rvoidable_only\x18\x05 \x01(\bR\fvoidableOnly\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12#\n" +
-	"\rholder_prefix\x18\a \x01(\tR\fholderPrefix\"\x8f\x01\n" +
+	"\rholder_prefix\x18\a \x01(\tR\fholderPrefix\"\xaf\x01\n" +
 	"\x13ListPermitsResponse\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachableB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x04 \x01(\rR\n" +
+	"partitionsB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_common_proto_rawDescOnce sync.Once

@@ -4,12 +4,17 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
 )
 
 const (
@@ -45,13 +50,13 @@ func (db *DB) Prune(ctx context.Context) (deleted int64, err error) {
 		}
 		last := len(ids) < pruneBatch
 		after = ids[len(ids)-1]
-		open, err := db.openAttempts(ctx)
+		mayBeOpen, err := openAttempts(ctx, db.sink)
 		if err != nil {
 			return deleted, err
 		}
 		gone, err := db.strings(ctx, `DELETE FROM rootfence.attempts_v1
 			WHERE id IN (SELECT id FROM rootfence.attempts_v1 WHERE id = ANY($1) FOR UPDATE SKIP LOCKED) RETURNING id`,
-			slices.DeleteFunc(ids, func(id string) bool { return open[id] }))
+			slices.DeleteFunc(ids, mayBeOpen))
 		deleted += int64(len(gone))
 		if err != nil || last {
 			return deleted, err
@@ -74,10 +79,11 @@ func (db *DB) strings(ctx context.Context, query string, args ...any) (values []
 	return values, nil
 }
 
-func (db *DB) openAttempts(ctx context.Context) (map[string]bool, error) {
-	open := map[string]bool{}
+// openAttempts returns a test for the attempts that the sink has listed, or whose partitions it did not know of.
+func openAttempts(ctx context.Context, sink guard.Sink) (mayBeOpen func(id string) bool, err error) {
+	open, known := map[string]bool{}, math.MaxInt
 	for pageToken := ""; ; {
-		page, err := db.sink.ListPermits(ctx, &apiv1.ListPermitsRequest{PageToken: pageToken})
+		page, err := sink.ListPermits(ctx, &apiv1.ListPermitsRequest{PageToken: pageToken})
 		if err != nil {
 			return nil, err
 		}
@@ -88,9 +94,19 @@ func (db *DB) openAttempts(ctx context.Context) (map[string]bool, error) {
 		for _, permit := range page.Permits {
 			open[permit.AttemptId] = true
 		}
+		if page.Partitions > 0 {
+			known = min(known, int(page.Partitions))
+		}
 		pageToken = page.NextPageToken
 		if pageToken == "" {
-			return open, nil
+			return func(id string) bool { return open[id] || partitionOf(id) >= known }, nil
 		}
 	}
+}
+
+// partitionOf returns the N of an attempt's id, "CLUSTER-SERVICE.N-NUMBER". It is 0 for an id that no sink has given.
+func partitionOf(id string) int {
+	partition, _, _ := ident.ParseAcceptanceID(id)
+	n, _ := strconv.Atoi(partition[strings.LastIndexByte(partition, '.')+1:])
+	return n
 }

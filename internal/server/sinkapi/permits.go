@@ -80,6 +80,7 @@ func (s *Server) Permits(
 		Service: r.Service, Root: r.Root, DueOnly: r.DueOnly, VoidableOnly: r.VoidableOnly,
 		HolderPrefix: r.HolderPrefix,
 	})
+	out := &apiv1.ListPermitsResponse{Partitions: uint32(len(partitions))}
 	partitions, at, err := list.Resume(r.PageToken, partitions)
 	if err != nil {
 		return nil, err
@@ -98,7 +99,6 @@ func (s *Server) Permits(
 		pages[i], err = relay.Ask(ctx, s.config.Caller, request, call)
 		return err
 	})
-	out := &apiv1.ListPermitsResponse{}
 	for i, page := range pages {
 		if failures[i] != nil {
 			out.Unreachable = append(out.Unreachable, partitions[0].Name)

@@ -280,6 +280,10 @@ func TestPruningKeepsEveryRowThatCanStillDecide(t *testing.T) {
 
 	prune := func(ctx context.Context, a guard.Attempt, _ []byte) (guard.Result, error) {
 		r.Must(r.act(db, a.ID, note("open")))
+		// To the nodes, this is a row of a partition that was added while they were cut off.
+		unknown := strings.Replace(a.ID, service+".", service+".10", 1)
+		r.Must(r.act(db, unknown, note("of a new partition")))
+		defer r.pg.Exec("DELETE FROM rootfence.attempts_v1 WHERE id = $1", unknown)
 		if deleted, err := db.Prune(ctx); err != nil || deleted != 25001 {
 			t.Errorf("deleted %d rows, want 25001: %v", deleted, err)
 		}
