@@ -3,7 +3,7 @@ LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 # These are apart from the main module, to keep Temporal out of it.
 OTHER_MODULES := guard/temporalguard test/integration/temporal
 
-.PHONY: build release test race lint generate check-generated model setup integration sim mutants demo bench independent-check
+.PHONY: build release test race lint generate check-generated model setup integration cases sim mutants demo bench independent-check
 
 build:
 	CGO_ENABLED=0 go build -o bin/rootfence ./cmd/rootfence
@@ -48,6 +48,13 @@ setup:
 integration: setup
 	go test -tags integration -timeout 30m ./test/integration/...
 	go -C test/integration/temporal test -tags integration -timeout 30m ./...
+
+# The known issues' scripts, which are expected to fail.
+cases: setup
+	cd test/cases && ../../sdk/python/.venv/bin/ruff format --no-cache --check . run
+	cd test/cases && ../../sdk/python/.venv/bin/ruff check --no-cache . run
+	sdk/python/.venv/bin/mypy --strict --cache-dir /dev/null test/cases/run
+	test/cases/run
 
 demo:
 	go run ./cmd/rootfence demo
