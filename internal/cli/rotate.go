@@ -19,6 +19,8 @@ type rotation struct {
 	name, short, long string
 	take              func(*config.Plan, config.Step) (changed bool, err error)
 	then              map[config.Step]string
+	// needs is the first cluster version whose nodes can read the keys that a step writes.
+	needs topology.Version
 	// checkRetire, if set, says whether the cluster can do without the older keys.
 	checkRetire func(*config.Plan, *apiv1.Health) error
 }
@@ -33,7 +35,7 @@ the rotation is refused, for replays too, so retire once those carriers have end
 	},
 }, {
 	name: "signing", short: "Rotate the keys that certificates and leaves are signed with",
-	take: (*config.Plan).RotateSigning,
+	take: (*config.Plan).RotateSigning, needs: topology.FourthVersion,
 	long: `Retire destroys the old private keys. Their public halves stay in trust.json, and old
 certificates keep their bytes. It is refused until the cluster has stored their signatures.`,
 	checkRetire: checkSignaturesStored,
@@ -102,6 +104,9 @@ func (r rotation) step(
 ) (*rotated, error) {
 	health, err := cluster.health(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := topology.Version(health.ClusterVersion).Require(r.needs, "rotate "+r.name); err != nil {
 		return nil, err
 	}
 	authorities, err := plan.AuthorityDigests()

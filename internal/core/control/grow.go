@@ -70,15 +70,12 @@ func (d *draft) nodesToGrowOn(grow *apiv1.GrowServiceRequest) ([]uint64, error) 
 // leastBusy chooses a new partition's members: in different zones if it can, and then those with the fewest
 // of the service's replicas. The first, which is to lead, is the one that leads the fewest of its partitions.
 func (d *draft) leastBusy(service string, nodes []uint64) (members []uint64) {
-	holds, leads, zones, taken := map[uint64]int{}, map[uint64]int{}, map[uint64]string{}, map[string]int{}
+	holds, leads, zones, taken := map[uint64]int{}, map[uint64]int{}, d.zones(), map[string]int{}
 	for _, g := range d.partitionsOf(service) {
 		leads[g.Members[0]]++
 		for _, id := range g.Members {
 			holds[id]++
 		}
-	}
-	for _, n := range d.Map.Nodes {
-		zones[n.Id] = n.Zone
 	}
 	for left := slices.Clone(nodes); len(left) > 0 && len(members) < replicas; {
 		best := slices.MinFunc(left, func(a, b uint64) int {

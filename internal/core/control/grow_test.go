@@ -68,3 +68,24 @@ func TestGrowingRefusesWhatCannotBeDone(t *testing.T) {
 		}
 	}
 }
+
+func TestANewServicesPartitionsAreInThreeZones(t *testing.T) {
+	// The first three nodes share a zone.
+	state, _, err := Decide(growable(t), addService("refunds", 6, "n1", "n4", "n5", "n2", "n6", "n3"), time.Time{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaders := map[uint64]bool{}
+	for _, g := range state.Map.Groups[len(state.Map.Groups)-6:] {
+		zones := map[string]bool{}
+		for _, id := range g.Members {
+			zones[state.Map.Nodes[id-1].Zone] = true
+		}
+		if leaders[g.Members[0]] = true; len(zones) != 3 {
+			t.Errorf("%s is on %v, in the zones %v", g.Name, g.Members, zones)
+		}
+	}
+	if len(leaders) != 6 {
+		t.Errorf("only %v lead", leaders)
+	}
+}

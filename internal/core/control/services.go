@@ -132,7 +132,7 @@ func (d *draft) lastGroupID() (id uint32) {
 	return id
 }
 
-// newPartitions gives each partition consecutive nodes, starting one further each time to spread the leaders.
+// newPartitions starts one node further for each partition, to spread the leaders.
 func (d *draft) newPartitions(service string, count int, nodes []uint64) []*apiv1.Group {
 	lastID, groups := d.lastGroupID(), make([]*apiv1.Group, count)
 	for i := range groups {
@@ -141,9 +141,26 @@ func (d *draft) newPartitions(service string, count int, nodes []uint64) []*apiv
 			Id: lastID + 1 + uint32(i), Name: fmt.Sprintf("%s.%d", service, i), Kind: topology.KindSink,
 			Service: service, FirstSlot: uint32(first), LastSlot: uint32(last),
 		}
-		for r := range replicas {
-			groups[i].Members = append(groups[i].Members, nodes[(i+r)%len(nodes)])
-		}
+		groups[i].Members = d.acrossZones(slices.Concat(nodes[i%len(nodes):], nodes[:i%len(nodes)]))
 	}
 	return groups
+}
+
+// acrossZones takes the first nodes for a partition, and passes over one whose zone it has if there is another.
+func (d *draft) acrossZones(nodes []uint64) (members []uint64) {
+	zones, taken := d.zones(), map[string]int{}
+	for len(members) < replicas {
+		best := slices.MinFunc(nodes, func(a, b uint64) int { return taken[zones[a]] - taken[zones[b]] })
+		taken[zones[best]]++
+		members, nodes = append(members, best), slices.DeleteFunc(nodes, func(id uint64) bool { return id == best })
+	}
+	return members
+}
+
+func (d *draft) zones() map[uint64]string {
+	zones := map[uint64]string{}
+	for _, n := range d.Map.Nodes {
+		zones[n.Id] = n.Zone
+	}
+	return zones
 }

@@ -276,7 +276,7 @@ func (c *Cluster) Stop() (err error) {
 		return nil
 	}
 	if c.File != nil {
-		err = removeIfPresent(c.Path)
+		err = c.removeClusterFile()
 	}
 	for _, p := range c.processes {
 		err = errors.Join(err, p.end(syscall.SIGTERM))

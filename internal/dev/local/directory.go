@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/filelock"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/generations"
@@ -169,7 +170,7 @@ func (c *Cluster) bootstrap(ctx context.Context, plan *config.Plan) error {
 
 func (c *Cluster) reopen(ctx context.Context, r *record) (*config.Plan, error) {
 	// Whoever waits for this file must not take the last run's for this one's.
-	if err := removeIfPresent(c.Path); err != nil {
+	if err := c.removeClusterFile(); err != nil {
 		return nil, err
 	}
 	plan, err := config.ReadPlan(c.spec.Dir)
@@ -192,6 +193,25 @@ func (c *Cluster) reopen(ctx context.Context, r *record) (*config.Plan, error) {
 		}
 	}
 	return plan, nil
+}
+
+// removeClusterFile first saves an operator's key that has been put into it, of which it may have the only copy.
+func (c *Cluster) removeClusterFile() error {
+	file, err := client.ReadClusterFile(c.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	plan, err := config.ReadPlan(c.spec.Dir)
+	if err == nil && file.OperatorKey != "" && file.OperatorKey != plan.Secrets.OperatorKey {
+		plan.Secrets.OperatorKey = file.OperatorKey
+		err = plan.Save(c.spec.Dir)
+	}
+	if err != nil {
+		return err
+	}
+	return removeIfPresent(c.Path)
 }
 
 func removeIfPresent(path string) error {

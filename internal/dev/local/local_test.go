@@ -155,3 +155,17 @@ func TestClaimsNeverOverlap(t *testing.T) {
 		t.Error("more ports than there are were claimed")
 	}
 }
+
+func TestAnOperatorsNewKeyOutlastsARestart(t *testing.T) {
+	spec := small(t)
+	cluster := localtest.Start(t, spec)
+	key, err := localtest.Connect(t, cluster.File).Cluster(client.Options{}).CreateKey(t.Context(),
+		&apiv1.CreateKeyRequest{Name: "ada", Roles: []string{"operator"}})
+	text, readErr := os.ReadFile(cluster.Path)
+	check(t, err, readErr)
+	edited := strings.Replace(string(text), cluster.File.OperatorKey, key.Secret, 1)
+	check(t, os.WriteFile(cluster.Path, []byte(edited), 0o600), cluster.Stop())
+	if localtest.Start(t, spec).File.OperatorKey != key.Secret {
+		t.Error("the cluster file has the first key again")
+	}
+}

@@ -69,3 +69,12 @@ func TestARotationLeavesNoKeysOfAForgottenNode(t *testing.T) {
 		t.Errorf("%s still has its keys", removed)
 	}
 }
+
+func TestAKeyIsNotRetiredBeforeItsSuccessorIsUsed(t *testing.T) {
+	_, plan := written(t, described(3))
+	for i, step := range []config.Step{config.StepAdd, config.StepRetire, config.StepUse, config.StepRetire} {
+		if changed, err := plan.RotateTokens(step); changed == (i == 1) || (err != nil) != (i == 1) {
+			t.Errorf("step %d, %s, gave %t and %v", i+1, step, changed, err)
+		}
+	}
+}

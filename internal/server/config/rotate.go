@@ -104,6 +104,9 @@ func (l *KeyList[K]) take(step Step, newKey func() (K, error)) (changed bool, er
 		changed, l.Active = l.Active != newest, newest
 		return changed, nil
 	case StepRetire:
+		if newest != l.Active && ids[0] == l.Active {
+			return false, errors.New("the old key is still active, so nothing was retired; take the step use first")
+		}
 		maps.DeleteFunc(l.Keys, func(id uint16, _ K) bool { return id < l.Active })
 		return len(l.Keys) < len(ids), nil
 	}

@@ -30,8 +30,11 @@ const goFromClone = `
 // Each script installs one client in an empty folder, from the clone in $1, and revokes $ROOT with it.
 var installs = map[string]string{
 	"go from git": goFromClone + `
-		cp "$2/revoke.go.txt" main.go
+		printf 'package main\nimport _ "%s/client"\nfunc main() {}\n' "$module" >main.go
 		go mod init user
+		go get "$(grep -oP '^\| Go \| .go get \K[\w./]+' "$1/README.md")@HEAD"
+		go build -o /dev/null .
+		cp "$2/revoke.go.txt" main.go
 		go get "$module/guard/temporalguard@HEAD"
 		go run .`,
 	"python from git": `

@@ -5,6 +5,7 @@ package rolling
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -84,6 +86,10 @@ func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
 	newRule := &apiv1.Declarations{NotProcessedStatuses: []int32{503}}
 	if err := declare(newRule); err == nil || !strings.Contains(err.Error(), "needs cluster version 4") {
 		t.Errorf("a declaration of version 4 got %v", err)
+	}
+	rotate := exec.CommandContext(f.Ctx, localtest.Binary(t), "rotate", "signing", "add", "--cluster", f.Cluster.Path)
+	if output, _ := rotate.CombinedOutput(); !strings.Contains(string(output), "needs cluster version 4") {
+		t.Errorf("a rotation that the old nodes could not read got %s", output)
 	}
 	f.Must(declare(&apiv1.Declarations{ReadsHaveNoEffects: true}))
 	f.Until("a restore would have the new map", func() bool {

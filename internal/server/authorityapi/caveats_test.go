@@ -1,0 +1,41 @@
+package authorityapi
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/token"
+)
+
+func TestTheWorkOfASpawnsScopesIsBounded(t *testing.T) {
+	m := &topology.Map{Proto: &apiv1.ClusterMap{ClusterVersion: uint32(topology.HighestVersion)}}
+	var patterns []string
+	for i := range 50 {
+		patterns = append(patterns, fmt.Sprintf("GET /v1/r%d/*", i))
+	}
+	own := func(child int) string { return fmt.Sprintf("GET /v1/r0/%d", child) }
+	for _, c := range []struct {
+		allow func(child int) []string
+		want  reason.Reason
+	}{
+		{func(int) []string { return patterns }, ""},
+		{func(child int) []string { return []string{own(child), patterns[1]} }, ""},
+		{func(child int) []string { return slices.Concat(patterns[1:], []string{own(child)}) }, reason.TooLarge},
+	} {
+		s := &spawn{}
+		s.parent.Caveats = must.Get(token.Caveats("").ForChild(patterns))
+		for child := range 1000 {
+			s.children = append(s.children, &apiv1.CarrierSpec{Allow: c.allow(child)})
+		}
+		if err := s.takeCaveats(m); reason.Of(err) != c.want {
+			t.Errorf("got %v, want %q", err, c.want)
+		} else if want := must.Get(s.parent.Caveats.ForChild(c.allow(999))); err == nil && s.caveatsOf(999) != want {
+			t.Errorf("the last child has %q, want %q", s.caveatsOf(999), want)
+		}
+	}
+}
