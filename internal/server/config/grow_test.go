@@ -62,7 +62,9 @@ func TestARotationLeavesNoKeysOfAForgottenNode(t *testing.T) {
 	removed, kept := plan.Nodes[0].Name, plan.Nodes[1].Name
 	m := proto.CloneOf(plan.Map)
 	m.Nodes[0].Removed = true
-	if err := errors.Join(keysOf(removed), plan.Follow(dir, m), plan.SaveKeys(dir), keysOf(kept)); err != nil {
+	written := config.WriteClusterFile(dir, plan.ClusterFile(dir))
+	err := errors.Join(written, keysOf(removed), plan.Follow(dir, m), plan.SaveKeys(dir), keysOf(kept))
+	if err != nil {
 		t.Fatal(err)
 	}
 	if keysOf(removed) == nil {
