@@ -120,3 +120,135 @@ One entry for each design decision: the problem, the options with their figures,
 - [A drill of what users run, from a punctual generator](a-punctual-generator.md)
 - [One table for all adapters](one-table-for-all-adapters.md)
 - [The independent check, and what it found](independent-check.md)
+
+## Bugs
+
+One entry for each bug: who found it, how it showed, its cause, the fix or why there is none, and its test.
+
+- [GetActivity counted too few calls of a root that left during the call](activity-of-an-archived-root.md)
+- [An amended effect was offered for amending again](amend-lists-amended.md)
+- [`status` and `safe-to-restart` took a node that answers for fit](answering-is-not-fitness.md)
+- [An atomic service ran twice at once for one partition](atomic-apply-overlaps.md)
+- [A key that is the user of Basic authentication was shown](basic-user-key-not-masked.md)
+- [An OAuth token of the type BearerToken failed every request](bearertoken-type-refused.md)
+- [A block revoked newer roots, and called them live](block-calls-revoked-roots-live.md)
+- [A label in the other Unicode form matched nothing](block-unicode-form.md)
+- [A bundle passed with data in a directory's entry](bundle-hides-data-in-a-directory.md)
+- [A COMMIT that was cancelled before its standby had it was confirmed](cancelled-commit-before-standby.md)
+- [Snapshots filled a disk that was over half full, at every start](catch-up-fills-disk.md)
+- [After a node had caught up under a memory limit, the cluster refused all effects](catch-up-holds-memory.md)
+- [The console stopped the wrong agents, or said what was not so](console-untruths.md)
+- [A Host line in the credential file was never sent](credential-host-not-sent.md)
+- [dev deleted the operator's new key](dev-forgets-new-operator-key.md)
+- [A declaration about an edited upstream ended the old one's permits](edited-upstream-declaration-ends-old-permit.md)
+- [An upstream that was edited in node.json inherited another's word](edited-upstream-keeps-resolver.md)
+- [Commit returned a receipt that was not for good](embedded-commit-not-for-good.md)
+- [Logs that had lost their end passed for whole](emptied-logs-forget.md)
+- [After two authority nodes had moved, one empty disk kept the cluster down](empty-disk-after-moves-stops-authority.md)
+- [A node with an empty disk could not notice an edited upstream](empty-disk-misses-edited-upstream.md)
+- [A request id that had matched nothing was forgotten](empty-first-set-not-fixed.md)
+- [An empty scope was no limit at all](empty-scope.md)
+- [A failed checkpoint write hung the node, and SIGTERM no longer worked](failed-checkpoint-hangs.md)
+- [An old primary's permits starved the resolver](failover-starves-resolver.md)
+- [A witness that was vouched past kept a farewell, and let an old disk join](farewell-outlives-a-vouch.md)
+- [The declared time ended a job that was seen to run](finished-within-ends-running-job.md)
+- [A node on another cluster's data directory joined, led, and lost confirmed effects](foreign-disk-joins.md)
+- [Going back to an upstream lost its credential file and its jobs](going-back-loses-credential-file.md)
+- [In a guard, an upstream's 401 was its key's answer for good](guard-401-is-for-good.md)
+- [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
+- [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
+- [The query of a job's URL reached the export and the archive](job-query-in-export.md)
+- [A job whose status was still null or absent was `committed`](job-with-no-status-yet.md)
+- [A key in a header named like an account was shown](key-taken-for-public.md)
+- [A read that started a job was taken for a poll](known-status-path-hides-new-job.md)
+- [A later `--no-effects` matched a permit's label, and not its call](later-declaration-matches-label.md)
+- [A new `--no-effects` did not end a call that was under way](later-no-effects-ends-nothing.md)
+- [A leaked token was called stopped while its call could land](leaked-token-exit-0.md)
+- [A limited revoker needed the archive to cut live roots](limited-revoker-needs-archive.md)
+- [A limited revoker could not revoke while the store was down](limited-revoker-needs-store.md)
+- [A limited revoker that could read all stopped nothing by label](limited-revoker-with-auditor.md)
+- [A node died, or froze, with the reader of its log](log-reader-gone.md)
+- [A node whose log was not being read froze its replicas](log-reader-stalled.md)
+- [Data that was no secret was overwritten](masking-overwrites-data.md)
+- [A tool that had acted was certified as refused](mcp-acted-but-refused.md)
+- [A clean stop of the gateway lost the outcomes of finished tasks](mcp-clean-stop-strands-finished-task.md)
+- [An empty cursor hid the rest of a server's tools](mcp-empty-cursor-ends-list.md)
+- [The gateway could not read every event stream](mcp-event-stream-forms.md)
+- [A full gateway killed a revoked root's running task](mcp-evicted-task-loses-outcome.md)
+- [A declaration about one MCP error ended permits after every other](mcp-final-status-covers-timeouts.md)
+- [A restart took a killed supervisor for proof that its helpers were dead](mcp-helper-outlives-killed-supervisor.md)
+- [Resting carriers used up the gateway's CPU](mcp-idle-holds-stall-other-roots.md)
+- [A null progress token got no answer](mcp-null-progress-token-holds-revoke.md)
+- [A plain result with a task member was taken for a task](mcp-result-with-task-field.md)
+- [A task that waited for a sample held its revoke](mcp-sampling-task-holds-revoke.md)
+- [A carrier with a scope could steer a sibling's task of any tool](mcp-scope-skips-task-calls.md)
+- [A stdio server's worker acted after the acknowledgement](mcp-startup-helper-acts-after-ack.md)
+- [A list of tools without a token was refused after observe mode](mcp-tools-list-refused-after-observe.md)
+- [Another task with the same id could settle a permit](mcp-undated-task-settled-by-another.md)
+- [Helpers that the gateway did not wait for](mcp-unseen-helpers.md)
+- [A multipart/related upload was read as JSON](multipart-related-taken-for-json.md)
+- [After the newest disks were put back, other nodes ignored the group's leaders](newest-disks-are-ignored.md)
+- [In observe mode an upload was cut off after 30 s](observe-cuts-long-upload.md)
+- [In observe mode an agent could read the proxy's credential](observe-shows-credential.md)
+- [A decoy in Content-Type took an override past the check](override-passes-the-check.md)
+- [Page tokens named other issuers' roots](page-token-names-foreign-roots.md)
+- [A pending revoke hid a failure from scripts](pending-hides-exit-1.md)
+- [A pending revoke did not name a carrier that went on](pending-report-names-no-survivor.md)
+- [A 404 ended a job that was still running](presumed-job-ends-on-404.md)
+- [The private part of a reference got into the ledger](private-reference-in-row.md)
+- [An agent could push a valid OAuth token out of the mask](provoked-401s-unmask-a-token.md)
+- [A forked Python worker could never call the cluster](python-fork-keeps-map-lock.md)
+- [A range came with the whole object's checksum](range-keeps-whole-checksum.md)
+- [The README's go get did not give a program that builds](readme-go-get.md)
+- [The Go client's Rebind denied what it had rebound](rebind-forgets-earlier-attempts.md)
+- [A replaced sink passed requests without a token after `observe off`](removed-proxy-still-observes.md)
+- [A revoke of exact epochs does not read its request id](request-id-of-exact-epochs.md)
+- [The same revoke again cut newer roots at a shard that had been silent](rerun-cuts-newer-roots.md)
+- [The resolver did not get the user of the upstream's URL](resolver-lacks-url-credential.md)
+- [A restart made the cluster forget a missed signal](restart-clears-missed-signal.md)
+- [A node could not start without a credential file that was replaced](restart-needs-replaced-credential-file.md)
+- [A restore printed the old upstream's resolver for the new one](restore-prints-old-resolver.md)
+- [A resume of two roots answered INVALID, and one ran again](resume-invalid-resumes.md)
+- [A resume that had worked was reported as REVOKED](resume-revoked-resumed.md)
+- [A key was reported retired while it was still the active one](retire-without-use.md)
+- [A retired signing key stayed in the operator's directory](retired-signing-key-stays-in-directory.md)
+- [Revoking a key on old disks hid the control group's rollback](revoke-hides-control-rollback.md)
+- [A revoked key got profiles from a node that was cut off](revoked-key-profiles-cut-off-node.md)
+- [A revoked key still got certificates on an open stream](revoked-key-stream.md)
+- [A kind in OnlyAct started its worker after the revoke](river-only-act-runs-after-revoke.md)
+- [A repeated River insert was refused if only one of the two was scheduled](river-rescheduled-twin-refused.md)
+- [A River worker's error after a successful Act was dropped](river-result-lost-after-act.md)
+- [A River job's failed step was settled as committed](river-resumable-step.md)
+- [A River job with unreadable arguments held its revoke](river-unreadable-arguments-hold-revoke.md)
+- [A River worker's own middleware ran outside the permit](river-worker-middleware.md)
+- [A rollback of every replica that no archive has seen](rollback-without-a-witness.md)
+- [A root's id was read as a token](root-id-read-as-secret.md)
+- [A rotation during an upgrade wrote keys that old nodes could not read](rotate-in-upgrade-stops-old-nodes.md)
+- [A secret that was changed to another tenant's ended permits](rotated-secret-asks-wrong-tenant.md)
+- [`safe-to-restart` said yes while another member was stopping](safe-to-restart-beside-stopping-node.md)
+- [`safe-to-restart` said yes although the two remaining members could not reach each other](safe-to-restart-with-broken-link.md)
+- [A scope of every request and every tool covered atomic effects](scope-covers-atomic-effects.md)
+- [Scopes saw another path than the API did](scope-matches-another-path.md)
+- [One root's scoped spawns stalled every other root's](scoped-spawns-stall-others.md)
+- [Python and TypeScript dropped the URLs that they were given](sdk-ignores-given-url.md)
+- [Python and TypeScript lost a service whose nodes were replaced](sdk-loses-replaced-nodes.md)
+- [A service's other resolver voided pgguard's attempts](second-resolver-voids-transactions.md)
+- [Only the first token on a line was revoked](second-token-on-a-line.md)
+- [A new service had two replicas of a partition on one machine](service-add-two-replicas-on-one-machine.md)
+- [A provider's event acted again after the upgrade from version 3](signal-repeats-after-upgrade.md)
+- [A signal that was sent again had no report, or part of one](signal-retry-loses-report.md)
+- [A slow answer with a length had no receipt](slow-answer-has-no-receipt.md)
+- [A node behind a slow link never caught up](slow-link-snapshots.md)
+- [Disks that were rolled back one machine after another skipped the rollback check](staggered-rollback.md)
+- [A node that missed a change served by the old settings](stale-node-serves-by-old-settings.md)
+- [`safe-to-restart` said yes while a follower's disk was stalled](stalled-disk-safe-to-restart.md)
+- [Fetching a certificate made a suspect shard acknowledge a revoke](suspect-shard-acknowledges.md)
+- [After a suspension, a guard returned an empty result](suspension-empties-guard-result.md)
+- [A trailing slash widened a scope](trailing-slash-widens-scope.md)
+- [An undefined label widened a revoke to a whole team](ts-undefined-label.md)
+- [Two promotions gave one identity](two-promotions-one-identity.md)
+- [The resolver was asked as another tenant](unmarked-key-asks-wrong-tenant.md)
+- [An answer that the proxy had not kept hid its job](unread-answer-hides-job.md)
+- [A bad sector in the log kept a node from ever starting](unreadable-log-stops-start.md)
+- [An answer in UTF-16 showed the credential](utf16-answer-shows-credential.md)
+- [A secret in XML's wrapped base64 leaked if the answer was split there](xml-wrapped-secret-split.md)
