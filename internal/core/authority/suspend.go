@@ -96,8 +96,13 @@ func (m *machine) withholdSpared(parent ident.Carrier, b born) born {
 	return b
 }
 
-// rememberedRequests is how many later suspensions of an epoch a late copy of a request may come after.
+// rememberedRequests is how many requests an epoch's record has. Since version 5, older ones move to the pins.
 const rememberedRequests = 256
+
+// olderRequest is the key of such a pin. No caller's id has a line break.
+func olderRequest(root ident.Root, request uint64) string {
+	return fmt.Sprintf("%x\nsuspended %x", string(root), request)
+}
 
 func digestRequest(text string) uint64 {
 	sum := sha256.Sum256([]byte(text))
@@ -114,11 +119,13 @@ func (m *machine) requestOf(s *pb.Suspend) uint64 {
 
 // needsSuspension is false for a repeat, also after a resume. Any other request gets a new number,
 // also if the root is suspended, so that the late end of the older suspension does not undo it.
-func (m *machine) needsSuspension(record *pb.RootRecord, s *pb.Suspend) bool {
+func (m *machine) needsSuspension(root ident.Root, s *pb.Suspend) bool {
+	record := m.peek(root)
 	same := func(other *pb.StandingSuspension) bool { return other.Actor == s.Actor && other.Reason == s.Reason }
 	requests := record.Suspension.GetRequests()
 	repeat := slices.Contains(requests, m.requestOf(s)) || slices.Contains(requests, digestRequest(s.RequestId)) ||
-		s.MadeUpId && slices.ContainsFunc(standing(record), same)
+		s.MadeUpId && slices.ContainsFunc(standing(record), same) ||
+		len(requests) == rememberedRequests && m.pins.Get(olderRequest(root, m.requestOf(s))) != nil
 	return record.Cut == nil && !repeat
 }
 
@@ -126,7 +133,7 @@ func (m *machine) planSuspend(s *pb.Suspend) (_ result, writes bool) {
 	if err := m.unknownAmong(s.Roots); err != nil {
 		return result{refusal: err}, false
 	}
-	needs := func(key []byte) bool { return m.needsSuspension(m.peek(viewRoot(key)), s) }
+	needs := func(key []byte) bool { return m.needsSuspension(viewRoot(key), s) }
 	return result{}, slices.ContainsFunc(s.Roots, needs)
 }
 
@@ -136,10 +143,14 @@ func (m *machine) suspend(s *pb.Suspend, timeMs int64) result {
 	}
 	for _, root := range asRoots(s.Roots) {
 		record := m.peek(root)
-		if !m.needsSuspension(record, s) {
+		if !m.needsSuspension(root, s) {
 			continue
 		}
 		number, requests := suspensionNumber(record)+1, record.Suspension.GetRequests()
+		if len(requests) == rememberedRequests && m.version >= topology.FifthVersion {
+			key := olderRequest(root, requests[0])
+			m.pins.Put(key, &pb.Pin{RequestId: key})
+		}
 		requests = slices.Clone(requests[max(len(requests)+1-rememberedRequests, 0):])
 		next := &pb.SuspensionRecord{Step: 2*uint64(number) - 1, Requests: append(requests, m.requestOf(s))}
 		if m.version < topology.FourthVersion {

@@ -23,7 +23,9 @@ type shardWithoutArchive struct {
 	issuers map[ident.Root]string
 }
 
-func (s shardWithoutArchive) Call(_ topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
+func (s shardWithoutArchive) Call(
+	_ topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply,
+) {
 	switch request := request.(type) {
 	case *pb.GetOwners:
 		out := &pb.Owners{}
