@@ -18,6 +18,9 @@ import (
 // noToken is refused by every service, also by one that lets calls without a token pass.
 const noToken = "this root's manifest is full"
 
+// failureMark is the detail of the fence's own failures. An application may have a failure of the type SUSPENDED too.
+const failureMark = "rootfence"
+
 // carrier is what a running activity knows of its own.
 type carrier struct {
 	token, name string
@@ -69,7 +72,7 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 	if l == nil || l.Wait == 0 && slices.Contains(a.fence.Exempt, activity.GetInfo(ctx).ActivityType.Name) {
 		return a.Next.ExecuteActivity(ctx, in)
 	}
-	text, err := a.fence.workflowToken(ctx, *l)
+	text, err := a.fence.workflowToken(ctx, l.at(activity.GetInfo(ctx).WorkflowExecution.ID))
 	if err == nil {
 		text, err = a.fence.spawn(ctx, text, l.Activity, activityKind)
 	}
@@ -86,7 +89,7 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 		if errors.Is(err, reason.Revoked) || errors.Is(err, reason.TooLarge) {
 			return nil, nil
 		}
-		return nil, err
+		return nil, endRetries(err)
 	}
 	c := &carrier{token: text, name: l.Activity}
 	full := errors.Is(err, reason.TooLarge)
@@ -105,9 +108,12 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 
 // endRetries marks the errors that Temporal must not retry. The workflow waits out SUSPENDED, and spends no attempts.
 func endRetries(err error) error {
+	if errors.Is(err, errCopied) {
+		return temporal.NewNonRetryableApplicationError(err.Error(), string(reason.Forbidden), nil)
+	}
 	for _, stop := range []reason.Reason{reason.Revoked, reason.Suspended, reason.TooLarge} {
 		if errors.Is(err, stop) {
-			return temporal.NewNonRetryableApplicationError(err.Error(), string(stop), nil)
+			return temporal.NewNonRetryableApplicationError(err.Error(), string(stop), nil, failureMark)
 		}
 	}
 	return err

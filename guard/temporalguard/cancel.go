@@ -18,7 +18,11 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
-const sweepPause = 2 * time.Second
+const (
+	sweepPause = 2 * time.Second
+	// cancelReason tells a workflow's interceptor that the sweeper has cancelled it. It is in histories.
+	cancelReason = "rootfence: the workflow's carrier was revoked"
+)
 
 // CancelRevoked cancels the running workflows of a namespace whose carriers have ended, until ctx ends. It logs
 // failures and goes on. The rootfence client needs a key with the auditor role. No promise of a revoke depends on it.
@@ -82,7 +86,8 @@ func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err 
 		}
 	}
 	if errors.Is(err, reason.Revoked) {
-		if err = s.temporal.CancelWorkflow(ctx, r.workflowID, r.runID); err == nil {
+		request := temporalclient.CancelWorkflowOptions{WorkflowID: r.workflowID, RunID: r.runID, Reason: cancelReason}
+		if err = s.temporal.CancelWorkflowWithOptions(ctx, request); err == nil {
 			tokens[r] = ""
 		}
 	}

@@ -5,92 +5,183 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	commonpb "go.temporal.io/api/common/v1"
+	enumspb "go.temporal.io/api/enums/v1"
 	"go.temporal.io/sdk/interceptor"
+	"go.temporal.io/sdk/internalbindings"
 	"go.temporal.io/sdk/temporal"
 	"go.temporal.io/sdk/workflow"
 
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/token"
 )
 
-// ownTokenChange marks the runs that spawn their children's carriers. Earlier histories lack those commands.
+// ownTokenChange marks the runs of release 0.4.0 that spawn their children's carriers. Earlier ones have no such step.
 const ownTokenChange = "rootfence-child-token"
 
-// ownActivityKey marks the context of the interceptor's own local activity, which is no carrier.
+// ownActivityKey marks the context of the interceptor's own local activities, which are no carriers.
 type ownActivityKey struct{}
 
 // ExecuteChildWorkflow spawns the child's carrier first, so that each of its runs finds its own token in its header.
-// It blocks meanwhile, since only the SDK can make a future that a selector takes.
+// The SDK encodes the start at once and returns its own future, and only the command is held back meanwhile.
 func (c *workflowCalls) ExecuteChildWorkflow(
 	ctx workflow.Context, name string, args ...any,
 ) workflow.ChildWorkflowFuture {
 	if c.lineage == nil {
 		return c.Next.ExecuteChildWorkflow(ctx, name, args...)
 	}
-	l := *c.lineage
-	if workflow.GetVersion(ctx, ownTokenChange, workflow.DefaultVersion, 1) == 1 {
-		c.children++
-		id := cmp.Or(workflow.GetChildWorkflowOptions(ctx).WorkflowID, fmt.Sprint(runID(ctx), "_child_", c.children))
-		// It fails only if the context is cancelled, and the SDK then starts no child.
-		if own, err := c.awaitChildsCarrier(ctx, id); err == nil {
-			l, ctx = own, workflow.WithWorkflowID(ctx, own.Workflows[len(own.Workflows)-1])
+	l, tap := *c.lineage, &childTap{calls: c}
+	switch {
+	case keepsOrder(ctx):
+		id, carrier := c.nextChild(ctx)
+		ctx = workflow.WithWorkflowID(ctx, id)
+		tap.hold = func(start func(*lineage, error)) {
+			workflow.Go(ctx, func(ctx workflow.Context) {
+				own, err := c.awaitChildsCarrier(ctx, id, carrier)
+				start(own, cmp.Or(ctx.Err(), err))
+			})
+		}
+	case workflow.GetVersion(ctx, ownTokenChange, workflow.DefaultVersion, 1) == 1:
+		// Such a run blocks here. It fails only if the context is cancelled, and the SDK then starts no child.
+		id, carrier := c.nextChild(ctx)
+		if own, err := c.awaitChildsCarrier(ctx, id, carrier); err == nil {
+			l, ctx = *own, workflow.WithWorkflowID(ctx, own.workflowID())
 		}
 	}
 	l.write(interceptor.WorkflowHeader(ctx))
-	return c.Next.ExecuteChildWorkflow(ctx, name, args...)
+	env, replace := environmentOf(ctx)
+	tap.environment = env
+	return c.Next.ExecuteChildWorkflow(replace(tap), name, args...)
 }
 
-func (c *workflowCalls) awaitChildsCarrier(ctx workflow.Context, id string) (own lineage, err error) {
-	const forEver = 100 * 365 * 24 * time.Hour
-	ctx = workflow.WithValue(ctx, ownActivityKey{}, true)
-	ctx = workflow.WithLocalActivityOptions(ctx, workflow.LocalActivityOptions{
-		StartToCloseTimeout: 2 * callTimeout, ScheduleToCloseTimeout: forEver,
-		RetryPolicy: &temporal.RetryPolicy{MaximumInterval: time.Minute},
-	})
-	spawn := func(ctx workflow.Context) workflow.Future {
-		return workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceSpawnChild,
-			lineage{Sealed: c.lineage.Sealed, Workflows: slices.Concat(c.lineage.Workflows, []string{id})})
+// nextChild returns a child's workflow id, and the name of its carrier, which no other start has.
+func (c *workflowCalls) nextChild(ctx workflow.Context) (id, carrier string) {
+	c.children++
+	if id = workflow.GetChildWorkflowOptions(ctx).WorkflowID; id != "" {
+		return id, fmt.Sprintf("%s %s/%d", id, runID(ctx), c.children)
 	}
-	err = untilResumed(ctx, spawn, nil).Get(ctx, &own)
+	id = fmt.Sprint(runID(ctx), "_child_", c.children)
+	return id, id
+}
+
+// childTap stands in for the environment in one child's start.
+type childTap struct {
+	environment
+	calls *workflowCalls
+	// hold, unless it is nil, calls start once the child has its own lineage.
+	hold func(start func(*lineage, error))
+}
+
+func (t *childTap) ExecuteChildWorkflow(
+	params internalbindings.ExecuteWorkflowParams,
+	done internalbindings.ResultHandler, started func(internalbindings.WorkflowExecution, error),
+) {
+	start := func() {
+		bound := 1
+		if params.ParentClosePolicy == enumspb.PARENT_CLOSE_POLICY_ABANDON {
+			bound = 0
+		}
+		t.calls.boundChildren += bound
+		t.environment.ExecuteChildWorkflow(params, func(result *commonpb.Payloads, err error) {
+			t.calls.boundChildren -= bound
+			done(result, err)
+		}, started)
+	}
+	hold := t.hold
+	if t.hold = nil; hold == nil {
+		start()
+		return
+	}
+	// The environment encodes these two.
+	params.Memo, params.SearchAttributes = maps.Clone(params.Memo), maps.Clone(params.SearchAttributes)
+	hold(func(own *lineage, err error) {
+		if err != nil {
+			started(internalbindings.WorkflowExecution{}, err)
+			done(nil, err)
+			return
+		}
+		// After a reset, the recorded id is that of the earlier run.
+		params.WorkflowID = own.workflowID()
+		own.write(params.Header.Fields)
+		start()
+	})
+}
+
+// RequestCancelChildWorkflow keeps the sweeper's cancellation from a child, which may have been rebound.
+// The sweeper judges each child by its own carrier.
+func (t *childTap) RequestCancelChildWorkflow(namespace, workflowID, why string) {
+	if t.GetCancellationReason() != cancelReason {
+		t.environment.RequestCancelChildWorkflow(namespace, workflowID, why)
+	}
+}
+
+// spareChildren keeps a revoked workflow open until its children have ended, since its close would end them too.
+func (c *workflowCalls) spareChildren(ctx workflow.Context) {
+	if c.boundChildren == 0 {
+		return
+	}
+	ctx, _ = workflow.NewDisconnectedContext(ctx)
+	env, _ := environmentOf(ctx)
+	revoked := env.GetCancellationReason() == cancelReason
+	if !revoked && keepsOrder(ctx) {
+		ctx := forOwnActivity(ctx)
+		_ = workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceIsRevoked, *c.lineage).Get(ctx, &revoked)
+	}
+	if revoked {
+		_ = workflow.Await(ctx, func() bool { return c.boundChildren == 0 })
+	}
+}
+
+func forOwnActivity(ctx workflow.Context) workflow.Context {
+	const forEver = 100 * 365 * 24 * time.Hour
+	return workflow.WithLocalActivityOptions(workflow.WithValue(ctx, ownActivityKey{}, true),
+		workflow.LocalActivityOptions{
+			StartToCloseTimeout: 2 * callTimeout, ScheduleToCloseTimeout: forEver,
+			RetryPolicy: &temporal.RetryPolicy{MaximumInterval: time.Minute},
+		})
+}
+
+func (c *workflowCalls) awaitChildsCarrier(ctx workflow.Context, id, carrier string) (own *lineage, err error) {
+	ctx = forOwnActivity(ctx)
+	call := activityCall{isSuspended: suspensionTest(false), run: func(ctx workflow.Context) workflow.Future {
+		return workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceSpawnChild, *c.lineage, id, carrier)
+	}}
+	result, settable := workflow.NewFuture(ctx)
+	call.follow(ctx, already(call.run(ctx)), settable,
+		func(_ workflow.Context, last workflow.Future) { settable.Chain(last) })
+	err = result.Get(ctx, &own)
 	return own, err
 }
 
 // rootfenceSpawnChild returns the child's own lineage. Its name is in histories, and a replay compares it.
-func (f *Fence) rootfenceSpawnChild(ctx context.Context, child lineage) (lineage, error) {
-	last := len(child.Workflows) - 1
-	text, err := f.workflowToken(ctx, lineage{Sealed: child.Sealed, Workflows: child.Workflows[:last]})
+func (f *Fence) rootfenceSpawnChild(ctx context.Context, parent lineage, id, carrier string) (lineage, error) {
+	first, err := f.open(parent)
+	if err != nil {
+		return lineage{}, endRetries(err)
+	}
+	text, err := f.workflowToken(ctx, parent)
 	if err == nil {
-		text, err = f.spawnLive(ctx, text, child.Workflows[last])
+		text, err = f.spawn(ctx, text, carrier, workflowKind)
 	}
-	switch {
-	case errors.Is(err, reason.Revoked), errors.Is(err, reason.TooLarge):
+	if errors.Is(err, reason.Revoked) || errors.Is(err, reason.TooLarge) {
 		// The child starts with no carrier, and its activities meet the same refusal.
-		return child, nil
-	case err != nil:
-		return child, endRetries(err)
+		return f.seal(first, slices.Concat(parent.Workflows, []string{carrier, id})...), nil
 	}
-	return lineage{Sealed: f.seal(text), Workflows: child.Workflows[last:]}, nil
+	return f.seal(text, id), endRetries(err)
 }
 
-// spawnLive returns a carrier for the parent's child with that id. A parent that was rebound may have used the id
-// before, for a child that has ended with its root.
-func (f *Fence) spawnLive(ctx context.Context, parent, id string) (string, error) {
-	for name := id; ; {
-		text, err := f.spawn(ctx, parent, name, workflowKind)
-		if err != nil {
-			return "", err
-		}
-		switch err := f.checkHeld(ctx, text, f.isCut); reason.Of(err) {
-		case "", reason.Unauthenticated, reason.Forbidden: // A worker without the auditor's key cannot tell.
-			return text, nil
-		case reason.Revoked:
-			ended, _ := token.Parse(text) // checkHeld has parsed it.
-			name = fmt.Sprint(id, " after ", ended.Carrier)
-		default:
-			return "", err
-		}
+// rootfenceIsRevoked reports whether the workflow's carrier has ended. Its name is in histories too.
+func (f *Fence) rootfenceIsRevoked(ctx context.Context, l lineage) (bool, error) {
+	text, err := f.workflowToken(ctx, l)
+	if err == nil {
+		err = f.checkHeld(ctx, text, f.isCut)
 	}
+	if r := reason.Of(err); r != reason.Suspended && (r.Temporary() || r.Uncertain()) {
+		return false, err
+	}
+	// A worker without the auditor's key cannot tell.
+	return errors.Is(err, reason.Revoked), nil
 }

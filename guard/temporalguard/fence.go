@@ -9,13 +9,12 @@ package temporalguard
 
 import (
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/rand"
-	"crypto/sha256"
-	"fmt"
+	"errors"
 	"slices"
 
+	enumspb "go.temporal.io/api/enums/v1"
+	"go.temporal.io/api/serviceerror"
 	temporalclient "go.temporal.io/sdk/client"
 	"go.temporal.io/sdk/interceptor"
 
@@ -33,8 +32,8 @@ type Fence struct {
 	Exempt []string
 
 	client *client.Client
-	// ciphers has one cipher for each secret. The first seals.
-	ciphers []cipher.AEAD
+	// keys has one for each secret. The first seals.
+	keys []key
 }
 
 // New returns an interceptor that seals tokens with secret, which is random text of at least 32 bytes that all
@@ -46,30 +45,13 @@ func New(c *client.Client, secret string, otherSecrets ...string) (*Fence, error
 			return nil, reason.Invalid.Errorf(
 				"a secret has %d bytes, and needs %d; make one with `openssl rand -hex 32`", len(secret), minSecret)
 		}
-		key := sha256.Sum256([]byte("rootfence temporal 1\n" + secret))
-		block, err := aes.NewCipher(key[:])
+		key, err := newKey(secret)
 		if err != nil {
-			return nil, fmt.Errorf("making a cipher: %w", err)
+			return nil, err
 		}
-		gcm, err := cipher.NewGCMWithRandomNonce(block)
-		if err != nil {
-			return nil, fmt.Errorf("making a cipher: %w", err)
-		}
-		f.ciphers = append(f.ciphers, gcm)
+		f.keys = append(f.keys, key)
 	}
 	return f, nil
-}
-
-func (f *Fence) seal(token string) []byte { return f.ciphers[0].Seal(nil, nil, []byte(token), nil) }
-
-func (f *Fence) open(sealed []byte) (string, error) {
-	for _, gcm := range f.ciphers {
-		if token, err := gcm.Open(nil, nil, sealed, nil); err == nil {
-			return string(token), nil
-		}
-	}
-	return "", reason.Unauthenticated.Errorf(
-		"no secret of this process opens the workflow's token; give it the secret that the workflow was started with")
 }
 
 type parentKey struct{}
@@ -131,19 +113,61 @@ func (s *starter) CreateSchedule(
 	return s.Next.CreateSchedule(ctx, in)
 }
 
+func (s *starter) ExecuteActivity(
+	ctx context.Context, in *interceptor.ClientExecuteActivityInput,
+) (temporalclient.ActivityHandle, error) {
+	if ctx.Value(parentKey{}) != nil {
+		return nil, reason.Invalid.Errorf("a standalone activity cannot take a parent; start it from a workflow")
+	}
+	return s.Next.ExecuteActivity(ctx, in)
+}
+
 // attachCarrier spawns the workflow's carrier, so that the parent's own token never reaches Temporal.
 func (s *starter) attachCarrier(ctx context.Context, options *temporalclient.StartWorkflowOptions) error {
 	p, ok := ctx.Value(parentKey{}).(parent)
 	if !ok {
 		return nil
 	}
-	if options.ID == "" {
-		options.ID = rand.Text()
-	}
-	token, err := s.fence.spawn(ctx, p.token, options.ID, workflowKind, p.services...)
+	name, err := s.carrierFor(ctx, options)
 	if err != nil {
 		return err
 	}
-	lineage{Sealed: s.fence.seal(token), Workflows: []string{options.ID}}.write(interceptor.Header(ctx))
+	token, err := s.fence.spawn(ctx, p.token, name, workflowKind, p.services...)
+	if err != nil {
+		return err
+	}
+	s.fence.seal(token, options.ID).write(interceptor.Header(ctx))
 	return nil
+}
+
+// carrierFor names a start's carrier. An id may be used again, so each start that will begin a run has a name of its
+// own. Those that will meet an existing run share one, or else repeating them would fill the manifest.
+func (s *starter) carrierFor(ctx context.Context, options *temporalclient.StartWorkflowOptions) (string, error) {
+	if options.ID == "" {
+		options.ID = rand.Text()
+		return options.ID, nil
+	}
+	found, err := s.Next.DescribeWorkflow(ctx, &interceptor.ClientDescribeWorkflowInput{WorkflowID: options.ID})
+	_, absent := errors.AsType[*serviceerror.NotFound](err)
+	_, hidden := errors.AsType[*serviceerror.PermissionDenied](err)
+	switch {
+	case absent, hidden, err == nil && beginsRun(options, found.Response.Status):
+		return options.ID + " " + rand.Text(), nil
+	case err != nil:
+		return "", err
+	}
+	return options.ID + " spare " + found.Response.WorkflowExecution.RunID, nil
+}
+
+// beginsRun reports whether Temporal begins a run for a start whose id's last run has that status.
+func beginsRun(options *temporalclient.StartWorkflowOptions, last enumspb.WorkflowExecutionStatus) bool {
+	reuse := options.WorkflowIDReusePolicy
+	switch {
+	case last == enumspb.WORKFLOW_EXECUTION_STATUS_RUNNING:
+		return options.WorkflowIDConflictPolicy == enumspb.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING ||
+			reuse == enumspb.WORKFLOW_ID_REUSE_POLICY_TERMINATE_IF_RUNNING //nolint:staticcheck // Callers still use it.
+	case reuse == enumspb.WORKFLOW_ID_REUSE_POLICY_ALLOW_DUPLICATE_FAILED_ONLY:
+		return last != enumspb.WORKFLOW_EXECUTION_STATUS_COMPLETED
+	}
+	return reuse != enumspb.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE
 }

@@ -34,8 +34,8 @@ const (
 type lineage struct {
 	// Sealed is the token of the first workflow: a nonce, then AES-256-GCM's output.
 	Sealed []byte `json:"sealed"`
-	// Workflows has the ids from that workflow down to this one. There are several only for a child that was refused
-	// a carrier, or that a release before 0.4.0 started.
+	// Workflows has that workflow's id, and then the names of the carriers from it down to this workflow, whose id is
+	// the last. There are several only for a child that was refused a carrier, or that a release before 0.4.0 started.
 	Workflows []string `json:"workflows"`
 	// Activity names an activity's carrier under the last workflow's.
 	Activity string `json:"activity,omitempty"`
@@ -66,10 +66,12 @@ func (l lineage) write(h header) {
 	}
 }
 
+func (l lineage) workflowID() string { return l.Workflows[len(l.Workflows)-1] }
+
 // at returns the lineage of the workflow that was started with l. A child that is given its parent's adds itself.
 // A run that continues or retries another has the same id, and so the same carrier.
 func (l lineage) at(workflowID string) lineage {
-	if l.Workflows[len(l.Workflows)-1] != workflowID {
+	if l.workflowID() != workflowID {
 		l.Workflows = slices.Concat(l.Workflows, []string{workflowID})
 	}
 	return l
@@ -80,7 +82,7 @@ func (f *Fence) workflowToken(ctx context.Context, l lineage) (string, error) {
 	if len(l.Workflows) > maxDepth {
 		return "", reason.TooLarge.Errorf("workflows are nested %d deep; nest at most %d", len(l.Workflows), maxDepth)
 	}
-	text, err := f.open(l.Sealed)
+	text, err := f.open(l)
 	for _, id := range l.Workflows[1:] {
 		if err == nil {
 			text, err = f.spawn(ctx, text, id, workflowKind)

@@ -4,7 +4,8 @@ import { createHash } from "node:crypto";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
 import { type Carriers, reasonAmong } from "./carriers.js";
-import { type Lineage, readLineage } from "./lineage.js";
+import { failureMark, type Lineage, lineageAt, readLineage } from "./lineage.js";
+import { CopiedHeader } from "./seal.js";
 
 /** The running activity's carrier. Its token is an error if the manifest had no room for it. */
 const running = new AsyncLocalStorage<{ token: string | Error; name: string } | undefined>();
@@ -28,13 +29,19 @@ export function activityKey(name: string): string {
   return carrier ? `${name}-${createHash("sha256").update(carrier.name).digest("hex").slice(0, 32)}` : name;
 }
 
-export function activityInterceptor(carriers: Carriers, exempt: boolean): ActivityInboundCallsInterceptor {
+export function activityInterceptor(
+  carriers: Carriers,
+  exempt: boolean,
+  workflowId = "",
+): ActivityInboundCallsInterceptor {
   return {
     async execute(input, next) {
       const lineage = readLineage(input.headers);
       if (!lineage || (exempt && !lineage.wait)) return running.run(undefined, next, input);
       const name = lineage.activity ?? "";
-      const spawned = carriers.workflowToken(lineage).then((parent) => carriers.spawn(parent, name, "job"));
+      const spawned = carriers
+        .workflowToken(lineageAt(lineage, workflowId))
+        .then((parent) => carriers.spawn(parent, name, "job"));
       if (lineage.wait) return awaitResume(carriers, spawned, lineage.wait);
       try {
         const token = await spawned.catch((error) => {
@@ -58,22 +65,32 @@ async function awaitResume(carriers: Carriers, token: Promise<string>, waits: nu
   } catch (error) {
     // After a revoke too the activity runs again, and learns what became of its earlier effects.
     if (reasonAmong(error, "REVOKED", "TOO_LARGE")) return;
-    if (!reasonAmong(error, "SUSPENDED")) throw error;
+    if (!reasonAmong(error, "SUSPENDED")) throw endingRetries(error);
     throw ApplicationFailure.create({ message: (error as Error).message, type: "SUSPENDED", category: "BENIGN" });
   }
 }
 
 /** The local activity that returns a child's own lineage. */
-export function spawnChild(carriers: Carriers, child: Lineage): Promise<Lineage> {
-  return carriers.startChild(child).catch((error) => {
-    // The child starts with no carrier, and its activities meet the same refusal.
-    if (reasonAmong(error, "REVOKED", "TOO_LARGE")) return child;
+export function spawnChild(carriers: Carriers, parent: Lineage, id: string, name: string): Promise<Lineage> {
+  return carriers.startChild(parent, id, name).catch((error) => {
     throw endingRetries(error);
   });
 }
 
+/** The local activity that reports whether a workflow's carrier has ended. */
+export async function isRevoked(carriers: Carriers, lineage: Lineage): Promise<boolean> {
+  try {
+    await carriers.checkHeld(await carriers.workflowToken(lineage));
+    return false;
+  } catch (error) {
+    if (reasonAmong(error, "UNAVAILABLE", "OVERLOADED", "STALE_VIEW", "OUTCOME_UNKNOWN")) throw error;
+    // A worker without the auditor's key cannot tell.
+    return reasonAmong(error, "REVOKED") !== undefined;
+  }
+}
+
 /** Marks the errors that Temporal must not retry. The workflow waits out SUSPENDED, and spends no attempts. */
 function endingRetries(error: unknown): unknown {
-  const type = reasonAmong(error, "REVOKED", "SUSPENDED", "TOO_LARGE");
-  return type ? ApplicationFailure.nonRetryable((error as Error).message, type) : error;
+  const type = error instanceof CopiedHeader ? error.reason : reasonAmong(error, "REVOKED", "SUSPENDED", "TOO_LARGE");
+  return type ? ApplicationFailure.nonRetryable((error as Error).message, type, failureMark) : error;
 }

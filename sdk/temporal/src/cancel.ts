@@ -1,7 +1,9 @@
 // Finds the running workflows whose carriers have ended, and cancels them.
-import { type Client, WorkflowNotFoundError } from "@temporalio/client";
+import { randomUUID } from "node:crypto";
+import type { Client } from "@temporalio/client";
 import { type Carriers, reasonAmong } from "./carriers.js";
-import { lineageAt, readLineage } from "./lineage.js";
+import { cancelReason, lineageAt, readLineage } from "./lineage.js";
+import { isNotFound } from "./starts.js";
 
 interface Run {
   workflowId: string;
@@ -29,7 +31,7 @@ export class Sweeper {
     for await (const run of this.#temporal.workflow.list({ query: "ExecutionStatus = 'Running'" })) {
       if (signal?.aborted) return;
       await this.#check(run, tokens).catch((error) => {
-        if (error instanceof WorkflowNotFoundError || reasonAmong(error, "SUSPENDED")) return;
+        if (isNotFound(error) || reasonAmong(error, "SUSPENDED")) return;
         failure ??= new Error(`workflow ${JSON.stringify(run.workflowId)}: ${error}`);
       });
     }
@@ -45,7 +47,10 @@ export class Sweeper {
       if (token) await this.#carriers.checkHeld(token, this.#cut);
     } catch (error) {
       if (!reasonAmong(error, "REVOKED")) throw error;
-      await this.#temporal.workflow.getHandle(run.workflowId, run.runId).cancel();
+      const { namespace, identity } = this.#temporal.options;
+      const workflowExecution = { workflowId: run.workflowId, runId: run.runId };
+      const request = { namespace, identity, workflowExecution, requestId: randomUUID(), reason: cancelReason };
+      await this.#temporal.workflowService.requestCancelWorkflowExecution(request);
       tokens.set(run.runId, "");
     }
   }

@@ -1,46 +1,33 @@
-// Seals tokens, and turns a lineage into its carriers. Spawning a name again gives the same carrier.
-import { createCipheriv, createDecipheriv, createHash, randomBytes } from "node:crypto";
+// Turns a lineage into its carriers. Spawning a name again gives the same carrier.
+import { createHash } from "node:crypto";
 import { type CarrierSpec, type Client, parseToken, RootfenceError } from "rootfence";
 import type { Lineage } from "./lineage.js";
+import { Seals } from "./seal.js";
 
-const minSecret = 32;
 const maxDepth = 64;
-const nonceBytes = 12;
-const tagBytes = 16;
 
 export class Carriers {
   readonly #client: Client;
-  /** One for each secret. The first seals. */
-  readonly #keys: [Buffer, ...Buffer[]];
+  readonly #seals: Seals;
 
   constructor(client: Client, secret: string, otherSecrets: string[]) {
     this.#client = client;
-    this.#keys = [keyOf(secret), ...otherSecrets.map(keyOf)];
+    this.#seals = new Seals(secret, otherSecrets);
   }
 
   /** Spawns a workflow's carrier, so that the parent's own token never reaches Temporal. */
-  async start(parent: string, workflowId: string, services?: readonly string[]): Promise<Lineage> {
-    return this.#seal(await this.spawn(parent, workflowId, "task", services), workflowId);
+  async start(parent: string, workflowId: string, name: string, services?: readonly string[]): Promise<Lineage> {
+    return this.#seals.seal(await this.spawn(parent, name, "task", services), [workflowId]);
   }
 
-  /** Spawns the carrier of the last workflow, and returns a lineage with its own token. */
-  async startChild(child: Lineage): Promise<Lineage> {
-    const id = child.workflows.at(-1) ?? "";
-    const parent = await this.workflowToken({ ...child, workflows: child.workflows.slice(0, -1) });
-    // A parent that was rebound may have used the id before, for a child that has ended with its root.
-    for (let name = id; ; ) {
-      const token = await this.spawn(parent, name, "task");
-      try {
-        await this.checkHeld(token);
-      } catch (error) {
-        if (reasonAmong(error, "REVOKED")) {
-          name = `${id} after ${parseToken(token).carrier}`;
-          continue;
-        }
-        // A worker without the auditor's key cannot tell.
-        if (!reasonAmong(error, "UNAUTHENTICATED", "FORBIDDEN")) throw error;
-      }
-      return this.#seal(token, id);
+  /** Spawns the carrier of a workflow's child, and returns a lineage with its own token. */
+  async startChild(parent: Lineage, id: string, name: string): Promise<Lineage> {
+    try {
+      return this.#seals.seal(await this.spawn(await this.workflowToken(parent), name, "task"), [id]);
+    } catch (error) {
+      if (!reasonAmong(error, "REVOKED", "TOO_LARGE")) throw error;
+      // The child starts with no carrier, and its activities meet the same refusal.
+      return this.#seals.seal(this.#seals.open(parent), [...parent.workflows, name, id]);
     }
   }
 
@@ -60,19 +47,13 @@ export class Carriers {
     }
   }
 
-  #seal(token: string, workflowId: string): Lineage {
-    const nonce = randomBytes(nonceBytes);
-    const cipher = createCipheriv("aes-256-gcm", this.#keys[0], nonce);
-    const sealed = Buffer.concat([nonce, cipher.update(token), cipher.final(), cipher.getAuthTag()]);
-    return { sealed: sealed.toString("base64"), workflows: [workflowId] };
-  }
-
   /** Returns the token of the last workflow's carrier, and spawns those on the way that do not exist yet. */
-  async workflowToken({ sealed, workflows }: Lineage): Promise<string> {
+  async workflowToken(lineage: Lineage): Promise<string> {
+    const { workflows } = lineage;
     if (workflows.length > maxDepth) {
       throw new RootfenceError("TOO_LARGE", `workflows are nested ${workflows.length} deep; nest at most ${maxDepth}`);
     }
-    let token = this.#open(Buffer.from(sealed, "base64"));
+    let token = this.#seals.open(lineage);
     for (const id of workflows.slice(1)) token = await this.spawn(token, id, "task");
     return token;
   }
@@ -86,23 +67,6 @@ export class Carriers {
     const [{ token }] = await this.#client.spawn(parent, [{ name: carrierName(name), kind, services }]);
     return token;
   }
-
-  #open(sealed: Buffer): string {
-    for (const key of this.#keys) {
-      try {
-        const cipher = createDecipheriv("aes-256-gcm", key, sealed.subarray(0, nonceBytes), {
-          authTagLength: tagBytes,
-        }).setAuthTag(sealed.subarray(-tagBytes));
-        return Buffer.concat([cipher.update(sealed.subarray(nonceBytes, -tagBytes)), cipher.final()]).toString();
-      } catch {
-        // It may have been sealed with the next one.
-      }
-    }
-    throw new RootfenceError(
-      "UNAUTHENTICATED",
-      "no secret of this process opens the workflow's token; give it the secret that the workflow was started with",
-    );
-  }
 }
 
 /** Returns the first of the reasons that an error, or one of its causes, has. */
@@ -111,15 +75,6 @@ export function reasonAmong(error: unknown, ...reasons: string[]): string | unde
     if (error instanceof RootfenceError && reasons.includes(error.reason)) return error.reason;
   }
   return undefined;
-}
-
-function keyOf(secret: string): Buffer {
-  const bytes = Buffer.byteLength(secret ?? "");
-  if (bytes < minSecret) {
-    const message = `a secret has ${bytes} bytes, and needs ${minSecret}; make one with \`openssl rand -hex 32\``;
-    throw new RootfenceError("INVALID", message);
-  }
-  return createHash("sha256").update(`rootfence temporal 1\n${secret}`).digest();
 }
 
 /** Replaces a name that is too long, or not printable ASCII, with its digest. */

@@ -10,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import type { Context as ActivityContext } from "@temporalio/activity";
 import type {
+  ActivityClientInterceptor,
   ClientOptions,
   ClientPlugin,
   ScheduleClientInterceptor,
@@ -19,10 +20,11 @@ import type {
 } from "@temporalio/client";
 import type { BundleOptions, BundlerPlugin, WorkerOptions, WorkerPlugin } from "@temporalio/worker";
 import { type Client, RootfenceError } from "rootfence";
-import { activityInterceptor, spawnChild } from "./activity.js";
+import { activityInterceptor, isRevoked, spawnChild } from "./activity.js";
 import { Sweeper } from "./cancel.js";
 import { Carriers } from "./carriers.js";
-import { type Lineage, spawnChildType, withLineage } from "./lineage.js";
+import { isRevokedType, spawnChildType, withLineage } from "./lineage.js";
+import { carrierFor, type Server } from "./starts.js";
 
 export { activityKey, activityToken } from "./activity.js";
 
@@ -76,23 +78,36 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
   }
 
   configureClient(options: Omit<ClientOptions, "plugins">): Omit<ClientOptions, "plugins"> {
-    return { ...options, interceptors: this.#clientInterceptors(options.interceptors) };
+    return { ...options, interceptors: this.#clientInterceptors(options, options.interceptors) };
   }
 
   configureWorker(options: WorkerOptions): WorkerOptions {
     const intercept = ({ info }: ActivityContext) => ({
-      inbound: activityInterceptor(this.#carriers, this.exempt.includes(info.activityType)),
+      inbound: activityInterceptor(
+        this.#carriers,
+        this.exempt.includes(info.activityType),
+        info.workflowExecution?.workflowId,
+      ),
     });
     const activity = [...(options.interceptors?.activity ?? []), intercept];
-    const client = this.#clientInterceptors(options.interceptors?.client);
+    const client = this.#clientInterceptors(options, options.interceptors?.client);
+    const addActivities = (last: WorkerOptions) => this.#addActivities(last);
+    // Worker.create is going through a list of its own, so this runs once every other plugin has added its activities.
+    options.plugins?.push({ name: "rootfence activities", configureWorker: addActivities });
+    const intercepted = { ...options, interceptors: { ...options.interceptors, activity, client } };
+    return options.plugins ? intercepted : addActivities(intercepted);
+  }
+
+  #addActivities(options: WorkerOptions): WorkerOptions {
     const given = options.activities ?? {};
-    return {
-      ...options,
-      activities: { ...given, [spawnChildType]: (child: Lineage) => spawnChild(this.#carriers, child) },
-      // A worker with no activities of its own must not begin to take its task queue's.
-      enableNonLocalActivities: Object.keys(given).length > 0 && options.enableNonLocalActivities !== false,
-      interceptors: { ...options.interceptors, activity, client },
+    const own = {
+      [spawnChildType]: spawnChild.bind(undefined, this.#carriers),
+      [isRevokedType]: isRevoked.bind(undefined, this.#carriers),
     };
+    // A worker with no activities of its own must not begin to take its task queue's.
+    const hasOwn = Object.keys(given).some((type) => !(type in own));
+    const enableNonLocalActivities = hasOwn && options.enableNonLocalActivities !== false;
+    return { ...options, activities: { ...given, ...own }, enableNonLocalActivities };
   }
 
   configureBundler(options: BundleOptions): BundleOptions {
@@ -100,10 +115,12 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
     return { ...options, workflowInterceptorModules };
   }
 
-  #clientInterceptors(others: ClientOptions["interceptors"] = {}): ClientOptions["interceptors"] {
+  #clientInterceptors(server: Server, others: ClientOptions["interceptors"] = {}): ClientOptions["interceptors"] {
     const attach = async <Input extends Pick<WorkflowStartInput, "headers" | "options">>(input: Input) => {
       const parent = parents.getStore();
-      const lineage = parent && (await this.#carriers.start(parent.token, input.options.workflowId, parent.services));
+      if (!parent) return input;
+      const name = await carrierFor(server, input.options);
+      const lineage = await this.#carriers.start(parent.token, input.options.workflowId, name, parent.services);
       return { ...input, headers: withLineage(input.headers, lineage) };
     };
     const workflow: WorkflowClientInterceptor = {
@@ -114,11 +131,15 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
     const schedule: ScheduleClientInterceptor = {
       create: refusing("a schedule cannot take a parent; use a workflow that sleeps between runs"),
     };
+    const activity: ActivityClientInterceptor = {
+      start: refusing("a standalone activity cannot take a parent; start it from a workflow"),
+    };
     const given = others.workflow ?? [];
     return {
       ...others,
       workflow: Array.isArray(given) ? [...given, workflow] : { calls: [...(given.calls ?? []), () => workflow] },
       schedule: [...(others.schedule ?? []), schedule],
+      activity: [...(others.activity ?? []), activity],
     };
   }
 }

@@ -4,15 +4,24 @@ import { ApplicationFailure, defaultPayloadConverter, type Headers } from "@temp
 
 const headerName = "rootfence";
 
-/** The type of the local activity that gives a child its carrier. It is in histories, and a replay compares it. */
+// These are in histories. A replay compares the first two, which are the types of the fence's own local activities.
 export const spawnChildType = "rootfenceSpawnChild";
+export const isRevokedType = "rootfenceIsRevoked";
+/** The detail of the fence's own failures. An application may have a failure of the type SUSPENDED too. */
+export const failureMark = "rootfence";
+/** It tells a workflow's interceptor that the sweeper has cancelled it. */
+export const cancelReason = "rootfence: the workflow's carrier was revoked";
+export const waitSummary = "waiting for rootfence resume";
+
+/** The pause before a wait. Without it, another root's SUSPENDED would fill the history within minutes. */
+export const pauseMs = (waits: number): number => 1000 * 2 ** Math.min(waits - 1, 9);
 
 export interface Lineage {
   /** The token of the first workflow, in base64: a nonce, then AES-256-GCM's output. */
   sealed: string;
   /**
-   * The ids from that workflow down to this one. There are several only for a child that was refused a carrier, or
-   * that a release before 0.4.0 started.
+   * That workflow's id, and then the names of the carriers from it down to this workflow, whose id is the last.
+   * There are several only for a child that was refused a carrier, or that a release before 0.4.0 started.
    */
   workflows: string[];
   /** The name of an activity's carrier under the last workflow's. */

@@ -1,28 +1,31 @@
 // Runs in the workflow's sandbox, and passes the lineage to all that the workflow starts.
 // A change to the commands that it makes breaks the replay of running workflows.
 import {
-  ActivityFailure,
-  type ActivityOptions,
-  ApplicationFailure,
+  CancellationScope,
   type Headers,
-  LocalActivityDoBackoff,
   patched,
-  scheduleActivity,
-  scheduleLocalActivity,
-  sleep,
   type WorkflowInterceptors,
   type WorkflowOutboundCallsInterceptor,
   workflowInfo,
 } from "@temporalio/workflow";
-import { type Lineage, lineageAt, readLineage, spawnChildType, withLineage } from "./lineage.js";
+import { ChildRelay, spawnChild } from "./children.js";
+import { isRevokedType, type Lineage, lineageAt, readLineage, spawnChildType, withLineage } from "./lineage.js";
+import { ActivityRelay } from "./relay.js";
+import { repeatActivity, repeatLocalActivity } from "./repeats.js";
+
+/** Reports whether the run has the commands of release 0.5.0 here. What an earlier one ran must replay as it ran. */
+const keepsOrder = () => patched("rootfence-keeps-order");
 
 /** Temporal calls this once for each run. */
 export function interceptors(): WorkflowInterceptors {
   let startHeaders: Headers = {};
-  let activities = 0;
-  // A wait, a repeat and a local activity's late retry each come through the interceptors as a new call.
-  // They are known by an object that they bring along.
+  // The run's id changes at a reset, so what a workflow does again after one has new carriers, and is no replay.
+  const counts = { activities: 0, children: 0 };
+  const nameOf = (what: string, kind: keyof typeof counts) => `${what} ${workflowInfo().runId}/${++counts[kind]}`;
+  // Calls that continue an earlier one are known by an object that they bring along.
   const known = new WeakMap<object, Lineage>();
+  const activities = new ActivityRelay(known);
+  const children = new ChildRelay();
 
   function ownLineage(): Lineage | undefined {
     const given = readLineage(startHeaders);
@@ -31,14 +34,7 @@ export function interceptors(): WorkflowInterceptors {
 
   function nextActivity(type: string): Lineage | undefined {
     const own = ownLineage();
-    // The run's id changes at a reset, so what a workflow does again after one has new carriers, and is no replay.
-    return own && { ...own, activity: `${type} ${workflowInfo().runId}/${++activities}` };
-  }
-
-  function marked(args: unknown[], lineage: Lineage): unknown[] {
-    const copy = [...args];
-    known.set(copy, lineage);
-    return copy;
+    return own && { ...own, activity: nameOf(type, "activities") };
   }
 
   const outbound: WorkflowOutboundCallsInterceptor = {
@@ -46,83 +42,65 @@ export function interceptors(): WorkflowInterceptors {
     startChildWorkflowExecution(input, next) {
       const start = (lineage?: Lineage) => next({ ...input, headers: withLineage(input.headers, lineage) });
       const own = ownLineage();
-      // Earlier histories lack the spawn.
-      if (!own || !patched("rootfence-child-token")) return start(own);
-      const child = { ...own, workflows: [...own.workflows, input.options.workflowId ?? ""] };
-      const options = { startToCloseTimeout: "1m", retry: { maximumInterval: "1m" } } as const;
-      const spawn = () => scheduleLocalActivity(spawnChildType, [child], options);
-      return untilResumed(spawn(), spawn).then((lineage) => start(lineage as Lineage));
+      if (!own) return start();
+      const id = input.options.workflowId ?? "";
+      const spawn = () => spawnChild(own, id, nameOf(id, "children"));
+      // Histories from before 0.4.0 lack the spawn.
+      if (!keepsOrder()) return patched("rootfence-child-token") ? spawn().then(start) : start(own);
+      if (!CancellationScope.current().consideredCancelled) children.hold(input.seq, spawn());
+      return start(own);
     },
     continueAsNew: (input, next) => next({ ...input, headers: withLineage(input.headers, ownLineage()) }),
 
-    // A suspension is waited out with a second activity of the same type, which the worker does not run.
-    // The server retries that one, so a wait of any length adds the same few events to the history.
     scheduleActivity(input, next) {
-      const { activityType, args, options, typeInfo } = input;
-      const lineage = known.get(args) ?? nextActivity(activityType);
-      const first = next({ ...input, headers: withLineage(input.headers, lineage) });
-      if (!lineage || known.has(args)) return first;
-      const waiting: ActivityOptions = {
-        taskQueue: options.taskQueue,
-        startToCloseTimeout: "30s",
-        retry: { maximumInterval: "10s" },
-        summary: "waiting for rootfence resume",
-      };
-      const { inputTypes } = typeInfo ?? {};
-      return untilResumed(
-        first,
-        () => scheduleActivity(activityType, marked(args, lineage), options, typeInfo),
-        (wait) => scheduleActivity(activityType, marked(args, { ...lineage, wait }), waiting, { inputTypes }),
-      );
+      const lineage = known.get(input.args) ?? nextActivity(input.activityType);
+      const schedule = () => next({ ...input, headers: withLineage(input.headers, lineage) });
+      if (!lineage || known.has(input.args)) return schedule();
+      if (!keepsOrder()) return repeatActivity(known, input, lineage, schedule());
+      activities.follow(input.seq, lineage, false);
+      return schedule();
     },
 
-    // The server does not retry local activities, so these wait with timers.
     scheduleLocalActivity(input, next) {
-      const { activityType, args, options, typeInfo } = input;
-      if (activityType === spawnChildType) return next(input);
-      const lineage = known.get(args) ?? known.get(input.originalScheduleTime ?? args) ?? nextActivity(activityType);
-      const first = next({ ...input, headers: withLineage(input.headers, lineage) });
-      if (!lineage || known.has(args)) return first;
-      const again = () => scheduleLocalActivity(activityType, marked(args, lineage), options, typeInfo);
-      return untilResumed(first, again).catch((error) => {
-        const retry = error instanceof LocalActivityDoBackoff && error.backoff.originalScheduleTime;
-        if (retry) known.set(retry, lineage);
-        throw error;
-      });
+      const { activityType, args, originalScheduleTime } = input;
+      if (activityType === spawnChildType || activityType === isRevokedType) return next(input);
+      const continued = known.get(args) ?? known.get(originalScheduleTime ?? args);
+      const lineage = continued ?? nextActivity(activityType);
+      const schedule = () => next({ ...input, headers: withLineage(input.headers, lineage) });
+      if (!lineage || known.has(args)) return schedule();
+      if (!keepsOrder()) return repeatLocalActivity(known, input, lineage, schedule());
+      activities.follow(input.seq, lineage, !continued);
+      return schedule();
     },
   };
 
   return {
+    inbound: [
+      {
+        execute(input, next) {
+          const own = ownLineage();
+          return own ? next(input).finally(() => children.spare(own, keepsOrder)) : next(input);
+        },
+      },
+    ],
     outbound: [outbound],
     internals: [
       {
         activate(input, next) {
+          const { activation } = input;
           // This sees the header before any of the workflow's code runs, handlers and other interceptors included.
-          startHeaders = input.activation.jobs?.[0]?.initializeWorkflow?.headers ?? startHeaders;
+          startHeaders = activation.jobs?.[0]?.initializeWorkflow?.headers ?? startHeaders;
+          for (const job of activation.jobs ?? []) children.note(job);
+          activation.jobs = activation.jobs?.filter((job) => activities.admits(job));
           next(input);
+        },
+        concludeActivation(input, next) {
+          const { commands } = next(input);
+          const first = activities.released();
+          const passed = commands.flatMap((command) => activities.pass(command)).flatMap((one) => children.pass(one));
+          return { commands: [...first, ...children.released(), ...passed] };
         },
       },
     ],
   };
-}
-
-/**
- * Returns an activity's result, and runs it again for as long as it fails with SUSPENDED. In between come a pause and
- * then `wait`. Without the pause, another root's SUSPENDED would fill the history within minutes.
- */
-async function untilResumed(
-  first: Promise<unknown>,
-  again: () => Promise<unknown>,
-  wait?: (waits: number) => Promise<unknown>,
-): Promise<unknown> {
-  for (let attempt = first, waits = 1; ; attempt = again(), waits++) {
-    try {
-      return await attempt;
-    } catch (error) {
-      const failure = error instanceof ActivityFailure ? error.cause : error;
-      if (!(failure instanceof ApplicationFailure && failure.type === "SUSPENDED")) throw error;
-    }
-    await sleep(1000 * 2 ** Math.min(waits - 1, 9));
-    await wait?.(waits);
-  }
 }

@@ -3,9 +3,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { heartbeat } from "@temporalio/activity";
+import { ApplicationFailure, heartbeat } from "@temporalio/activity";
 import { Connection, Client as TemporalClient, WithStartWorkflowOperation } from "@temporalio/client";
-import { bundleWorkflowCode, NativeConnection, Worker } from "@temporalio/worker";
+import { bundleWorkflowCode, NativeConnection, Worker, type WorkerPlugin } from "@temporalio/worker";
 import { Client } from "rootfence";
 import { activityKey, activityToken, Fence, withParent, workflowInterceptorModule } from "rootfence-temporal";
 
@@ -20,6 +20,7 @@ const temporal = new TemporalClient({ connection: await Connection.connect({ add
 
 async function act(how: string): Promise<string[]> {
   if (how === "idle") return ["idle"];
+  if (how === "frozen") throw ApplicationFailure.nonRetryable("the customer's account is", "SUSPENDED");
   if (how === "key") return [activityKey("file")];
   for (let n = 0; ; n++, await sleep(50)) {
     heartbeat();
@@ -49,6 +50,11 @@ async function testClient(taskQueue = "", token = ""): Promise<void> {
     const steps = [{ do: "signal" }, { do: "once" }];
     const options = { workflowId: "started", taskQueue, args: [steps], signal: "go" };
     assert.deepEqual(await (await temporal.workflow.signalWithStart("agent", options)).result(), ["replayed=false"]);
+    const repeated = { ...options, workflowId: "again", args: [[{ do: "sleep" }]] };
+    for (let n = 0; n < 5; n++) await temporal.workflow.signalWithStart("agent", repeated);
+    await start("plain");
+    const standalone = { id: "alone", taskQueue, startToCloseTimeout: "1m" } as const;
+    await assert.rejects(temporal.activity.start("act", standalone), invalid);
     const action = { type: "startWorkflow", workflowType: "agent", taskQueue } as const;
     await assert.rejects(temporal.schedule.create({ scheduleId: "nightly", spec: {}, action }), invalid);
     const startWorkflowOperation = new WithStartWorkflowOperation("agent", {
@@ -62,8 +68,14 @@ async function testClient(taskQueue = "", token = ""): Promise<void> {
 
 if (command === "work") {
   const connection = await NativeConnection.connect({ address });
-  const options = { connection, taskQueue: args[0] ?? "", workflowsPath, activities: { act, undo }, plugins };
-  const worker = await Worker.create(options);
+  const [taskQueue = ""] = args;
+  const activities = { act, undo, echo: async (words: string[]) => words };
+  const tools: WorkerPlugin = {
+    name: "tools",
+    configureWorker: (options) => ({ ...options, activities: { ...options.activities, ...activities } }),
+  };
+  const given = taskQueue === "plugged" ? { plugins: [fence, tools] } : { activities, plugins };
+  const worker = await Worker.create({ connection, taskQueue, workflowsPath, ...given });
   void fence.cancelRevoked(temporal);
   await worker.run();
 } else if (command === "replay") {

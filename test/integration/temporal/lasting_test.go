@@ -18,11 +18,14 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
-// untilCarrier returns the root's carrier of that name, once it has one.
+// isNamed reports whether the carrier has that name, or is that of a start of that workflow id.
+func isNamed(c *apiv1.Carrier, name string) bool { return strings.HasPrefix(c.Name+" ", name+" ") }
+
+// untilCarrier returns the root's last carrier of that name, once it has one.
 func (r *rig) untilCarrier(root, name string) (found *apiv1.SpawnedCarrier) {
 	r.Until(root+" has the carrier "+name, func() bool {
 		for _, c := range must.Get(r.Client.ListCarriers(r.Ctx, fleet.First(root))).Carriers {
-			if c.Name == name {
+			if isNamed(c, name) {
 				found = &apiv1.SpawnedCarrier{Id: c.Id}
 			}
 		}

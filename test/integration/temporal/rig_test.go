@@ -44,7 +44,8 @@ type step struct {
 	// Do is "signal" (wait for one), "sleep" (for a day), "continue" (as new), "child", "abandon" (a child), or an
 	// activity: "once" and "local" file a ticket, "stream" files them until it fails, and "hang" and the
 	// local "flaky" file one, and hang or fail unless that was a replay. "idle" takes no token, "key" returns its
-	// key, and "undo" is exempt. "fail once" fails the workflow's first attempt.
+	// key, and "undo" is exempt. "fail once" fails the workflow's first attempt. "frozen" fails as SUSPENDED.
+	// "start" starts a child and does not wait, and "say" returns the ID. The rest are in unchanged_test.go.
 	Do string `json:"do"`
 	// ID and Steps are a child's.
 	ID    string `json:"id,omitempty"`
@@ -182,9 +183,12 @@ func (r *rig) history(id, runID string) *historypb.History {
 var anyToken = regexp.MustCompile(token.Prefix + `[\w-]`)
 
 // replayAll requires that no run's history holds a token, and that the worker replays each of them.
-// It must also replay that of an earlier release, in which a child is started with no spawn before it.
-func (r *rig) replayAll(earlierHistory string) {
-	listed, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{})
+// It must also replay those of earlier releases. In 0.3.0 a child is started with no spawn before it.
+// In 0.4.0 a timer beats an activity, and activities, a local one and a child wait out a suspension.
+func (r *rig) replayAll(language string) {
+	listed, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{
+		Query: "WorkflowType = 'agent'",
+	})
 	r.Must(err)
 	dir, args := r.TempDir(), []string{"replay"}
 	for i, run := range listed.Executions {
@@ -198,7 +202,11 @@ func (r *rig) replayAll(earlierHistory string) {
 			r.Must(os.WriteFile(args[len(args)-1], text, 0o600))
 		}
 	}
-	if output, err := r.command(append(args, earlierHistory)...).CombinedOutput(); err != nil || len(args) == 1 {
+	earlier := must.Get(filepath.Glob("testdata/*-" + language + ".json"))
+	if len(earlier) == 0 {
+		r.Fatal("testdata has no histories")
+	}
+	if output, err := r.command(append(args, earlier...)...).CombinedOutput(); err != nil || len(args) == 1 {
 		r.Fatalf("replaying %d histories: %v\n%s", len(args)-1, err, output[max(0, len(output)-4000):])
 	}
 }

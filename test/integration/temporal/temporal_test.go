@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	enumspb "go.temporal.io/api/enums/v1"
 	historypb "go.temporal.io/api/history/v1"
@@ -32,24 +33,27 @@ func TestGo(t *testing.T) {
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "worker")
 	sdksuite.Shell(t, ".", `go build -o "$1" ./worker`, program)
-	start(t, program).runScenarios("testdata/0.3.0-go.json", goClient)
+	start(t, program).runScenarios("go", goClient)
 }
 
 // runScenarios runs what every worker must pass, and one test of its language's client.
-func (r *rig) runScenarios(earlierHistory string, client func(*rig)) {
+func (r *rig) runScenarios(language string, client func(*rig)) {
 	var running sync.WaitGroup
 	for name, scenario := range map[string]func(*rig){
 		"lineage": lineage, "revoked": revoked, "suspended": suspended, "suspended midway": suspendedMidway,
 		"sleepers": sleepers, "killed worker": killedWorker, "no parent": noParent, "wrong secret": wrongSecret,
 		"client": client, "rebound child": reboundChild, "reset": reset, "keys": keys, "full manifest": fullManifest,
 		"compensation": compensation, "reused id": reusedID,
-		"child of a stopped root": childOfAStoppedRoot,
+		"child of a stopped root": childOfAStoppedRoot, "order of results": orderOfResults,
+		"arguments": argumentsAsCalled, "local activity after a kill": localAfterKill, "own failure": ownFailure,
+		"new start": newStartOfAnID, "bound child": reboundBoundChild, "copied header": copiedHeader,
+		"cancelled while held": cancelledWhileHeld,
 	} {
 		running.Go(func() { r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) })
 	}
 	running.Wait()
 	r.Run("load", func(t *testing.T) { load(r.in(t)) })
-	r.Run("replay", func(t *testing.T) { r.in(t).replayAll(earlierHistory) })
+	r.Run("replay", func(t *testing.T) { r.in(t).replayAll(language) })
 }
 
 // wantTree revokes a root, and compares its certificate with lines of "PARENTS/NAME EFFECTS". An activity's name is
@@ -195,7 +199,7 @@ func sleepers(r *rig) {
 		return len(carriers) == 3
 	})
 	r.createRoot("adopter")
-	keptAt := slices.IndexFunc(carriers, func(c *apiv1.Carrier) bool { return c.Name == "kept" })
+	keptAt := slices.IndexFunc(carriers, func(c *apiv1.Carrier) bool { return isNamed(c, "kept") })
 	r.Must(r.Rebind(&apiv1.SpawnedCarrier{Id: carriers[keptAt].Id}, "adopter"))
 
 	r.wantTree("sleepers", "/parent 0", "/parent/orphan 0", "/kept 0")
@@ -261,6 +265,15 @@ func goClient(r *rig) {
 	r.Must(err)
 	r.wantResults(run, fresh)
 
+	for range 5 {
+		must.Get(r.temporal.SignalWithStartWorkflow(ctx, "again", "go", nil, options, "agent", []step{sleep}))
+	}
+	keyedCodec(r)
+
+	_, err = r.temporal.ExecuteActivity(ctx, temporalclient.StartActivityOptions{
+		ID: "alone", TaskQueue: r.queue, StartToCloseTimeout: time.Minute,
+	}, "act")
+	r.Want(err, reason.Invalid)
 	_, err = r.temporal.ScheduleClient().Create(ctx, temporalclient.ScheduleOptions{ID: "nightly"})
 	r.Want(err, reason.Invalid)
 	_, err = r.temporal.UpdateWithStartWorkflow(ctx, temporalclient.UpdateWithStartWorkflowOptions{
@@ -271,7 +284,7 @@ func goClient(r *rig) {
 	r.Want(err, reason.Invalid)
 	_, err = r.temporal.ExecuteWorkflow(temporalguard.WithParent(r.Ctx, rootToken), options, "agent")
 	r.Want(err, reason.Invalid)
-	r.wantTree("client", "/started 0", "/started/act 1")
+	r.wantTree("client", "/started 0", "/started/act 1", "/again 0", "/again 0")
 	_, err = r.temporal.ExecuteWorkflow(ctx, options, "agent")
 	r.Want(err, reason.Revoked)
 }

@@ -13,10 +13,13 @@ func TestTypeScript(t *testing.T) {
 	t.Parallel()
 	const sdk = "../../../sdk/temporal"
 	sdksuite.Shell(t, sdk, "./check.sh")
-	start(t, "node", sdk+"/dist/test/worker.js").runScenarios("testdata/0.3.0-typescript.json", func(r *rig) {
+	start(t, "node", sdk+"/dist/test/worker.js").runScenarios("typescript", func(r *rig) {
+		r.queue = "plugged" // Its worker has its activities from a plugin that is listed after the fence.
+		r.startWorker()
 		if output, err := r.command("client", r.queue, r.createRoot("client")).CombinedOutput(); err != nil {
 			r.Fatalf("%v\n%s", err, output)
 		}
-		r.wantTree("client", "/plain 0", "/plain/act 1", "/started 0", "/started/act 1")
+		r.wantTree("client", "/plain 0", "/plain/act 1", "/plain 0", "/plain/act 1",
+			"/started 0", "/started/act 1", "/again 0", "/again 0")
 	})
 }

@@ -57,6 +57,13 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 				WorkflowID: s.ID, RetryPolicy: childRetry, ParentClosePolicy: enumspb.PARENT_CLOSE_POLICY_ABANDON,
 			}))
 			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).GetChildWorkflowExecution().Get(ctx, nil)
+		case "start":
+			ctx = workflow.WithWorkflowID(ctx, s.ID)
+			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).GetChildWorkflowExecution().Get(ctx, nil)
+		case "say":
+			more = []string{s.ID}
+		case "race", "batch", "brood", "two locals":
+			more, err = patterns[s.Do](ctx)
 		case "local", "flaky":
 			ctx = workflow.WithLocalActivityOptions(ctx, workflow.LocalActivityOptions{
 				StartToCloseTimeout: time.Minute, RetryPolicy: retry,
@@ -89,6 +96,8 @@ func (t tickets) act(ctx context.Context, how string) ([]string, error) {
 	switch how {
 	case "idle":
 		return []string{"idle"}, nil
+	case "frozen":
+		return nil, temporal.NewNonRetryableApplicationError("the customer's account is", "SUSPENDED", nil)
 	case "key":
 		return []string{temporalguard.Key(ctx, "file")}, nil
 	}

@@ -33,6 +33,7 @@ func main() {
 	w.RegisterWorkflow(agent)
 	w.RegisterActivityWithOptions(tickets{c}.act, activity.RegisterOptions{Name: "act"})
 	w.RegisterActivity(undo)
+	w.RegisterActivity(echo)
 	log.Fatal(w.Run(nil))
 }
 

@@ -1,0 +1,228 @@
+//go:build integration
+
+package temporal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	commonpb "go.temporal.io/api/common/v1"
+	enumspb "go.temporal.io/api/enums/v1"
+	historypb "go.temporal.io/api/history/v1"
+	"go.temporal.io/api/workflowservice/v1"
+	temporalclient "go.temporal.io/sdk/client"
+	"go.temporal.io/sdk/converter"
+	"go.temporal.io/sdk/interceptor"
+	"go.temporal.io/sdk/worker"
+	"go.temporal.io/sdk/workflow"
+
+	"github.com/rootfence/rootfence/guard/temporalguard"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// These scenarios show that a workflow under the fence does what it would do without it.
+
+// orderOfResults gives a workflow an activity's result and a timer in one task. "race" says which it saw first.
+func orderOfResults(r *rig) {
+	r.queue = "race"
+	kill := r.startWorker()
+	run := r.run("race", "race", step{Do: "race"})
+	r.untilEvent("race", enumspb.EVENT_TYPE_TIMER_STARTED)
+	kill()
+	// On a slow machine the timer has fired already, and the workflow may be over.
+	_ = r.temporal.CompleteActivityByID(r.Ctx, "default", "race", "", "raced", []string{"done"}, nil)
+	r.untilEvent("race", enumspb.EVENT_TYPE_TIMER_FIRED)
+	events, winner := r.history("race", "").Events, "timer"
+	if slices.ContainsFunc(events[:slices.IndexFunc(events, is(enumspb.EVENT_TYPE_TIMER_FIRED))],
+		is(enumspb.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)) {
+		winner = "activity"
+	}
+	r.startWorker()
+	r.wantResults(run, winner)
+}
+
+func is(kind enumspb.EventType) func(*historypb.HistoryEvent) bool {
+	return func(e *historypb.HistoryEvent) bool { return e.EventType == kind }
+}
+
+// argumentsAsCalled has a workflow use one buffer for three activities, "batch", or for three children, "brood".
+func argumentsAsCalled(r *rig) {
+	runs := []temporalclient.WorkflowRun{
+		r.run("buffers", "batch", signal, step{Do: "batch"}), r.run("buffers", "brood", signal, step{Do: "brood"}),
+	}
+	r.suspend("buffers")
+	for _, run := range runs {
+		r.signal(run.GetID())
+		r.untilEvent(run.GetID(), enumspb.EVENT_TYPE_TIMER_FIRED)
+	}
+	r.resume("buffers")
+	for _, run := range runs {
+		r.wantResults(run, "ada", "bob", "cyd")
+	}
+}
+
+// localAfterKill repeats a workflow task with a signal in it. "two locals" then starts "once" before "hang".
+func localAfterKill(r *rig) {
+	r.queue = "locals"
+	kill := r.startWorker()
+	run := r.run("locals", "locals", step{Do: "two locals"})
+	r.Until("the slow activity has acted", func() bool { return r.effects("locals") == 1 })
+	kill()
+	r.signal("locals")
+	r.startWorker()
+	r.wantResults(run, fresh, replayed)
+	r.wantTree("locals", "/locals 0", "/locals/act 1", "/locals/act 1")
+}
+
+// cancelledWhileHeld cancels calls that the fence is holding back under a suspension.
+func cancelledWhileHeld(r *rig) {
+	calls := map[string]step{
+		"held activity": once, "held local": {Do: "local"}, "held child": {Do: "child", Steps: []step{once}},
+	}
+	for id, call := range calls {
+		r.run("held", id, signal, call)
+	}
+	r.suspend("held")
+	for id := range calls {
+		r.signal(id)
+		r.untilEvent(id, enumspb.EVENT_TYPE_TIMER_STARTED)
+		r.Must(r.temporal.CancelWorkflow(r.Ctx, id, ""))
+		r.wantCancelled(id)
+	}
+	r.wantTree("held", "/held 0", "/held 0", "/held 0")
+}
+
+func ownFailure(r *rig) {
+	r.wantFailure(r.run("frozen", "frozen", step{Do: "frozen", Attempts: 1}), "SUSPENDED")
+	r.wantTree("frozen", "/frozen 0", "/frozen/act 0")
+}
+
+// newStartOfAnID rebinds a workflow and its child, which finish. Their ids' next runs have not been rebound.
+func newStartOfAnID(r *rig) {
+	late := []step{signal, {Do: "once", Shielded: true}}
+	child := step{Do: "child", ID: "inner job", Steps: late, Shielded: true}
+	job, parent := r.run("jobs", "job", late...), r.run("jobs", "outer", child, child)
+	r.createRoot("other jobs")
+	r.untilEvent("outer", enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED)
+	firstChild := r.describe("inner job").WorkflowExecutionInfo.Execution.RunId
+	for _, id := range []string{"job", "inner job"} {
+		r.Must(r.Rebind(r.untilCarrier("jobs", id), "other jobs"))
+		r.signal(id)
+	}
+	r.wantResults(job, fresh)
+	job = r.run("jobs", "job", late...)
+	r.Until("the child runs again", func() bool {
+		return r.describe("inner job").WorkflowExecutionInfo.Execution.RunId != firstChild
+	})
+	r.Acknowledge("jobs")
+	r.signal("job")
+	r.signal("inner job")
+	r.wantRevoked(job)
+	r.wantRevoked(parent)
+}
+
+// reboundBoundChild rebinds children that have Temporal's default options, so their parents' ends would end them.
+func reboundBoundChild(r *rig) {
+	heir := func(do, id string) step { return step{Do: do, ID: id, Steps: []step{signal, once}} }
+	r.run("bound", "waits", step{Do: "child", ID: "middle", Steps: []step{heir("child", "grandchild")}})
+	r.run("bound", "sleeps", heir("start", "unawaited"), step{Do: "start", ID: "sibling", Steps: []step{sleep}}, sleep)
+	// This one was cancelled before, so it does not hear from the sweeper, and fails by itself.
+	apart := heir("start", "apart")
+	apart.Shielded = true
+	fails := r.run("bound", "fails", apart, signal, step{Do: "once", Shielded: true})
+	r.createRoot("heirs")
+	heirs := map[string]string{"grandchild": "middle", "unawaited": "sleeps", "apart": "fails"}
+	for id, parent := range heirs {
+		r.Must(r.Rebind(r.untilCarrier("bound", id), "heirs"))
+		r.untilAttempt(parent, 1)
+		r.untilAttempt(id, 1)
+	}
+	r.untilAttempt("sibling", 1)
+	r.Must(r.temporal.CancelWorkflow(r.Ctx, "fails", ""))
+	r.Acknowledge("bound")
+	r.signal("fails")
+	r.untilEvent("fails", enumspb.EVENT_TYPE_ACTIVITY_TASK_FAILED)
+	r.wantCancelled("sibling")
+	for _, parent := range []string{"waits", "middle", "sleeps", "fails"} {
+		r.Until(parent+" has taken in its end", func() bool {
+			described := r.describe(parent)
+			return described.WorkflowExtendedInfo.CancelRequested && described.PendingWorkflowTask == nil
+		})
+	}
+	for id := range heirs {
+		r.wantNoCancelRequest(id)
+		r.signal(id)
+		r.wantResults(r.temporal.GetWorkflow(r.Ctx, id, ""), fresh)
+	}
+	r.wantRevoked(fails)
+	r.wantCancelled("sleeps")
+}
+
+func copiedHeader(r *rig) {
+	r.run("copied", "victim", once, sleep)
+	started := r.history("victim", "").Events[0].GetWorkflowExecutionStartedEventAttributes()
+	must.Get(r.temporal.WorkflowService().StartWorkflowExecution(r.Ctx, &workflowservice.StartWorkflowExecutionRequest{
+		Namespace: "default", WorkflowId: "thief", RequestId: "thief", WorkflowType: started.WorkflowType,
+		TaskQueue: started.TaskQueue, Header: started.Header,
+		Input: must.Get(converter.GetDefaultDataConverter().ToPayloads([]step{once})),
+	}))
+	r.wantFailure(r.temporal.GetWorkflow(r.Ctx, "thief", ""), "FORBIDDEN")
+}
+
+// keyed is a codec that reads only what was written for the same activity, or for the workflow.
+type keyed struct{ key string }
+
+func (keyed) WithSerializationContext(c converter.SerializationContext) converter.PayloadCodec {
+	if activity, ok := c.(converter.ActivitySerializationContext); ok {
+		return keyed{activity.ActivityType}
+	}
+	return keyed{}
+}
+
+func (k keyed) Encode(payloads []*commonpb.Payload) (encoded []*commonpb.Payload, err error) {
+	for _, p := range payloads {
+		metadata := map[string][]byte{converter.MetadataEncoding: []byte("keyed " + k.key)}
+		encoded = append(encoded, &commonpb.Payload{Metadata: metadata, Data: must.Get(p.Marshal())})
+	}
+	return encoded, nil
+}
+
+func (k keyed) Decode(payloads []*commonpb.Payload) (decoded []*commonpb.Payload, err error) {
+	for _, p := range payloads {
+		if encoding := string(p.Metadata[converter.MetadataEncoding]); encoding != "keyed "+k.key {
+			return nil, fmt.Errorf("the key %q does not open %q", k.key, encoding)
+		}
+		decoded = append(decoded, &commonpb.Payload{})
+		err = errors.Join(err, decoded[len(decoded)-1].Unmarshal(p.Data))
+	}
+	return decoded, err
+}
+
+// keyedCodec runs a Go workflow in this process.
+func keyedCodec(r *rig) {
+	temporal := must.Get(temporalclient.NewClientFromExisting(r.temporal, temporalclient.Options{
+		Interceptors:  []interceptor.ClientInterceptor{must.Get(temporalguard.New(r.Client, oldSecret))},
+		DataConverter: converter.NewCodecDataConverter(converter.GetDefaultDataConverter(), keyed{}),
+	}))
+	defer temporal.Close()
+	w := worker.New(temporal, "keyed", worker.Options{})
+	w.RegisterActivity(greet)
+	w.RegisterWorkflow(greetTwice)
+	r.Must(w.Start())
+	defer w.Stop()
+	r.wantResults(must.Get(temporal.ExecuteWorkflow(temporalguard.WithParent(r.Ctx, r.createRoot("keyed"), "tickets"),
+		temporalclient.StartWorkflowOptions{TaskQueue: "keyed"}, greetTwice)), "hello", "hello")
+}
+
+func greet(context.Context) (string, error) { return "hello", nil }
+
+func greetTwice(ctx workflow.Context) ([]string, error) {
+	ctx = workflow.WithLocalActivityOptions(workflow.WithStartToCloseTimeout(ctx, time.Hour),
+		workflow.LocalActivityOptions{StartToCloseTimeout: time.Hour})
+	words := make([]string, 2)
+	return words, errors.Join(workflow.ExecuteActivity(ctx, greet).Get(ctx, &words[0]),
+		workflow.ExecuteLocalActivity(ctx, greet).Get(ctx, &words[1]))
+}
