@@ -16,8 +16,7 @@
      FAREWELL_LATE          a peer takes a farewell from a run that it knows to be over
      FAREWELL_UNDER_FLOOR   a replica that is still catching up says farewell
      FAREWELL_ACROSS_MOVE   a peer gives a farewell back after the members have changed
-     FAREWELL_NEVER_LAPSES  a peer keeps a farewell for any time
-     VOUCH_PASSES_FAREWELL  a vouch takes effect although no witness has answered, and the farewell has not lapsed */
+     VOUCH_PASSES_FAREWELL  a vouch takes effect although no witness has answered or stopped */
 
 #define PEERS 3                 /* those that may answer. With the replica, any two are a majority of five */
 #define RUNS 3
@@ -34,7 +33,7 @@ byte heldIn[PEERS], heldDisk[PEERS], heldTo[PEERS];
 byte knowsMove;                 /* the peers that have logged the change of members */
 byte answered, given;           /* the peers that have answered this run, and with its last farewell */
 byte gotIn, gotDisk, gotTo;
-byte lapsed;                    /* the farewells of the runs up to this one are too old */
+byte restarted;                 /* the peers that have stopped since this run began */
 
 #ifdef FAREWELL_THEN_VOTES
 #define VOTES joined
@@ -66,15 +65,10 @@ byte lapsed;                    /* the farewells of the runs up to this one are 
 #else
 #define SAME_DISK (disk == gotDisk)
 #endif
-#ifdef FAREWELL_NEVER_LAPSES
-#define LIVES(i) (heldIn[i] != 0)
-#else
-#define LIVES(i) (heldIn[i] > lapsed)
-#endif
 #ifdef VOUCH_PASSES_FAREWELL
 #define SPENT true
 #else
-#define SPENT (disk != saidDisk || saidIn <= lapsed || (answered & saidTo) != 0)
+#define SPENT (disk != saidDisk || saidIn == 0 || ((answered | restarted) & saidTo) != 0)
 #endif
 
 inline forget(i) { heldIn[i] = 0; heldDisk[i] = 0; heldTo[i] = 0 }
@@ -85,7 +79,7 @@ inline peer(i) {
 #ifdef FAREWELL_LATE
      ; known[i] = saidIn
 #endif
-  :: forget(i); known[i] = 0                                    /* it restarts */
+  :: forget(i); known[i] = 0; restarted = restarted | BIT(i)    /* it restarts */
   :: true ->                                                    /* it answers a poll */
      if
 #ifndef FAREWELL_UNSPENT
@@ -95,7 +89,7 @@ inline peer(i) {
      fi;
      known[i] = life; answered = answered | BIT(i);
      if
-     :: LIVES(i) && GIVES(i) && (given == 0 || heldIn[i] == gotIn) ->
+     :: heldIn[i] != 0 && GIVES(i) && (given == 0 || heldIn[i] == gotIn) ->
         given = given | BIT(i); gotIn = heldIn[i]; gotDisk = heldDisk[i]; gotTo = heldTo[i]
      :: else
      fi
@@ -114,12 +108,11 @@ end:
        stopped = true; saidIn = life; saidDisk = disk;
        if :: saidTo = ALL :: saidTo = 3 fi }
   :: atomic { life < RUNS ->                                    /* the next start, on any earlier disk */
-       life++; joined = false; stopped = false; answered = 0; given = 0; gotIn = 0; gotDisk = 0; gotTo = 0;
+       life++; joined = false; stopped = false; answered = 0; restarted = 0; given = 0; gotIn = 0; gotDisk = 0; gotTo = 0;
        if :: disk > 0 -> disk-- :: disk = 0 :: skip fi }
   :: atomic { knowsMove == 0 && (stopped || !joined) ->         /* the silent peer and two others replace peers */
        if :: knowsMove = 3 :: knowsMove = 5 :: knowsMove = 6 fi }
   :: atomic { !joined && (answered == ALL || knowsMove != 0 && given == 0) -> joined = true } /* all members answer */
-  :: atomic { lapsed = life - 1 }
   :: atomic { !joined && disk == truth && SPENT -> joined = true } /* a vouch */
   :: atomic { !joined && WITNESSED && SAME_DISK -> assert(disk == truth); joined = true }
   od

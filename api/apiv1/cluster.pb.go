@@ -2037,7 +2037,10 @@ type VouchRequest struct {
 	// The answering node's name, so that a misdirected call does nothing.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Why the operator is sure, for the audit log.
-	Note          string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	// Silent nodes that the operator knows to have stopped, and not only to be cut off. A vouch that needs one is INVALID
+	// without it, and names it.
+	Stopped       []string `protobuf:"bytes,3,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2084,6 +2087,13 @@ func (x *VouchRequest) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *VouchRequest) GetStopped() []string {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
 }
 
 type VouchResponse struct {
@@ -3340,10 +3350,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"H\n" +
 	"\x14CheckRestartResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x1c\n" +
-	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"6\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"P\n" +
 	"\fVouchRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
-	"\x04note\x18\x02 \x01(\tR\x04note\"G\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\x12\x18\n" +
+	"\astopped\x18\x03 \x03(\tR\astopped\"G\n" +
 	"\rVouchResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12\x1e\n" +
 	"\n" +

@@ -121,6 +121,7 @@ It exits 0 if it is safe, 3 if it is not, and 1 if it could not ask.`,
 
 func newVouchCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	var note string
+	var stopped []string
 	command := &cobra.Command{
 		Use:   "vouch NODE --note TEXT",
 		Short: "Vouch that a node's disk is current, so that it stops waiting for members or the archive",
@@ -130,8 +131,7 @@ A node cannot tell its own disk from an old copy, so after a start it waits to h
 every other member. If they all restarted, the group also waits to hear from the archive.
 Vouch only if you know that its disk was not restored, replaced or
 wiped: otherwise the cluster may lose effects that it confirmed, or forget a revoke.
-It holds for this start only, and goes into the audit log. If the node stopped cleanly while
-a member was down, it may take effect only 135 s after the node's start.`,
+It holds for this start only, and goes into the audit log.`,
 		Example: `  rootfence node vouch mail-1 --note "power cut; mail-2 is lost with its rack"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -140,7 +140,7 @@ a member was down, it may take effect only 135 s after the node's start.`,
 				cluster,
 				args[0],
 				apiv1.ClusterClient.Vouch,
-				&apiv1.VouchRequest{Node: args[0], Note: note},
+				&apiv1.VouchRequest{Node: args[0], Note: note, Stopped: stopped},
 			)
 			if err != nil {
 				return err
@@ -159,6 +159,8 @@ a member was down, it may take effect only 135 s after the node's start.`,
 		},
 	}
 	command.Flags().StringVar(&note, "note", "", "how you know that the disk is current, for the audit log")
+	command.Flags().StringSliceVar(&stopped, "stopped", nil,
+		"a silent `NODE` that has stopped and is not only cut off, if the vouch asks for that")
 	requireFlags(command, "note")
 	return command
 }

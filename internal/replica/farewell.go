@@ -14,8 +14,8 @@ import (
 // memory, and gives it back to the next run alone. A run that gets it from all of them is the first since the stop,
 // because no run joins without an answer from each. If its disk also matches, it has forgotten nothing.
 //
-// An operator can have a run join without the witnesses, by a vouch or by removing them. One that is only cut off
-// would later give the farewell to a backup of the stop. So a farewell lapses, and such a run waits until it has.
+// A vouch can have a run join without the witnesses. If they are only cut off, they would later give the farewell to
+// a backup of the stop. So the log names them, and such a vouch needs the operator's word that one has stopped.
 // model/farewell.pml checks this.
 
 const (
@@ -50,28 +50,26 @@ type loggedFarewell struct {
 	witnesses []topology.NodeID
 }
 
-// unspent is a farewell that the witnesses may still give to a later run, until it has lapsed.
-type unspent struct {
-	witnesses []topology.NodeID
-	until     Instant
-}
-
-// expectFarewell is called when a run has read its log. It allows an eighth for clocks that differ in speed.
-func (rule *restartRule) expectFarewell(f *loggedFarewell) {
-	r := rule.replica
-	if life := r.node.config.Tuning.FarewellLife; f != nil && f.last == r.log.last() {
-		rule.unspent = unspent{f.witnesses, r.node.shell.Now() + life + life/8}
-	}
-}
-
-// unspentAt returns the witnesses while this run must not join without one of them. Any one's answer spends it.
-func (rule *restartRule) unspentAt() []topology.NodeID {
-	answered := func(id topology.NodeID) bool { return rule.peer(id).report != nil }
-	if rule.polled || rule.replica.node.shell.Now() >= rule.unspent.until ||
-		slices.ContainsFunc(rule.unspent.witnesses, answered) {
+// silentWitnesses returns the witnesses of this disk's farewell, if the run has yet to join and awaits them all.
+// One that has answered gives the farewell to no later run, and one that was removed is gone.
+func (rule *restartRule) silentWitnesses() []topology.NodeID {
+	f := rule.logged
+	if f == nil || rule.polled || f.last != rule.replica.log.last() {
 		return nil
 	}
-	return rule.unspent.witnesses
+	clusterMap := rule.replica.node.Map()
+	for _, id := range f.witnesses {
+		if rule.peer(id).report != nil || clusterMap.Node(id).GetRemoved() {
+			return nil
+		}
+	}
+	return f.witnesses
+}
+
+// spends reports that no farewell is left with the witnesses once those nodes have stopped.
+func spends(stopped, witnesses []topology.NodeID) bool {
+	return len(witnesses) == 0 ||
+		slices.ContainsFunc(witnesses, func(id topology.NodeID) bool { return slices.Contains(stopped, id) })
 }
 
 // SayFarewell prepares the replicas for a clean stop. They may take no further part in their groups.
@@ -98,7 +96,7 @@ func (rule *restartRule) beginFarewell() {
 	for _, id := range r.members.voters {
 		if id != r.node.self {
 			p := rule.peer(id)
-			p.report, p.nonce = nil, r.node.nonce() // So whoever answers has begun to count the farewell's life.
+			p.report = nil
 			rule.poll(p)
 		}
 	}
@@ -179,14 +177,9 @@ func (r *replica) membersAreSettled() bool {
 
 func (p *peer) isStopping() bool { return p.left != nil && p.left.run == p.run }
 
-// keep takes a farewell from the peer's present run. Its life counts from its first form, without witnesses, which
-// the peer has seen answered. The second may have been on its way for any time.
-func (p *peer) keep(f *farewell, lapses Instant) {
-	switch {
-	case f == nil:
-	case f.witnesses == nil && !p.isStopping():
-		p.left, p.leftUntil = f, lapses
-	case f.witnesses != nil && p.isStopping():
+// keep takes a farewell from the peer's present run. Its two forms may come in either order.
+func (p *peer) keep(f *farewell) {
+	if f != nil && (f.witnesses != nil || !p.isStopping()) {
 		p.left = f
 	}
 }
@@ -194,8 +187,8 @@ func (p *peer) keep(f *farewell, lapses Instant) {
 // farewellOf returns what the peer has left here. After a change of members a run may have joined without asking here.
 func (r *replica) farewellOf(p *peer) *farewell {
 	f := p.left
-	if f == nil || r.node.shell.Now() >= p.leftUntil || f.mapVersion != r.members.mapVersion ||
-		!slices.Equal(f.voters, r.members.voters) || !r.membersAreSettled() {
+	if f == nil || f.mapVersion != r.members.mapVersion || !slices.Equal(f.voters, r.members.voters) ||
+		!r.membersAreSettled() {
 		return nil
 	}
 	return f

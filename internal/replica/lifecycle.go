@@ -68,7 +68,7 @@ func (r *replica) load(saved checkpoint) (ok bool) {
 	}
 	r.log = newRaftLog(saved, past.entries, r.describeSnapshot)
 	r.term, r.commit, r.committed = max(r.term, past.term), past.commit, later(r.committed, past.committed)
-	r.restart.expectFarewell(past.farewell)
+	r.restart.logged = past.farewell
 	r.applied, r.members, r.version = saved.position, saved.members, saved.version
 	r.checkpointing = checkpointing{saved: saved}
 	r.planCheckpoint()

@@ -138,7 +138,8 @@ func (n *Node) Status() (all []Status) {
 
 // Vouch is an operator's word that this node's disk is not an old copy. The
 // group's replica stops waiting for the members that have not answered its poll, and is no longer suspect.
-func (n *Node) Vouch(group topology.GroupID) error {
+// It does nothing unless Status.MayPassWitnesses, for the nodes that the operator knows to have stopped.
+func (n *Node) Vouch(group topology.GroupID, stopped ...topology.NodeID) error {
 	var status *Status
 	r := n.replica(group)
 	if r != nil {
@@ -154,7 +155,7 @@ func (n *Node) Vouch(group topology.GroupID) error {
 			"the replica of group %d is empty or has lost entries, so nobody can vouch for it; "+
 				"bring back the members that it waits for, or remove those that are gone for good", group)
 	}
-	r.post(Internal, func() { r.restart.vouch() })
+	r.post(Internal, func() { r.restart.vouch(stopped) })
 	return nil
 }
 

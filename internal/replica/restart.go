@@ -20,9 +20,8 @@ type restartRule struct {
 	replica *replica
 	runs
 	parting
-	unspent unspent
-	// vouched has the open round end without the silent members.
-	vouched bool
+	// logged is the last farewell in the log that this run began with, or nil.
+	logged *loggedFarewell
 	// polling is set while a round of polls is open, and polled once one has ended.
 	polling, polled bool
 	floor           position
@@ -53,7 +52,7 @@ func (rule *restartRule) onPoll(from topology.NodeID, g greeting) {
 	rule.greet(p, g)
 	answer := greeting{run: rule.own, nonce: p.nonce, echo: g.nonce}
 	if g.run == p.run {
-		p.keep(g.farewell, r.node.shell.Now()+r.node.config.Tuning.FarewellLife)
+		p.keep(g.farewell)
 		answer.report, answer.farewell = r.reportTo(from), r.farewellOf(p)
 	}
 	r.node.send(from, LaneRaft, answer.frame(frameAnswer, r.id))
@@ -104,18 +103,10 @@ func (rule *restartRule) onAnswer(from topology.NodeID, g greeting) {
 
 // awaited returns the members that the open round still needs an answer from.
 func (rule *restartRule) awaited() []topology.NodeID {
+	r := rule.replica
 	if !rule.polling {
 		return nil
 	}
-	if witnesses := rule.unspentAt(); witnesses != nil {
-		return sortedSet(slices.Concat(rule.unanswered(), witnesses))
-	}
-	return rule.unanswered()
-}
-
-// unanswered leaves out the members that an operator has said to go on without.
-func (rule *restartRule) unanswered() []topology.NodeID {
-	r := rule.replica
 	named := r.namedMembers()
 	for _, p := range rule.peers {
 		if p.report != nil {
@@ -124,7 +115,7 @@ func (rule *restartRule) unanswered() []topology.NodeID {
 	}
 	clusterMap := r.node.Map()
 	return slices.DeleteFunc(sortedSet(named), func(id topology.NodeID) bool {
-		return id == r.node.self || rule.vouched || clusterMap.Node(id).GetRemoved() || rule.peer(id).report != nil
+		return id == r.node.self || clusterMap.Node(id).GetRemoved() || rule.peer(id).report != nil
 	})
 }
 
@@ -154,19 +145,14 @@ func (rule *restartRule) tick() {
 	}
 }
 
-func (rule *restartRule) vouch() {
+func (rule *restartRule) vouch(stopped []topology.NodeID) {
 	r := rule.replica
-	if r.log == nil || r.incomplete() {
+	if r.log == nil || r.incomplete() || !spends(stopped, rule.silentWitnesses()) {
 		return
 	}
 	if rule.cleared = true; rule.polling {
 		r.logger.Warn("an operator vouched for this disk", "unanswered", rule.awaited())
-		if rule.vouched = true; len(rule.awaited()) == 0 {
-			rule.endRound()
-		} else {
-			r.logger.Warn("the vouch takes effect when the farewell of this node's clean stop has lapsed",
-				"in", rule.unspent.until-r.node.shell.Now())
-		}
+		rule.endRound()
 	}
 }
 
@@ -185,7 +171,7 @@ func (rule *restartRule) endRound() {
 	if !rule.polled || floor.less(rule.floor) {
 		rule.floor = floor
 	}
-	rule.polling, rule.vouched = false, false
+	rule.polling = false
 	if !rule.polled {
 		rule.polled = true
 		r.join(term, forgot)

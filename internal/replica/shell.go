@@ -100,8 +100,6 @@ type Tuning struct {
 	ChunkBytes int
 	// ReserveBytes is the free space that a node keeps for logs and compactions, besides what its Reservers ask for.
 	ReserveBytes int64
-	// FarewellLife is how long after a clean stop a start can skip the members that were down. All nodes need the same.
-	FarewellLife time.Duration
 }
 
 // DefaultTuning returns the sizes for production.
@@ -114,7 +112,6 @@ func DefaultTuning() Tuning {
 		CatchUpBytes:    512 << 20,
 		ChunkBytes:      8 << 20,
 		ReserveBytes:    512 << 20,
-		FarewellLife:    2 * time.Minute,
 	}
 }
 

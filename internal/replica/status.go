@@ -44,8 +44,15 @@ type Status struct {
 	// WaitingFor has the members whose answers the restart rule still needs.
 	WaitingFor       []topology.NodeID
 	Voters, Learners []topology.NodeID
+	// Witnesses are silent, and may all still hold the farewell of its clean stop.
+	Witnesses []topology.NodeID
 	// Progress has each member, this one too, if this replica leads.
 	Progress []Progress
+}
+
+// MayPassWitnesses reports that a vouch is safe, if those nodes are not running.
+func (s *Status) MayPassWitnesses(stopped []topology.NodeID) bool {
+	return spends(stopped, s.Witnesses)
 }
 
 // Progress is a leader's view of a member.
@@ -71,7 +78,7 @@ func (r *replica) publish() {
 		Learners: r.members.learners,
 	}
 	if r.log != nil {
-		s.Incomplete, s.WaitingFor = r.incomplete(), r.restart.awaited()
+		s.Incomplete, s.WaitingFor, s.Witnesses = r.incomplete(), r.restart.awaited(), r.restart.silentWitnesses()
 		// An entry of this term shows that the commit index is the leader's, not one left from before.
 		current := r.applied.term == r.term && r.applied.index+maxApplyLag >= r.commit
 		s.Ready = s.Leader != 0 && current && !r.restart.underFloor(r.log.last())

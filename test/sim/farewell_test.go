@@ -18,39 +18,44 @@ func TestFarewellScripts(t *testing.T) {
 		{"the process lives on after its farewell", three, processOutlivesItsFarewell},
 		{"two runs each reach some of the witnesses", five, runsReachSomeWitnesses},
 		{"the witness is moved out", three, witnessIsMovedOut},
+		{"a reboot takes an hour", three, rebootTakesAnHour},
+		{"an operator vouches while the witness is cut off", three, vouchPastTheWitness(false)},
+		{"an operator stops the witness, and vouches", three, vouchPastTheWitness(true)},
 	})
 }
 
-func TestLapseScripts(t *testing.T) {
-	t.Parallel()
-	brief := func(s script) plan {
-		p := s.plan()
-		p.tuning.FarewellLife = 16 * time.Second
-		return p
-	}
-	runScriptsOn(t, brief, []script{
-		{"an operator vouches past the witness", three, vouchPastTheWitness(4 * time.Second)},
-		{"the vouch takes effect, and the witness returns", three, vouchPastTheWitness(20 * time.Second)},
-	})
+func rebootTakesAnHour(w *world) {
+	carrier := w.begin()
+	w.node(1).crash(true)
+	w.stopCleanly(2)
+	w.node(3).process.clockOffset += time.Hour
+	w.sleep(time.Second)
+	w.node(2).start()
+	w.useEveryService(carrier)
+	w.node(1).start()
 }
 
-// Node 3 is cut off with node 2's farewell, and so never hears of the run that node 2 was vouched for in.
-func vouchPastTheWitness(wait time.Duration) func(*world) {
+// Node 3 has node 2's farewell, and never hears of the run that node 2 is vouched for in.
+func vouchPastTheWitness(stopped bool) func(*world) {
 	return func(w *world) {
 		carrier := w.begin()
 		w.connect(nodes(2, 3))
 		w.node(3).process.Resign()
-		stopped := w.stopCleanly(2)
+		atTheStop := w.stopCleanly(2)
 		w.connect(nodes(1, 2))
+		if stopped {
+			w.node(3).crash(true)
+		}
 		w.node(2).start()
 		w.sleep(time.Second)
 		w.node(2).vouchFor(w.paymentService().ID)
-		if w.sleep(wait); wait > w.plan.tuning.FarewellLife && !w.joined(2)() {
+		if w.sleep(time.Second); stopped && !w.joined(2)() {
 			history.Violate(history.Progress, "the vouch has not taken effect")
 		}
+		w.node(3).start()
 		w.payAmong(carrier, 1, 2)
 		w.connect(nodes(2, 3))
-		w.restore(2, stopped)
+		w.restore(2, atTheStop)
 		w.payAmong(carrier, 2, 3)
 		w.restore(3, w.node(3).media)
 	}

@@ -123,6 +123,12 @@ func (w *world) freeControl() {
 
 func (n *node) vouchFor(group topology.GroupID) {
 	if n.status(group).Role == replica.RoleWaiting {
-		_ = n.process.Vouch(group) // It refuses for an empty replica, which then just waits on.
+		var stopped []topology.NodeID
+		for _, other := range n.w.nodes {
+			if other.process == nil {
+				stopped = append(stopped, other.id)
+			}
+		}
+		_ = n.process.Vouch(group, stopped...) // It refuses for an empty replica, which then just waits on.
 	}
 }

@@ -74,7 +74,6 @@ func drawPlan(random *rand.Rand) plan {
 			CheckpointBytes: oneOf(random, 400, 2<<10, 8<<10, 1<<20),
 			CheckpointAge:   oneOf(random, 300*ms, 2000*ms, 10_000*ms),
 			TailBytes:       oneOf(random, 0, 0, 1<<10, 16<<10),
-			FarewellLife:    5 * time.Second,
 			CatchUpBytes:    oneOf(random, 0, 1<<10, 64<<10),
 			ChunkBytes:      oneOf(random, 1<<10, 4<<10, 1<<20),
 			ReserveBytes:    1 << 20,

@@ -41,7 +41,7 @@ const (
 type Host interface {
 	replica.Caller
 	Status() []replica.Status
-	Vouch(group topology.GroupID) error
+	Vouch(group topology.GroupID, stopped ...topology.NodeID) error
 	TryDisk(synced func())
 }
 

@@ -137,6 +137,21 @@ func TestVouchingEndsTheWaitForADeadMember(t *testing.T) {
 	}
 }
 
+func TestAVouchPassesTheWitnessOfACleanStopOnlyIfThatHasStopped(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	r.await("node safe-to-restart authority-1", "It is safe")
+	r.must(r.Kill("authority-2"))
+	r.must(r.Terminate("authority-1"))
+	r.must(r.Kill("authority-0"))
+	r.must(r.Restart("authority-1"))
+	r.must(r.Restart("authority-2"))
+	r.await("status", "control on authority-1 waits to hear from authority-0")
+	r.refused("node vouch authority-1 --note lost", "vouch with --stopped authority-0")
+	r.await("node vouch authority-1 --note lost --stopped authority-0", "no longer waits in control")
+	r.await("node vouch authority-2 --note lost", "no longer waits in control")
+	r.await("audit --action vouch", "lost (stopped: authority-0)")
+}
+
 func TestARollingRestartFailsNoEffect(t *testing.T) {
 	r := newRig(t, local.Spec{Services: []local.Service{tickets, mail}})
 	finish := r.traffic("tickets", "mail")

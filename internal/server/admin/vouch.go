@@ -40,6 +40,14 @@ func (s *Server) Vouch(ctx context.Context, request *apiv1.VouchRequest) (*apiv1
 		return nil, reason.Invalid.Errorf("this is node %s, not %.80q; send the call to the node that it is about",
 			self, request.Node)
 	}
+	var stopped []topology.NodeID
+	for _, name := range request.Stopped {
+		node, err := control.FindNode(m.Proto, name)
+		if err != nil {
+			return nil, err
+		}
+		stopped = append(stopped, topology.NodeID(node.Id))
+	}
 	reply := &apiv1.VouchResponse{}
 	var waiting []topology.GroupID
 	for _, r := range s.config.Host.Status() {
@@ -47,6 +55,10 @@ func (s *Server) Vouch(ctx context.Context, request *apiv1.VouchRequest) (*apiv1
 		case g == nil || len(r.WaitingFor) == 0 && !r.Suspect:
 		case r.Incomplete:
 			reply.Incomplete = append(reply.Incomplete, g.Name)
+		case !r.MayPassWitnesses(stopped):
+			return nil, reason.Invalid.Errorf("%s has left the record of its clean stop in %s with %[3]s, where a "+
+				"backup of its disk could use it later; bring back %[3]s, or make sure that it has stopped and is not "+
+				"only cut off, and vouch with --stopped %[3]s", self, g.Name, m.NodeName(r.Witnesses[0]))
 		default:
 			waiting, reply.Groups = append(waiting, g.ID), append(reply.Groups, g.Name)
 		}
@@ -54,11 +66,15 @@ func (s *Server) Vouch(ctx context.Context, request *apiv1.VouchRequest) (*apiv1
 	if len(waiting) == 0 {
 		return reply, nil
 	}
-	if err := s.recordVouch(actor, self, reply.Groups, request.Note); err != nil {
+	note := request.Note
+	if len(stopped) > 0 {
+		note += " (stopped: " + strings.Join(slices.Compact(names(m, stopped)), ", ") + ")"
+	}
+	if err := s.recordVouch(actor, self, reply.Groups, note); err != nil {
 		return nil, reason.Unavailable.Errorf("the audit event cannot be saved, so nothing was vouched for: %v", err)
 	}
 	for _, g := range waiting {
-		if err := s.config.Host.Vouch(g); err != nil {
+		if err := s.config.Host.Vouch(g, stopped...); err != nil {
 			return nil, reason.OutcomeUnknown.Errorf("vouching for %s: %v; try again", m.Group(g).Name, err)
 		}
 	}

@@ -14,7 +14,6 @@ var farewellMutants = []mutant{
 	}},
 	{"FAREWELL_UNDER_FLOOR", []edit{{farewell, "rule.underFloor(r.log.last()) || ", ""}}},
 	{"FAREWELL_ACROSS_MOVE", []edit{{"internal/replica/restart.go", "r.farewellOf(p)", "p.left"}}},
-	{"FAREWELL_NEVER_LAPSES", []edit{{farewell, "r.node.shell.Now() >= p.leftUntil || ", ""}}},
-	{"VOUCH_PASSES_FAREWELL", []edit{{farewell, "\treturn rule.unspent.witnesses\n", "\treturn nil\n"}}},
+	{"VOUCH_PASSES_FAREWELL", []edit{{farewell, "\treturn f.witnesses\n", "\treturn nil\n"}}},
 	{"NO_FAREWELL", []edit{{farewell, "\t\trule.stopFor(up)\n", ""}}},
 }
