@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
@@ -38,11 +37,8 @@ type call struct {
 	header http.Header
 	body   *spool.Body
 	// wanted is the agent's Range, if the upstream is asked for a wider one.
-	wanted *byteRange
-	// oldDigests are what earlier versions would have admitted the request with, newest first, if not its digest.
-	oldDigests [][]byte
-	// digestWithoutHeaders is what the upstream key of a guard.RootScope is made from.
-	digestWithoutHeaders []byte
+	wanted  *byteRange
+	digests digests
 	// refusal is why the request must not be sent. Its key may still have an answer to
 	// replay, from a time when the owner's settings or the program let the request pass.
 	refusal error
@@ -139,15 +135,8 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 	if c.keyless && c.refusal != nil {
 		return c.refusal
 	}
-	digests := [][]byte{sum.Sum(nil)}
-	if ofParts != nil {
-		digests = slices.Insert(digests, 0, ofParts)
-	}
-	c.digestWithoutHeaders = digests[0]
-	if meaningful := h.headers.meaningful(r.Header); meaningful != nil {
-		digests = slices.Insert(digests, 0, digestWithHeaders(digests[0], meaningful))
-	}
-	c.effect.PayloadDigest, c.oldDigests = digests[0], digests[1:]
+	c.digests = h.headers.digests(r.Header, sum.Sum(nil), ofParts)
+	c.effect.PayloadDigest = c.digests.present
 	return nil
 }
 

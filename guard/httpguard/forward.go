@@ -128,8 +128,8 @@ func (x *exchange) request(attempt guard.Attempt) *http.Request {
 	}
 	addChecksums(request.Header, x.relay.r)
 	request.Header[attemptHeader] = []string{attempt.ID}
-	if attempt.KeyScope == guard.RootScope {
-		attempt.PayloadDigest = c.digestWithoutHeaders
+	if attempt.PayloadDigest = c.digests.lasting; attempt.KeyScope == guard.RootScope {
+		attempt.PayloadDigest = c.digests.withoutHeaders
 	}
 	// The agent's own key would make an upstream that deduplicates mix up the agents of different roots.
 	request.Header[gate.KeyHeader] = []string{attempt.UpstreamKey()}

@@ -80,6 +80,8 @@ type headerRules struct {
 	tenant     names
 	credential *outbound.Credential
 	service    string
+	// former are the rules of the service's earlier lists, oldest first.
+	former []*headerRules
 }
 
 func newHeaderRules(config Config, credential *outbound.Credential) (*headerRules, error) {
@@ -164,11 +166,6 @@ func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 func (h *headerRules) changesMeaning(name string) bool {
 	return (changeMeaning.has(name) || h.allowedByOwner.has(name) && !incidental.has(name) && !isProxys(name)) &&
 		!h.varying.has(name)
-}
-
-// meaningful returns the headers that belong in the request's digest, or nil.
-func (h *headerRules) meaningful(header http.Header) http.Header {
-	return pick(header, h.changesMeaning)
 }
 
 // ofQuestions returns the headers that must go with every question about the request, or nil.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-
-	"github.com/rootfence/rootfence/guard"
 )
 
 // A client follows a 301, 302 or 303 with the headers of its first request, and so with a key that is already used.
@@ -31,6 +29,6 @@ func (c *call) redirectTo(target string) string {
 }
 
 // keyAfterRedirect is the same for each retry, which is therefore a replay.
-func keyAfterRedirect(effect guard.Effect) string {
-	return fmt.Sprintf("redirect-%x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s", effect.Key, effect.PayloadDigest)))
+func keyAfterRedirect(key string, digest []byte) string {
+	return fmt.Sprintf("redirect-%x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s", key, digest)))
 }

@@ -22,8 +22,11 @@ const (
 	newPrefix = keptPrefix + "0"
 )
 
-// isOfThisVersion reports that the answer's request had its headers digested.
-func isOfThisVersion(kept []byte) bool { return bytes.HasPrefix(kept, []byte(newPrefix)) }
+// isOfOldVersion reports an answer that version 1 or 2 has kept. Those digested no header.
+func isOfOldVersion(kept []byte) bool {
+	return restoreVersion1(kept) != nil ||
+		bytes.HasPrefix(kept, []byte(keptPrefix)) && !bytes.HasPrefix(kept, []byte(newPrefix))
+}
 
 var errNotKept = errors.New("it was too long to keep for a replay, was withheld, or never reached the proxy")
 

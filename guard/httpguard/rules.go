@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -120,9 +121,6 @@ func newRules(base Config, from origin) (*rules, error) {
 		}
 	}
 	tenant := newNames(strings.Join(config.AllowHeaders, " "))
-	if secrets.Signs() {
-		config = config.withS3Headers()
-	}
 	upstream, err := outbound.NewWith(config.Upstream, secrets, config.Log)
 	if err != nil {
 		return nil, fmt.Errorf("the upstream: %w", err)
@@ -145,8 +143,19 @@ func newRules(base Config, from origin) (*rules, error) {
 		r.scopeEnd = declared.Moved + r.place
 	}
 	r.buffers.New = func() any { return new(make([]byte, bufferSize+r.margin)) }
-	if r.headers, err = newHeaderRules(config, upstream.Credential); err != nil {
-		return nil, err
+	for _, lists := range append(slices.Clone(settings.GetFormerHeaders()), settings) {
+		then, _ := base.with(lists, false)
+		if secrets.Signs() {
+			then = then.withS3Headers()
+		}
+		next, err := newHeaderRules(then, upstream.Credential)
+		if err != nil {
+			return nil, err
+		}
+		if r.headers != nil {
+			next.former = append(r.headers.former, r.headers)
+		}
+		r.headers = next
 	}
 	r.headers.tenant = tenant
 	if r.unfenced, err = newUnfenced(upstream.URL, config); err != nil {

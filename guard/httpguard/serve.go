@@ -79,17 +79,18 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 	effect := x.call.effect
 	done, err := x.effects.Do(r.Context(), effect, x.act)
 	if errors.Is(err, reason.KeyReused) && x.followsRedirect(r) {
-		effect.Key = keyAfterRedirect(effect)
+		effect.Key = keyAfterRedirect(effect.Key, x.call.digests.lasting)
 		done, err = x.effects.Do(r.Context(), effect, x.act)
 	}
-	for _, digest := range x.call.oldDigests {
+	for _, earlier := range x.call.digests.earlier {
 		if !errors.Is(err, reason.KeyReused) {
 			break
 		}
-		// This only looks for what an earlier version admitted.
-		effect.PayloadDigest, x.call.refusal = digest, errKeyReused
+		// This only looks for what was admitted before.
+		effect.PayloadDigest, x.call.refusal = earlier.digest, errKeyReused
 		done, err = x.effects.Do(r.Context(), effect, x.act)
-		if isOfThisVersion(done.GetReceipt().GetResult()) {
+		// Today that digest stands for another request. Only its answer can show that the row is an earlier version's.
+		if earlier.ofOldVersion && done != nil && !isOfOldVersion(done.Receipt.Result) {
 			done, err = nil, errKeyReused
 		}
 	}

@@ -45,7 +45,7 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 		after.Jobs = nil
 	}
 	proto.Merge(after, request.Settings)
-	after.Former = nil
+	after.Former, after.FormerHeaders = nil, nil
 	for _, list := range []*[]string{&after.AllowHeaders, &after.VaryingHeaders, &after.AllowParameters} {
 		*list = slices.Compact(slices.Sorted(slices.Values(*list)))
 	}
@@ -56,7 +56,12 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	if err := limits.Count("bytes of settings", proto.Size(after), maxSettings); err != nil {
 		return nil, err
 	}
-	after.Former = before.GetFormer()
+	after.Former, after.FormerHeaders = before.GetFormer(), before.GetFormerHeaders()
+	if d.clusterVersion() >= topology.FifthVersion {
+		if err := changeHeaders(before, after); err != nil {
+			return nil, err
+		}
+	}
 	declaredBefore := declared.Spell(service.Declarations)
 	if after.Upstream != before.GetUpstream() {
 		if err := d.clusterVersion().Require(topology.FourthVersion, "another upstream"); err != nil {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -49,7 +50,8 @@ func (s *Server) Declare(ctx context.Context, request *apiv1.DeclareRequest) (*a
 	}
 	hasUpstream := control.FindSettings(s.config.Cache.State(), request.Service).GetUpstream() != ""
 	if declared.Any(request.Declarations) && !hasUpstream {
-		if err := s.checkNotEdited(request.Service, s.askProxies(ctx, request.Service, nil)); err != nil {
+		answers, err := s.askProxies(ctx, request.Service, nil)
+		if err = cmp.Or(err, s.checkNotEdited(request.Service, answers)); err != nil {
 			return nil, err
 		}
 	}
@@ -77,7 +79,10 @@ func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceReque
 		trial.Upstream = before.GetUpstream()
 	}
 	proto.Merge(trial, given)
-	answers := s.askProxies(ctx, request.Service, trial)
+	answers, err := s.askProxies(ctx, request.Service, trial)
+	if err != nil {
+		return err
+	}
 	if err := s.checkNotEdited(request.Service, answers); err != nil && trial.Upstream == "" {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
@@ -37,11 +38,22 @@ func (s *Server) reportUpstreams(ctx context.Context) {
 	}
 }
 
-// askProxies has every node try some settings, and describe its proxy.
+// askProxies has every node try some settings, and describe its proxy. One of the service's own must answer.
 func (s *Server) askProxies(
 	ctx context.Context, service string, trial *apiv1.ProxySettings,
-) map[topology.NodeID]*pb.Probe {
-	return s.askAll(ctx, &pb.Probe{Trial: &pb.ServiceSettings{Service: service, Settings: trial}})
+) (map[topology.NodeID]*pb.Probe, error) {
+	m := s.config.Cache.Map()
+	for giveUp := time.Now().Add(callTimeout); time.Now().Before(giveUp) && ctx.Err() == nil; {
+		answers := s.askAll(ctx, &pb.Probe{Trial: &pb.ServiceSettings{Service: service, Settings: trial}})
+		for id := range answers {
+			// The control group refuses a service that there is not.
+			if m.HasHosted(id, service) || m.Partitions(service) == nil {
+				return answers, nil
+			}
+		}
+	}
+	return nil, reason.Unavailable.Errorf("nothing was changed, since no node of %s answers, "+
+		"and only they know its upstream; start one, and try again", service)
 }
 
 // checkNotEdited is for a statement about a service that has no upstream set. It would be taken for one about the first

@@ -1,0 +1,90 @@
+package httpguard_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestAChangeOfTheHeaderListsChangesNoKeysMeaning(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	payments := map[string]int{}
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		key := r.Header.Get("Idempotency-Key")
+		if payments[key] == 0 {
+			payments[key] = len(payments) + 1
+		}
+		fmt.Fprint(w, payments[key])
+	}), false)
+	root, proxy := r.root(t), r.proxies[0]
+	pay := func(token, key, header string, want reason.Reason) reply {
+		t.Helper()
+		return request{line: "POST /", token: token, key: key, headers: []string{header}}.send(t, proxy, want)
+	}
+	sibling := func(name string) string { return root.Child(name, service) }
+	same := func(what string, got, want reply, replayed bool) {
+		t.Helper()
+		if got.body != want.body || got.replayed() != replayed {
+			t.Errorf("%s got %v, and the first request the payment %s", what, got, want.body)
+		}
+	}
+	one, two, three := sibling("one"), sibling("two"), sibling("three")
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: []string{"X-Client"}})
+	first := pay(one, "k", "X-Client: 1", "")
+
+	r.set(t, &apiv1.ProxySettings{VaryingHeaders: []string{"X-Client", "X-Try"}})
+	same("a retry", pay(one, "k", "X-Client: 1", ""), first, true)
+	same("a sibling's repeat", pay(two, "k", "X-Client: 1", ""), first, false)
+	same("its retry with another value", pay(two, "k", "X-Client: 2", ""), first, true)
+	tried := pay(one, "tried", "X-Try: 1", "")
+	same("a repeat whose header has always varied", pay(two, "tried", "X-Try: 2", ""), tried, false)
+
+	r.set(t, nil)
+	same("a retry with a header that is withdrawn", pay(one, "k", "X-Client: 1", ""), first, true)
+	same("the same for a varying one", pay(one, "tried", "X-Try: 3", ""), tried, true)
+	pay(three, "k", "X-Client: 1", reason.Forbidden)
+
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: []string{"X-Client"}})
+	same("a repeat once it is allowed again", pay(three, "k", "X-Client: 1", ""), first, false)
+	pay(one, "bare", "Accept: */*", "")
+	pay(one, "bare", "X-Client: 1", reason.KeyReused)
+
+	_, err := localtest.Connect(t, r.File).Cluster(client.Options{}).SetService(t.Context(), &apiv1.SetServiceRequest{
+		Service: service, Settings: &apiv1.ProxySettings{AllowHeaders: []string{"x-t*"}},
+	})
+	if !errors.Is(err, reason.Invalid) {
+		t.Errorf("adding a varying header to the upstream's keys got %v", err)
+	}
+}
+
+func TestARequestWithAnotherHeaderNeverGetsTheFirstReceipt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/long" {
+			fmt.Fprint(w, strings.Repeat("x ", 50_000))
+		}
+	}), false)
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: []string{"Stripe-Account"}})
+	token := r.root(t).Token
+	for _, line := range []string{"POST /short", "POST /long"} {
+		q := request{line: line, token: token, key: line}
+		q.send(t, r.proxies[0], "")
+		for _, header := range []string{"Stripe-Account: 2", "If-Match: 2", "X-Not-Allowed: 2"} {
+			q.headers = []string{header}
+			if a := q.send(t, r.proxies[0], reason.KeyReused); a.outcome() != "" {
+				t.Errorf("%s with %s got %v", line, header, a)
+			}
+		}
+	}
+}
