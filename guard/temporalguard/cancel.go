@@ -27,7 +27,7 @@ const (
 // CancelRevoked cancels the running workflows of a namespace whose carriers have ended, until ctx ends. It logs
 // failures and goes on. The rootfence client needs a key with the auditor role. No promise of a revoke depends on it.
 func (f *Fence) CancelRevoked(ctx context.Context, temporal temporalclient.Client) {
-	s := sweeper{fence: f, temporal: temporal}
+	s := sweeper{fence: f, temporal: temporal, roots: questions{ask: f.isCut}}
 	for {
 		began := time.Now()
 		if err := s.sweep(ctx); err != nil && ctx.Err() == nil {
@@ -48,14 +48,13 @@ type sweeper struct {
 	temporal temporalclient.Client
 	// tokens has the runs of the last sweep. The token is empty if the run has no carrier, or is cancelled.
 	tokens map[run]string
-	// cut has the answers of this sweep, so that each root is asked about once.
-	cut map[ident.Root]func() (bool, error)
+	roots  questions
 }
 
 // sweep checks every running workflow, and returns the first failure.
 func (s *sweeper) sweep(ctx context.Context) (failure error) {
 	tokens := map[run]string{}
-	s.cut = map[ident.Root]func() (bool, error){}
+	s.roots.beginSweep()
 	request := &workflowservice.ListWorkflowExecutionsRequest{Query: "ExecutionStatus = 'Running'"}
 	for more := true; more; more = len(request.NextPageToken) > 0 {
 		page, err := s.temporal.ListWorkflow(ctx, request)
@@ -82,7 +81,7 @@ func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err 
 	}
 	if err == nil {
 		if tokens[r] = text; text != "" {
-			err = s.fence.checkHeld(ctx, text, s.isCut)
+			err = s.fence.checkHeld(ctx, text, s.roots.isCut)
 		}
 	}
 	if errors.Is(err, reason.Revoked) {
@@ -141,12 +140,4 @@ func (f *Fence) isCut(ctx context.Context, root ident.Root) (bool, error) {
 	defer cancel()
 	found, err := f.client.GetRoot(ctx, &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()})
 	return err == nil && found.GetRevocation().GetState() != "live", err
-}
-
-func (s *sweeper) isCut(ctx context.Context, root ident.Root) (bool, error) {
-	if s.cut[root] == nil {
-		cut, err := s.fence.isCut(ctx, root)
-		s.cut[root] = func() (bool, error) { return cut, err }
-	}
-	return s.cut[root]()
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Lints, type-checks and builds the package, and the worker that test/integration/temporal runs.
+# Lints, builds and tests the package, and builds the worker that test/integration/temporal runs.
 set -euo pipefail
 cd "$(dirname "$0")"
 PATH="$PWD/node_modules/.bin:$PATH"
@@ -8,3 +8,4 @@ biome ci --error-on-warnings --config-path=../typescript/biome.json src test
 rm -rf dist
 tsc --project ../typescript
 tsc
+node --test dist/test/*.test.js

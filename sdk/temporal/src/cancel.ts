@@ -3,6 +3,7 @@ import { randomUUID } from "node:crypto";
 import type { Client } from "@temporalio/client";
 import { type Carriers, reasonAmong } from "./carriers.js";
 import { cancelReason, lineageAt, readLineage } from "./lineage.js";
+import { Questions } from "./questions.js";
 import { isNotFound } from "./starts.js";
 
 interface Run {
@@ -15,8 +16,7 @@ export class Sweeper {
   readonly #temporal: Client;
   /** The runs of the last sweep, by id. The token is empty if the run has no carrier, or is cancelled. */
   #tokens = new Map<string, string>();
-  /** The answers of this sweep, so that each root is asked about once. */
-  readonly #cut = new Map<string, Promise<boolean>>();
+  readonly #roots = new Questions();
 
   constructor(carriers: Carriers, temporal: Client) {
     this.#carriers = carriers;
@@ -27,7 +27,7 @@ export class Sweeper {
   async sweep(signal?: AbortSignal): Promise<void> {
     const tokens = new Map<string, string>();
     let failure: Error | undefined;
-    this.#cut.clear();
+    this.#roots.beginSweep();
     for await (const run of this.#temporal.workflow.list({ query: "ExecutionStatus = 'Running'" })) {
       if (signal?.aborted) return;
       await this.#check(run, tokens).catch((error) => {
@@ -44,7 +44,7 @@ export class Sweeper {
     try {
       const token = this.#tokens.get(run.runId) ?? (await this.#tokenOf(run));
       tokens.set(run.runId, token);
-      if (token) await this.#carriers.checkHeld(token, this.#cut);
+      if (token) await this.#carriers.checkHeld(token, this.#roots);
     } catch (error) {
       if (!reasonAmong(error, "REVOKED")) throw error;
       const { namespace, identity } = this.#temporal.options;

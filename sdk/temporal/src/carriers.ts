@@ -2,6 +2,7 @@
 import { createHash } from "node:crypto";
 import { type CarrierSpec, type Client, parseToken, RootfenceError } from "rootfence";
 import type { Lineage } from "./lineage.js";
+import type { Questions } from "./questions.js";
 import { Seals } from "./seal.js";
 
 const maxDepth = 64;
@@ -34,15 +35,13 @@ export class Carriers {
   /**
    * Throws REVOKED if the carrier has ended. A revoked root does not prove that, since the carrier may have been
    * rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
-   * `known` keeps the answers about roots.
    */
-  async checkHeld(carrier: string, known = new Map<string, Promise<boolean>>()): Promise<void> {
+  async checkHeld(carrier: string, questions?: Questions): Promise<void> {
     for (let latest = carrier; ; ) {
       const { root, epoch } = parseToken(latest);
       const id = `${root}/${epoch}`;
-      const cut = known.get(id) ?? this.#client.getRevocation({ root, epoch }).then(({ state }) => state !== "live");
-      known.set(id, cut);
-      if (!(await cut)) return;
+      const ask = () => this.#client.getRevocation({ root, epoch }).then(({ state }) => state !== "live");
+      if (!(await (questions?.isCut(id, ask) ?? ask()))) return;
       latest = await this.spawn(carrier, `outlived ${id}`, "call");
     }
   }

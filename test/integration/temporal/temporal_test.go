@@ -32,6 +32,7 @@ const fresh, replayed = "replayed=false", "replayed=true"
 func TestGo(t *testing.T) {
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "worker")
+	sdksuite.Shell(t, "../../../guard/temporalguard", "go test .") // No other suite reaches that module.
 	sdksuite.Shell(t, ".", `go build -o "$1" ./worker`, program)
 	start(t, program).runScenarios("go", goClient)
 }
