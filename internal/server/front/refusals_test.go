@@ -188,7 +188,9 @@ func badRevokes(u *user, f *fixture) {
 		reason.Invalid, "both")
 	u.revoke(&apiv1.RevokeRequest{RequestId: id, Labels: u.labels("absent")}).fails(u, reason.NotFound,
 		"matches no root")
-	u.revoke(&apiv1.RevokeRequest{RequestId: id, Labels: u.labels("a"), Issuer: "nobody"}).fails(u, reason.NotFound)
+	u.revoke(&apiv1.RevokeRequest{RequestId: id, Labels: u.labels("a"), Issuer: "nobody"}).fails(u, reason.KeyReused)
+	u.revoke(&apiv1.RevokeRequest{RequestId: id + "-2", Labels: u.labels("a"), Issuer: "nobody"}).fails(u,
+		reason.NotFound)
 	u.revoke(&apiv1.RevokeRequest{Labels: u.labels("a")}).fails(u, reason.Invalid, "requestId")
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(0, root)}).fails(u, reason.Invalid, "requestId")
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(2, root)}).fails(u, reason.NotFound, root)
