@@ -7,3 +7,5 @@ A tester of the clients started a resolver and forked workers at once. Each call
 **Fix.** `_fork.py` makes their locks and state anew in a child. **Cost.** None.
 
 **Test.** `test_a_child_that_is_forked_while_the_map_is_fetched_can_call`.
+
+**A first attempt** mended only those locks, and the case still hung. A dump of the child showed it waiting for Python's own lock on the module `idna`, which the parent's first connection was importing. It is now imported with the client.

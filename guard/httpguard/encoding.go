@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/ianaindex"
 
 	"github.com/rootfence/rootfence/reason"
@@ -86,16 +84,11 @@ func searchable(header http.Header, body io.Reader) (content io.Reader, err erro
 	if name == "" {
 		return content, nil
 	}
-	if wideCharset.MatchString(name) {
-		// Servers disagree about the order of these charsets' bytes. In either, ASCII is itself between zeros.
+	known, _ := ianaindex.IANA.Encoding(name)
+	if known == nil || wideCharset.MatchString(name) {
+		// Servers disagree about the order of bytes in UTF-16 and UTF-32. In either, ASCII is itself between zeros.
+		// A name that is in no registry is one of those, or a spelling of a charset that extends ASCII.
 		return withoutZeros{content}, nil
-	}
-	known, err := ianaindex.IANA.Encoding(name)
-	if known == nil {
-		known, err = htmlindex.Get(name)
-	}
-	if err != nil || known == encoding.Replacement {
-		return nil, errEncoded
 	}
 	return known.NewDecoder().Reader(content), nil
 }

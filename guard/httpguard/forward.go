@@ -281,7 +281,7 @@ func (x *exchange) evict(error) {
 
 // isCleanDecoded reports whether the body's content is the same when it is masked.
 // With asFarAsItGoes, only the part that can be decoded counts.
-func (x *exchange) isCleanDecoded(a *answer, asFarAsItGoes bool) bool {
+func (h *handler) isCleanDecoded(a *answer, asFarAsItGoes bool) bool {
 	content, err := searchable(a.header, a.body.Reader())
 	if err != nil {
 		return asFarAsItGoes
@@ -289,10 +289,10 @@ func (x *exchange) isCleanDecoded(a *answer, asFarAsItGoes bool) bool {
 	if asFarAsItGoes {
 		content = untilError{content}
 	}
-	buffer := x.buffers.Get().(*[]byte)
-	defer x.buffers.Put(buffer)
+	buffer := h.buffers.Get().(*[]byte)
+	defer h.buffers.Put(buffer)
 	plain, masked := sha256.New(), sha256.New()
-	err = x.upstream.CopyMasked(masked, io.TeeReader(content, plain), *buffer)
+	err = h.upstream.CopyMasked(masked, io.TeeReader(content, plain), *buffer)
 	return err == nil && bytes.Equal(plain.Sum(nil), masked.Sum(nil))
 }
 

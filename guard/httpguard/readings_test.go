@@ -77,7 +77,8 @@ func TestAnAnswerInAnotherCharsetIsSearchedToo(t *testing.T) {
 		"utf-16":   unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
 		"UTF-16BE": unicode.UTF16(unicode.BigEndian, unicode.UseBOM),
 		"utf-32":   utf32.UTF32(utf32.BigEndian, utf32.UseBOM), "IBM037": charmap.CodePage037,
-		"Shift_JIS": japanese.ShiftJIS, "x-unknown": charmap.CodePage1047,
+		"Shift_JIS": japanese.ShiftJIS, "utf-8-sig": unicode.UTF8BOM,
+		"x-unknown": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
 	}
 	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name := r.URL.Query().Get("charset")
@@ -90,14 +91,14 @@ func TestAnAnswerInAnotherCharsetIsSearchedToo(t *testing.T) {
 			q := request{line: "GET /?charset=" + name + "&text=" + text, token: root.Token}
 			return q.send(t, r.proxies[0], want).body
 		}
-		if name == "Shift_JIS" {
-			if got := ask(secret, ""); strings.Trim(got, "*") != "" {
+		if name == "Shift_JIS" || name == "utf-8-sig" {
+			if got := ask(secret, ""); strings.Trim(got, "*\uFEFF") != "" {
 				t.Errorf("in %s the secret came as %q", name, got)
 			}
 		} else {
 			ask(secret, reason.AnswerUnavailable)
 		}
-		if name != "x-unknown" && must.Get(charset.NewDecoder().String(ask("hello", ""))) != "hello" {
+		if must.Get(charset.NewDecoder().String(ask("hello", ""))) != "hello" {
 			t.Errorf("a clean answer in %s was changed", name)
 		}
 	}
@@ -109,6 +110,10 @@ func TestObserveModeShowsNoCredential(t *testing.T) {
 	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Last-Key", secret)
 		w.Header().Set("Content-Type", "text/plain; charset="+r.URL.Query().Get("charset"))
+		if r.URL.Path == "/v1/clean" {
+			fmt.Fprint(w, "hello")
+			return
+		}
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(page))
 	}), false)
 	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
@@ -128,6 +133,9 @@ func TestObserveModeShowsNoCredential(t *testing.T) {
 		}
 	}
 	request{line: "GET /?charset=utf-16"}.send(t, r.proxies[0], reason.AnswerUnavailable)
+	if got := (request{line: "GET /clean?charset=Shift_JIS"}).send(t, r.proxies[0], ""); got.body != "hello" {
+		t.Errorf("a clean answer in another charset came as %q", got.body)
+	}
 }
 
 func TestAnAnswersHeadIsTrueOfItsBody(t *testing.T) {

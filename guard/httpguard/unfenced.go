@@ -85,7 +85,10 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 				"method", r.Method, "path", r.URL.EscapedPath())
 		})
 		out := r.Clone(r.Context())
-		asked := &call{method: r.Method, header: out.Header}
+		asked := &call{method: r.Method, header: out.Header, root: gate.Nobody.Home()}
+		// This is room for an answer that must be held until it has been searched.
+		asked.body = h.newBody(r, asked)
+		defer asked.body.Forget()
 		if asked.wanted, failure = widenRange(r.Method, out.Header, h.margin); failure != nil {
 			return failure
 		}
@@ -142,7 +145,17 @@ func (h *handler) maskUnfenced(response *http.Response, asked *call) (err error)
 	case asked.method == http.MethodHead || response.ContentLength == 0:
 		return nil
 	case needsDecoding(a.header):
-		return errEncoded
+		if asked.header.Get("Range") != "" {
+			return errUncheckedRange
+		}
+		a.body = asked.body
+		if _, err := io.Copy(a.body, source); err != nil {
+			return err
+		}
+		if !h.isCleanDecoded(a, false) {
+			return errEncoded
+		}
+		source = a.body.Reader()
 	case isByteRange(a, asked.wanted):
 		if skip, keep, err = asked.wanted.narrow(a, h.margin); err != nil {
 			return err

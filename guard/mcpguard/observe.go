@@ -24,10 +24,10 @@ const (
 // SDKs and relays report a timeout under many codes, and a stdio server may be a relay too.
 var (
 	// unreadCodes say that the server could not take the message in.
-	unreadCodes = []int64{mcpwire.CodeParseError, mcpwire.CodeHeaderMismatch, mcpwire.CodeUnsupportedVersion}
+	unreadCodes = []int64{mcpwire.CodeHeaderMismatch, mcpwire.CodeUnsupportedVersion}
 	// ambiguousCodes may also follow a tool's work: SDKs check a result afterwards, and pass on what a tool throws.
 	ambiguousCodes = []int64{
-		mcpwire.CodeInvalidRequest, mcpwire.CodeMethodNotFound, mcpwire.CodeInvalidParams,
+		mcpwire.CodeParseError, mcpwire.CodeInvalidRequest, mcpwire.CodeMethodNotFound, mcpwire.CodeInvalidParams,
 		mcpwire.CodeMissingCapability, codeResourceNotFound,
 	}
 )

@@ -82,7 +82,7 @@ func (a *agent) expectReference(want string) {
 }
 
 func errorsAfterActing(t *testing.T, r *rig) {
-	for _, code := range []int{-32600, -32601, -32602, -32021, -32002} {
+	for _, code := range []int{-32700, -32600, -32601, -32602, -32021, -32002} {
 		for _, status := range []int{200, 400} {
 			a := r.agent(t, r.version)
 			a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(code)), "").says(t, rpcError(code))

@@ -31,6 +31,9 @@ const (
 var errMistakable = errors.New("the server has no sessions and gave the task no createdAt, " +
 	"so after a restart it could answer for another task with that id")
 
+// Only an elicitation can be declined. To any other question every response is an answer, on which the tool would act.
+var errUndeclinable = errors.New("the task waits for a sample or for roots, which its fenced agent cannot give")
+
 // externalRef is what a permit keeps of its task. The ledger gets only the task's id, and not that of its session.
 func externalRef(t toolserver.Task) string {
 	return externalref.WithPrivate(fmt.Sprintf("%.128s", url.PathEscape(t.ID)), string(mcpwire.Encode(t)))
@@ -130,6 +133,10 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if !ended {
 		seen, err = r.observeTask(ctx, ref, attempt.Awaited)
 	}
+	if errors.Is(err, errUndeclinable) {
+		// It can never end by itself. Nobody knows what it did before it asked.
+		r.server.KillTask(ref, func() { r.ended.Put(attempt.ID, guard.Result{Kind: guard.FinalFailure}) })
+	}
 	if err == nil && seen.Kind != guard.Started && ref.Run != "" {
 		// The process may be killed now, and could not be asked again.
 		r.ended.Put(attempt.ID, seen)
@@ -169,7 +176,10 @@ func (r *taskResolver) observeTask(ctx context.Context, t toolserver.Task, fence
 	case fenced && state.Text("status") == "input_required" && t.Version == mcpwire.Stateless:
 		responses := mcpwire.Fields{}
 		for name, question := range state.Object("inputRequests") {
-			responses[name] = nothingFor(mcpwire.AsObject(question).Method())
+			if mcpwire.AsObject(question).Method() != "elicitation/create" {
+				return working, errUndeclinable
+			}
+			responses[name] = mcpwire.Fields{"action": "cancel"}
 		}
 		response, err = r.ask(ctx, t, "tasks/update", mcpwire.Fields{"inputResponses": responses})
 		if response.Has("error") {
@@ -191,19 +201,6 @@ func (r *taskResolver) observeTask(ctx context.Context, t toolserver.Task, fence
 		}
 	}
 	return observeEnd(state, final), nil
-}
-
-// nothingFor returns the emptiest response that a server takes for a question of this method.
-func nothingFor(method string) mcpwire.Fields {
-	switch method {
-	case "sampling/createMessage":
-		return mcpwire.Fields{
-			"role": "assistant", "model": "none", "content": mcpwire.Fields{"type": "text", "text": ""},
-		}
-	case "roots/list":
-		return mcpwire.Fields{"roots": []string{}}
-	}
-	return mcpwire.Fields{"action": "cancel"}
 }
 
 // saysEnded is false of a cancelled task, whose work may go on.

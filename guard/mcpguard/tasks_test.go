@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
@@ -28,7 +29,7 @@ func TestTasks(t *testing.T) {
 	forEach(t, cluster, "a URL has one with no date", []setup{httpStateless}, undatedTaskAtURL)
 	forEach(t, cluster, "one is settled before its agent reads its end", allSetups, taskEndIsShown)
 	forEach(t, cluster, "a gateway that stops settles its processes' own", stdioSetups, tasksAtAStop)
-	forEach(t, cluster, "a fence answers each kind of question", []setup{httpStateless}, questionsOfATask)
+	forEach(t, cluster, "a fence makes up no sample", []setup{httpStateless, stdioStateless}, questionsOfATask)
 	forEach(t, cluster, "a list has only the root's own", []setup{httpSessions, httpWithoutIDs}, listedTasks)
 }
 
@@ -282,12 +283,16 @@ func tasksAtAStop(t *testing.T, r *rig) {
 
 func questionsOfATask(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
-	r.setTask(t, `"status":"input_required","inputRequests":{"a":{"method":"elicitation/create"},`+
-		`"b":{"method":"sampling/createMessage"},"c":{"method":"roots/list"}}`)
+	r.setTask(t, `"status":"input_required","inputRequests":{"q":{"method":"sampling/createMessage"}}`)
 	a.startTask("")
-	a.RevokeAndBeHeldUp()
-	r.awaitPolls(t)
-	reply{r.received("tasks/update")[0]}.says(t, `"a":{"action":"cancel"}`, `"c":{"roots":[]}`,
-		`"b":{"content":{"text":"","type":"text"},"model":"none","role":"assistant"}`)
-	a.Force()
+	if r.stdio {
+		a.expectOutcomes("unknown")
+	} else {
+		a.RevokeAndBeHeldUp()
+		r.awaitPolls(t)
+		a.Force()
+	}
+	if got := r.received("tasks/update"); len(got) > 0 {
+		t.Errorf("the gateway answered with %s", mcpwire.Encode(got[0]))
+	}
 }

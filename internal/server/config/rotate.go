@@ -147,20 +147,16 @@ func (p *Plan) SaveKeys(dir string) error {
 			return err
 		}
 	}
-	return p.removeOthersKeys(dir)
+	return p.removeFormerKeys(dir)
 }
 
-// removeOthersKeys deletes the keys of the nodes that the plan has forgotten, which no rotation would rewrite.
-func (p *Plan) removeOthersKeys(dir string) error {
-	folders, err := os.ReadDir(filepath.Join(dir, nodesDir))
-	if err != nil {
-		return err
-	}
-	for _, folder := range folders {
-		if !folder.IsDir() || slices.ContainsFunc(p.Nodes, func(n *Placement) bool { return n.Name == folder.Name() }) {
+// removeFormerKeys deletes the keys of the nodes that were removed, which no rotation would rewrite.
+func (p *Plan) removeFormerKeys(dir string) error {
+	for _, node := range p.Map.Nodes {
+		if !node.Removed {
 			continue
 		}
-		err := os.Remove(filepath.Join(dir, nodesDir, folder.Name(), keysFile))
+		err := os.Remove(filepath.Join(dir, nodesDir, node.Name, keysFile))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

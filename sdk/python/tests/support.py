@@ -82,6 +82,8 @@ class _Handler(BaseHTTPRequestHandler):
             self.close_connection = True
         elif answer == "silence":
             return
+        elif answer == "no authority":
+            self._reply(400, {"message": "this node is no authority"}, "INVALID")
         elif answer.isdigit():
             self._reply(int(answer), {})
         elif answer.isupper():

@@ -3,6 +3,7 @@ import socket
 import threading
 import unittest
 import warnings
+from unittest import mock
 
 from support import TOKEN, ScriptedNode, told, vectors
 
@@ -85,6 +86,26 @@ class ClientTest(unittest.TestCase):
         old.__exit__()
         old.connections[0].shutdown(socket.SHUT_RDWR)
         self.assertEqual([self.commit(20), len(successor.requests)], ["committed", 1])
+
+    def test_a_given_url_that_also_leads_to_a_sink_is_left_for_the_maps(self) -> None:
+        node, balancer = self.start(forever="FORBIDDEN"), self.start(forever="no authority")
+        balancer.members = node.members
+        got = [told(self.client.revoke, "r", reason="r") for _ in range(2)]
+        self.assertEqual((got, len(balancer.requests)), (["FORBIDDEN"] * 2, 1))
+
+    def test_the_map_is_refreshed_at_the_node_that_takes_the_call(self) -> None:
+        agents_port, operator_port = self.start(), self.start(forever="FORBIDDEN")
+        operator_port.members, asked = agents_port.members, list[str]()
+        operator_port.before_map = lambda: asked.append("operator")
+        agents_port.before_map = lambda: asked.append("agents")
+        with mock.patch("rootfence._cluster._REFRESH_INTERVAL", -1):
+            self.assertEqual(told(self.client.revoke, "r", reason="r"), "FORBIDDEN")
+        self.assertEqual(asked, ["operator"] * 2)
+
+    def test_an_issuer_of_none_widens_no_revoke(self) -> None:
+        node = self.start(forever="FORBIDDEN")
+        got = told(self.client.revoke, labels={"team": "support"}, issuer=None, reason="r")
+        self.assertEqual((got, node.requests), ("INVALID", []))
 
     def test_scopes(self) -> None:
         for v in vectors("errors.json")["scopes"]:

@@ -8,6 +8,7 @@ import { authority, quote } from "./token.js";
 const minTimeoutMs = 1000;
 const maxTimeoutMs = 8000;
 const mapIntervalMs = 1000;
+const noAuthority = "this node is no authority";
 /** A client that is served asks for the map this often, so that it hears of new nodes before the last old one goes. */
 const refreshIntervalMs = 30_000;
 
@@ -46,9 +47,20 @@ export class Cluster {
   async attempt(service: string, method: string, request: Json, key = ""): Promise<Json> {
     const mapped = await this.#choose(service);
     const node = (service === authority && key && (await this.#chooseGiven(mapped))) || mapped;
+    if (performance.now() - this.#mapAskedAt > refreshIntervalMs) {
+      this.#mapAskedAt = performance.now();
+      await this.#askMap(node);
+    }
     const headers: Record<string, string> = service === authority ? {} : { "Rootfence-Service": service };
     if (key) headers.Authorization = `Bearer ${key}`;
-    return this.#post(node, service, method, JSON.stringify(request), headers, Number(request.waitMs ?? 0));
+    const post = (to: Node) =>
+      this.#post(to, service, method, JSON.stringify(request), headers, Number(request.waitMs ?? 0));
+    return post(node).catch((error) => {
+      if (node === mapped || reasonOf(error) !== "INVALID" || !messageOf(error).includes(noAuthority)) throw error;
+      // That URL leads to several nodes, as a load balancer's does.
+      this.#given.set(node, "");
+      return post(mapped);
+    });
   }
 
   close(): void {
@@ -83,10 +95,6 @@ export class Cluster {
         this.#fetching = undefined;
       });
       await this.#fetching;
-      node = best();
-    } else if (performance.now() - this.#mapAskedAt > refreshIntervalMs) {
-      this.#mapAskedAt = performance.now();
-      await this.#askMap(node);
       node = best();
     }
     if (node) return node;

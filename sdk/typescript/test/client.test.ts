@@ -128,3 +128,11 @@ test("a service whose nodes are all replaced is found through another node of th
   old.server.close().closeAllConnections();
   assert.deepEqual([await commit(client, 20_000), successor.requests.length], ["committed", 1]);
 });
+
+test("a given URL that also leads to a sink is left for the map's", async (t) => {
+  const [balancer, node] = [await scriptedNode(t, [], "no authority"), await scriptedNode(t, [], "FORBIDDEN")];
+  balancer.members = node.members;
+  const client = new Client(balancer.url, { key: "secret" });
+  const revoke = () => told(() => client.revoke({ roots: ["r"], reason: "r" }));
+  assert.deepEqual([await revoke(), await revoke(), balancer.requests.length], ["FORBIDDEN", "FORBIDDEN", 1]);
+});

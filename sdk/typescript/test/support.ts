@@ -46,7 +46,9 @@ export async function scriptedNode(t: TestContext, answers: string[] = [], forev
     const answer = answers.shift() ?? forever;
     node.requests.push({ headers: request.headers, body });
     if (answer === "hang up") request.socket.destroy();
-    else if (Number(answer)) response.writeHead(Number(answer)).end("{}");
+    else if (answer === "no authority") {
+      response.writeHead(400, { "Rootfence-Reason": "INVALID" }).end('{"message": "this node is no authority"}');
+    } else if (Number(answer)) response.writeHead(Number(answer)).end("{}");
     else if (isReason(answer)) response.writeHead(500, { "Rootfence-Reason": answer }).end("{}");
     else if (answer !== "silence") response.end(JSON.stringify({ receipt: { id: "mail.0-1", outcome: answer } }));
   });

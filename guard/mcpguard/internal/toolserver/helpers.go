@@ -174,3 +174,21 @@ func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier
 		return fmt.Errorf("the task's helpers still run: %w", ctx.Err())
 	}
 }
+
+// KillTask ends a task with its root's process, once the other work there is over, and then calls killed.
+// It does nothing at a URL or a shared process.
+func (s *Server) KillTask(task Task, killed func()) {
+	t := &s.roots
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.withRun(task.Run)
+	if p == nil || p.shared || !p.tasks[task.ID] {
+		return
+	}
+	delete(p.tasks, task.ID)
+	s.workers.Go(func() {
+		if t.kill(p) {
+			killed()
+		}
+	})
+}

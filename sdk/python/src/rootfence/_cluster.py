@@ -18,6 +18,7 @@ from ._token import AUTHORITY
 _MIN_TIMEOUT = 1.0
 _MAX_TIMEOUT = 8.0
 _MAP_INTERVAL = 1.0
+_NO_AUTHORITY = "this node is no authority"
 # A client that is served asks for the map this often, so that it hears of new nodes before the last old one goes.
 _REFRESH_INTERVAL = 30.0
 
@@ -48,13 +49,24 @@ class Cluster:
             body = json.dumps(request, ensure_ascii=False).encode()
         except UnicodeEncodeError:
             raise Error("INVALID", "a text field is not valid Unicode; send plain text") from None
-        node = self._choose(service)
-        if key and service == AUTHORITY:
-            node = self._choose_given(node)
+        mapped = self._choose(service)
+        node = self._choose_given(mapped) if key and service == AUTHORITY else mapped
+        if time.monotonic() - self._map_asked_at > _REFRESH_INTERVAL:
+            self._map_asked_at = time.monotonic()
+            with self._holding_map():
+                self._ask_map(node)
         headers = {} if service == AUTHORITY else {"Rootfence-Service": service}
         if key:
             headers["Authorization"] = f"Bearer {key}"
-        return self._post(node, service, method, body, headers, request.get("waitMs", 0) / 1000)
+        wait = request.get("waitMs", 0) / 1000
+        try:
+            return self._post(node, service, method, body, headers, wait)
+        except Error as error:
+            if node is mapped or error.reason != "INVALID" or _NO_AUTHORITY not in error.message:
+                raise
+        # That URL leads to several nodes, as a load balancer's does.
+        self._given[node] = ""
+        return self._post(mapped, service, method, body, headers, wait)
 
     def close(self) -> None:
         for node in list(self._nodes.values()):
@@ -89,10 +101,6 @@ class Cluster:
             with self._holding_map():
                 if needs_map():
                     self._fetch_map()
-        elif time.monotonic() - self._map_asked_at > _REFRESH_INTERVAL and (serving := self._best(service)):
-            self._map_asked_at = time.monotonic()
-            with self._holding_map():
-                self._ask_map(serving)
         node = self._best(service)
         if node is None:
             raise Error("INVALID", f"this cluster has no service {service!r:.60}; check its spelling, or add it")

@@ -40,6 +40,9 @@ def ttl_request(seconds: float | None) -> Json:
 def selection_request(
     roots: Sequence[str | RootEpoch], labels: Mapping[str, str] | None, issuer: str, request_id: str
 ) -> Json:
+    if not isinstance(issuer, str):
+        # A node reads null as no issuer, so the labels alone would choose more roots.
+        raise Error("INVALID", f"issuer is {issuer!r:.60}; give it a key's name, or leave it out")
     return {
         "roots": [epoch_request(root) for root in roots],
         "labels": dict(labels or {}),
