@@ -155,6 +155,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A node on another cluster's data directory joined, led, and lost confirmed effects](foreign-disk-joins.md)
 - [Going back to an upstream lost its credential file and its jobs](going-back-loses-credential-file.md)
 - [In a guard, an upstream's 401 was its key's answer for good](guard-401-is-for-good.md)
+- [Changing a header's setting changed what a key stood for](header-setting-breaks-replay.md)
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
 - [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
 - [The query of a job's URL reached the export and the archive](job-query-in-export.md)
@@ -179,7 +180,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A restart took a killed supervisor for proof that its helpers were dead](mcp-helper-outlives-killed-supervisor.md)
 - [Resting carriers used up the gateway's CPU](mcp-idle-holds-stall-other-roots.md)
 - [A null progress token got no answer](mcp-null-progress-token-holds-revoke.md)
+- [A tool that threw a parse error after acting was certified as refused](mcp-parse-error-after-acting.md)
 - [A plain result with a task member was taken for a task](mcp-result-with-task-field.md)
+- [A revoke made a task act on a sample that the gateway had made up](mcp-revoke-feeds-task-a-sample.md)
 - [A task that waited for a sample held its revoke](mcp-sampling-task-holds-revoke.md)
 - [A carrier with a scope could steer a sibling's task of any tool](mcp-scope-skips-task-calls.md)
 - [A stdio server's worker acted after the acknowledgement](mcp-startup-helper-acts-after-ack.md)
@@ -190,6 +193,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [After the newest disks were put back, other nodes ignored the group's leaders](newest-disks-are-ignored.md)
 - [In observe mode an upload was cut off after 30 s](observe-cuts-long-upload.md)
 - [In observe mode an agent could read the proxy's credential](observe-shows-credential.md)
+- [In observe mode, clean answers in another charset were withheld](observe-withholds-clean-answers.md)
+- [A request with one more header got another request's receipt](other-header-gets-first-receipt.md)
 - [A decoy in Content-Type took an override past the check](override-passes-the-check.md)
 - [Page tokens named other issuers' roots](page-token-names-foreign-roots.md)
 - [A pending revoke hid a failure from scripts](pending-hides-exit-1.md)
@@ -197,6 +202,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A 404 ended a job that was still running](presumed-job-ends-on-404.md)
 - [The private part of a reference got into the ledger](private-reference-in-row.md)
 - [An agent could push a valid OAuth token out of the mask](provoked-401s-unmask-a-token.md)
+- [Prune could delete a row whose permit was open](prune-trusts-one-nodes-map.md)
 - [A forked Python worker could never call the cluster](python-fork-keeps-map-lock.md)
 - [A range came with the whole object's checksum](range-keeps-whole-checksum.md)
 - [The README's go get did not give a program that builds](readme-go-get.md)
@@ -230,8 +236,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A scope of every request and every tool covered atomic effects](scope-covers-atomic-effects.md)
 - [Scopes saw another path than the API did](scope-matches-another-path.md)
 - [One root's scoped spawns stalled every other root's](scoped-spawns-stall-others.md)
+- [A revoke failed if the client's URL was a load balancer](sdk-balancer-breaks-revoke.md)
 - [Python and TypeScript dropped the URLs that they were given](sdk-ignores-given-url.md)
 - [Python and TypeScript lost a service whose nodes were replaced](sdk-loses-replaced-nodes.md)
+- [Refreshing the map delayed revokes at the operator port](sdk-refresh-stalls-revokes.md)
 - [A service's other resolver voided pgguard's attempts](second-resolver-voids-transactions.md)
 - [Only the first token on a line was revoked](second-token-on-a-line.md)
 - [A new service had two replicas of a partition on one machine](service-add-two-replicas-on-one-machine.md)
@@ -243,10 +251,25 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A node that missed a change served by the old settings](stale-node-serves-by-old-settings.md)
 - [`safe-to-restart` said yes while a follower's disk was stalled](stalled-disk-safe-to-restart.md)
 - [Fetching a certificate made a suspect shard acknowledge a revoke](suspect-shard-acknowledges.md)
+- [A very late copy of a Suspend acted again](suspend-repeats-when-very-late.md)
 - [After a suspension, a guard returned an empty result](suspension-empties-guard-result.md)
+- [After a suspension, activities started again with other arguments](temporal-arguments-change-under-suspension.md)
+- [A header that was copied from a history worked for any workflow](temporal-copied-header.md)
+- [A Go workflow that started children from coroutines was stuck](temporal-go-child-start-panics.md)
+- [In Go, a codec that is keyed by the activity could not read its result](temporal-keyed-codec.md)
+- [A local activity took another's carrier after a crash](temporal-local-activity-repeats-after-kill.md)
+- [An application's own failure of the type SUSPENDED was run again for ever](temporal-own-suspended-error-loops.md)
+- [The sweeper cancelled a rebound child, through its parent](temporal-rebound-child-is-cancelled.md)
+- [A rebound workflow's running activity stops with the first root](temporal-rebound-workflows-running-activity.md)
+- [A new workflow got the carrier of a finished one with the same id](temporal-reused-id-gets-old-carrier.md)
+- [One silent shard delayed the cancellation of every workflow](temporal-silent-shard-stalls-sweeper.md)
+- [A timer won against an activity that had finished before it](temporal-timer-beats-finished-activity.md)
+- [A TypeScript child started with what its arguments held later](temporal-ts-child-gets-later-arguments.md)
+- [A TypeScript worker never ran the activities of a later plugin](temporal-ts-plugin-activities-never-run.md)
 - [A trailing slash widened a scope](trailing-slash-widens-scope.md)
 - [An undefined label widened a revoke to a whole team](ts-undefined-label.md)
 - [Two promotions gave one identity](two-promotions-one-identity.md)
+- [An answer whose charset is in no registry was withheld](unknown-charset-loses-answer.md)
 - [The resolver was asked as another tenant](unmarked-key-asks-wrong-tenant.md)
 - [An answer that the proxy had not kept hid its job](unread-answer-hides-job.md)
 - [A bad sector in the log kept a node from ever starting](unreadable-log-stops-start.md)
