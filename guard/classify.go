@@ -143,10 +143,11 @@ func Classify(seen Observation, owner *apiv1.Declarations) Verdict {
 	if seen.Kind == Started {
 		open.SameKey = FirstAnswer
 	}
-	if seen.Read {
-		open.WouldEnd = declared.Reads
-	} else if declarable {
+	// This name is how the sink learns the status, for a later declaration. It knows by itself what is a read.
+	if declarable {
 		open.WouldEnd = declared.FinalStatus(seen.Status)
+	} else if seen.Read {
+		open.WouldEnd = declared.Reads
 	}
 	return open
 }

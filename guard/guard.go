@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 )
 
 const (
@@ -137,6 +138,10 @@ func (j *job) actHere(upstream Upstream) (result Result, err error) {
 	defer func() {
 		if !returned {
 			j.guard.heartbeat.remove(j)
+			// The process may live on, so nobody else would say that this holder has stopped sending.
+			j.guard.finishLater("report a panic", func(r *request) {
+				r.Settle = writeSettlement(&r.settle, j.permit, ident.Open, Result{})
+			})
 		}
 	}()
 	ctx := j.ctx

@@ -46,6 +46,7 @@ type job struct {
 
 	result  Result
 	actErr  error
+	seen    Observation
 	verdict Verdict
 
 	response apiv1.CommitResponse
@@ -160,7 +161,8 @@ func (j *job) begin(b *burst) {
 // acted takes what the upstream returned.
 func (j *job) acted(result Result, actErr error) {
 	g := j.guard
-	j.verdict, j.actErr = Classify(observe(result, actErr, j.read), j.act.Declarations), actErr
+	j.seen, j.actErr = observe(result, actErr, j.read), actErr
+	j.verdict = Classify(j.seen, j.act.Declarations)
 	if j.verdict.Holds && !j.voidable && g.hasResolver.Load() {
 		g.warnUnvoidable.Do(func() { g.log.Warn(unvoidableWarning, "attempt", j.act.ID) })
 	}
@@ -194,8 +196,18 @@ func (s *settlement) take(answer *apiv1.SinkAnswer, err error, b *burst) {
 	}
 }
 
+var errWithdrawnDeclaration = reason.Unavailable.Errorf("the settlement relied on a declaration that was withdrawn")
+
 // settled takes the sink's answer to the settlement. The first settlement wins, whoever made it.
 func (j *job) settled(receipt *apiv1.Receipt, err error, b *burst) {
+	if j.verdict.ReliesOn != "" && receipt.GetOutcome() == ident.Open.String() {
+		// The declaration was withdrawn meanwhile. What the answer proves without any still holds.
+		if j.verdict = Classify(j.seen, nil); !j.verdict.Holds {
+			j.result.Body, j.unkept = slices.Concat(j.result.Body, j.unkept), nil
+			go j.settleAgain(errWithdrawnDeclaration)
+			return
+		}
+	}
 	if err := j.failure(receipt, err); err != nil {
 		j.finish(nil, false, err, b)
 		return

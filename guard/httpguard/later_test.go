@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -110,4 +111,92 @@ func TestACallWithNoEffectsWaitsForNoHolder(t *testing.T) {
 	write.RevokeAndBeHeldUp()
 	retry.headers = []string{"X-Request-Id: 2"}
 	retry.send(t, r.proxies[0], "")
+}
+
+func TestAnOutcomeDoesNotDependOnWhenTheOwnerDeclares(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(echo), false)
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	withdraw := func() { must.Get(cluster.Declare(t.Context(), &apiv1.DeclareRequest{Service: service})) }
+	outcomeOf := func(root *guardtest.Root) string {
+		root.Revoke()
+		return r.ledger(t, root)[0].Outcome
+	}
+	for _, declarations := range []*apiv1.Declarations{
+		{FinalStatuses: []int32{202, 500}}, {ReadsHaveNoEffects: true}, {NoEffects: []string{"GET /*"}},
+		{FinalStatuses: []int32{500}, ReadsHaveNoEffects: true},
+	} {
+		for _, status := range []int{http.StatusAccepted, http.StatusInternalServerError} {
+			read := func() *guardtest.Root {
+				return r.do(t, guard.Effect{Operation: "GET /a", Read: true}, guard.Result{Status: status})
+			}
+			withdraw()
+			before := read()
+			r.declare(t, declarations)
+			if early, late := outcomeOf(before), outcomeOf(read()); early != late {
+				t.Errorf("with %v, a read's %d is %s, and %s if it came first", declarations, status, late, early)
+			}
+		}
+	}
+}
+
+func TestACallOutlastsTheDeclarationThatItWasAdmittedWith(t *testing.T) {
+	t.Parallel()
+	holds := newHolds(t)
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		holds.hold(r.URL.Path)
+		echo(w, r)
+	}), false)
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	for line, want := range map[string]string{
+		"GET /held?body=a": "committed", "POST /held?body=a&status=409": "refused",
+	} {
+		r.declare(t, &apiv1.Declarations{ReadsHaveNoEffects: true, NotProcessedStatuses: []int32{409}})
+		root, answered := r.root(t), make(chan reply, 1)
+		q := request{line: line, token: root.Token, key: "k"}
+		go func() { answered <- q.sendUntilTaken(t.Context(), r.proxies[0]) }()
+		release := <-holds.arrived
+		must.Get(cluster.Declare(t.Context(), &apiv1.DeclareRequest{Service: service}))
+		close(release)
+		if a := <-answered; a.outcome() != want {
+			t.Fatalf("%s got %v, want %s", line, a, want)
+		}
+		if a := q.send(t, r.proxies[1], ""); a.body != "a" || !a.replayed() {
+			t.Errorf("the retry of %s got %v", line, a)
+		}
+		r.checkLedger(t, root, want)
+	}
+}
+
+func TestAnErrorFreesTheKeyOfAReadThatHasNoEffects(t *testing.T) {
+	t.Parallel()
+	var status atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(int(status.Load()))
+	}), false)
+	r.declare(t, &apiv1.Declarations{ReadsHaveNoEffects: true, NoEffects: []string{"GET /search"}})
+	q := request{line: "GET /search", token: r.root(t).Token, key: "k"}
+	for _, want := range []int32{503, 501, 200} {
+		status.Store(want)
+		if a := q.send(t, r.proxies[0], ""); a.status != int(want) || a.outcome() != "read" {
+			t.Fatalf("got %v, want %d", a, want)
+		}
+	}
+	if a := q.send(t, r.proxies[1], ""); !a.replayed() {
+		t.Errorf("the retry of a success got %v", a)
+	}
+}
+
+func TestTheDeclaredTimeRunsAfterAPanic(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(echo), false)
+	r.declare(t, &apiv1.Declarations{FinishedWithinMs: 1})
+	root, g := r.root(t), localtest.Connect(t, r.File).Guard(service)
+	localtest.Eventually(t, func() (err error) {
+		defer func() { _ = recover() }()
+		panics := func(context.Context, guard.Attempt, []byte) (guard.Result, error) { panic("a bug") }
+		_, err = g.Do(t.Context(), guard.Effect{Token: root.Token, Key: "k"}, guard.Func(panics))
+		return err
+	})
+	r.checkLedger(t, root, "unknown")
 }

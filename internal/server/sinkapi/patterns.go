@@ -3,6 +3,8 @@ package sinkapi
 import (
 	"cmp"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -37,4 +39,16 @@ func (h *hosted) applyPatterns(r *apiv1.AdmitRequest, op *sink.Op) error {
 	}
 	op.Declaration = codec.BytesOf(declared.NoEffects(declared.At(m.Declarations(h.name), r.VoidScope), call))
 	return nil
+}
+
+// forHolder returns the declarations that go with an Admit's permit. A read keeps even its failure for replays, and a
+// call with no effects must not, so the holder of one is not told about reads. The partition makes it a read.
+func forHolder(all *apiv1.Declarations, admit *sink.Op) *apiv1.Declarations {
+	own := declared.At(all, codec.View(admit.VoidScope))
+	if len(admit.Declaration) == 0 || !admit.Read || !own.GetReadsHaveNoEffects() {
+		return all
+	}
+	own = proto.CloneOf(own)
+	own.ReadsHaveNoEffects = false
+	return own
 }

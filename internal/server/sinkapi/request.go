@@ -211,7 +211,7 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 		answer.Permit, answer.AttemptId = permit.String(), r.names().AttemptID(permit.Attempt)
 		answer.Proceed = result.Proceed
 		if m, leased := r.server.config.Leased(); leased {
-			answer.Declarations = m.Declarations(r.partition.Service)
+			answer.Declarations = forHolder(m.Declarations(r.partition.Service), &op)
 		}
 	}
 	return answer

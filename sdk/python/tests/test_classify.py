@@ -56,6 +56,20 @@ class ClassifyTest(unittest.TestCase):
         outcomes = [settlement_of(Result(status=status), False, None)["outcome"] for status in statuses]
         self.assertEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open"])
 
+    def test_an_answer_outlasts_a_withdrawn_declaration(self) -> None:
+        def sink(method: str, request: dict[str, Any]) -> dict[str, Any]:
+            if method != "Settle":
+                declarations = {"readsHaveNoEffects": True}
+                return {"permit": "p1", "attemptId": "a1", "declarations": declarations, "proceed": True}
+            if request["declaration"]:
+                return {"receipt": {"attemptId": "a1", "outcome": "open"}}
+            return {"receipt": {"id": "mail.0-1", "outcome": request["outcome"]}}
+
+        def outcome_of(status: int) -> str:
+            return Guard("mail", sink).run(TOKEN, "k", "", lambda _: Result(status=status), read=True).outcome
+
+        self.assertEqual([outcome_of(200), outcome_of(500)], ["committed", "open"])
+
     def test_a_status_out_of_its_place_leaves_the_permit_open(self) -> None:
         slips: list[Any] = [("{}", 202), ("{}", HTTPStatus.ACCEPTED), ("{}", "", "202"), ("{}", "", None)]
         for fields in slips:

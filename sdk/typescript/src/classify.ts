@@ -66,7 +66,7 @@ export function classify({ kind, status = 0, read }: Observation, owner: Declara
     return ended(kind === "started" ? "committed" : "unknown", finalStatus);
   }
   const sameKey = kind === "started" ? "first_answer" : "in_progress";
-  const wouldEnd = read ? reads : declarable ? finalStatus : anyTime;
+  const wouldEnd = declarable ? finalStatus : read ? reads : anyTime;
   return { outcome: "open", holds: true, sameKey, reliesOn: "", wouldEnd };
 }
 

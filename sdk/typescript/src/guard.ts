@@ -206,7 +206,7 @@ export class Guard {
     if (slip) [result, thrown] = [undefined, { error: slip }];
 
     const seen = thrown ? observeError(thrown.error) : observeResult(result);
-    const verdict = classify({ ...seen, read }, declarations);
+    let verdict = classify({ ...seen, read }, declarations);
     const kept = verdict.sameKey === "first_answer" ? result : { externalRef: result?.externalRef };
     const request = settlement(permit, verdict.outcome, kept, verdict.reliesOn || verdict.wouldEnd);
     const settled = this.#settle(request, `attempt ${attempt.id}`);
@@ -215,7 +215,15 @@ export class Guard {
       throw failure("OUTCOME_UNKNOWN", staysOpen, thrown.error);
     }
     // The first settlement wins, whoever made it.
-    const receipt = await settled;
+    let receipt = await settled;
+    if (verdict.reliesOn && receipt.outcome === "open") {
+      // The declaration was withdrawn meanwhile. What the answer proves without any still holds.
+      verdict = classify({ ...seen, read }, {});
+      if (verdict.holds && thrown) throw failure("OUTCOME_UNKNOWN", staysOpen, thrown.error);
+      if (!verdict.holds) {
+        receipt = await this.#settle(settlement(permit, verdict.outcome, result), `attempt ${attempt.id}`);
+      }
+    }
     if (verdict.outcome === "read" && thrown) {
       const what = `the read got no answer (${messageOf(thrown.error)})`;
       throw new RootfenceError(

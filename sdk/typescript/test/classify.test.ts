@@ -38,6 +38,17 @@ for (const { name, seen, declarations, want } of cases) {
   });
 }
 
+test("an answer outlasts a withdrawn declaration", async () => {
+  const declarations = { readsHaveNoEffects: true };
+  const sink: Sink = async (method, request) => {
+    if (method !== "Settle") return { permit: "p1", attemptId: "a1", declarations, proceed: true };
+    if (request.declaration) return { receipt: { attemptId: "a1", outcome: "open" } };
+    return { receipt: { id: "mail.0-1", outcome: request.outcome } };
+  };
+  const run = (status: number) => new Guard("mail", sink).run({ token, key: "k", read: true }, () => ({ status }));
+  assert.deepEqual([(await run(200)).outcome, (await run(500)).outcome], ["committed", "open"]);
+});
+
 test("a status alone gives the kind", async () => {
   const results = [0, 201, 404, 429, 500].map((status) => settlementOf({ status }, false, null));
   const outcomes = (await Promise.all(results)).map(({ outcome }) => outcome);

@@ -69,7 +69,7 @@ def classify(kind: str, status: int, read: bool, declarations: Json) -> Verdict:
     final_status = f"final-status={status}"
     if declarable and status in declarations.get("finalStatuses", ()):
         return Verdict("committed" if kind == "started" else "unknown", relies_on=final_status)
-    would_end = _READS if read else final_status if declarable else _ANY_TIME
+    would_end = final_status if declarable else _READS if read else _ANY_TIME
     return Verdict("open", "first_answer" if kind == "started" else "in_progress", would_end=would_end)
 
 

@@ -206,7 +206,8 @@ class Guard:
         if result is not None and (slip := _slip_in(result)):
             result, raised = None, slip
 
-        verdict = classify(*_observe(result, raised), read, admitted.get("declarations") or {})
+        seen = _observe(result, raised)
+        verdict = classify(*seen, read, admitted.get("declarations") or {})
         answered = result
         if result and verdict.same_key != "first_answer":
             result = Result(external_ref=result.external_ref)
@@ -217,6 +218,14 @@ class Guard:
             raise _failure("OUTCOME_UNKNOWN", stays_open, raised) from raised
         # The first settlement wins, whoever made it.
         receipt = self._settle(request, f"attempt {attempt.id}")
+        if verdict.relies_on and receipt.outcome == "open":
+            # The declaration was withdrawn meanwhile. What the answer proves without any still holds.
+            verdict = classify(*seen, read, {})
+            if not verdict.holds:
+                request = settlement(admitted["permit"], verdict.outcome, answered)
+                receipt = self._settle(request, f"attempt {attempt.id}")
+            elif raised is not None:
+                raise _failure("OUTCOME_UNKNOWN", stays_open, raised) from raised
         if verdict.outcome == "read" and raised is not None:
             message = f"the read got no answer ({raised!r}); it has no effects, so try again with a new key"
             raise Error("OUTCOME_UNKNOWN", message) from raised
