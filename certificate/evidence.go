@@ -23,6 +23,8 @@ type evidence struct {
 	leaves []*leaf
 	// rows is the sum of all tallies.
 	rows uint64
+	// incomplete says that a restore ended the epoch.
+	incomplete bool
 
 	grounds          []Ground
 	amendments       []Amendment

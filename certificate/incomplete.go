@@ -30,7 +30,7 @@ func (c *Certificate) judgeIncomplete(ev *evidence) error {
 		c.Carriers[i].Bucket, c.Carriers[i].Why = Indeterminate, WhyIncomplete
 	}
 	c.Counts.Indeterminate, c.WaitingOn = len(c.Carriers), []Wait{}
-	c.Forced, c.Verdict = true, VerdictIndeterminate
+	c.Forced, c.Verdict, ev.incomplete = true, VerdictIndeterminate, true
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -48,5 +49,18 @@ func TestAnEarlierGenerationsKeysSpeakOnlyForIt(t *testing.T) {
 	h.Cluster = restored.Cluster
 	if _, err := Verify(h.issue(t), restored); err == nil {
 		t.Error("the lost cluster's key has signed for its successor")
+	}
+}
+
+func TestAnIncompleteCertificateTakesTheRowOfACarrierThatItLacks(t *testing.T) {
+	c := lostHistory().verified(t)
+	row := &Row{
+		ID: "payments.0-1", Root: c.Root, Epoch: c.Epoch, Outcome: "committed", Service: "payments",
+		Carrier: fmt.Sprintf("%s/%d/99", c.Root, c.Epoch), PayloadDigest: make([]byte, 32),
+	}
+	check := must.Get(NewLedgerCheck(c))
+	must.Do(t, check.Add(row))
+	if report := must.Get(check.Finish()); report != (LedgerReport{Unsettled: 1}) {
+		t.Errorf("got %+v", report)
 	}
 }

@@ -60,7 +60,7 @@ type LedgerReport struct {
 	Matched uint64 `json:"matched"`
 	// PartlyChecked counts those of the matched rows that version 1 recorded, whose digests leave out UncheckedFields.
 	PartlyChecked uint64 `json:"partlyChecked"`
-	// Unsettled rows are those that a provisional certificate can say nothing about yet.
+	// Unsettled rows are those that a provisional or an incomplete certificate can say nothing about.
 	Unsettled uint64 `json:"unsettled"`
 	// OtherRoots rows are under epochs that none of the certificates is about.
 	OtherRoots uint64 `json:"otherRoots"`
@@ -176,6 +176,10 @@ func (c *LedgerCheck) Add(row *Row) error {
 		return nil
 	}
 	carrier, err := ident.ParseCarrier(row.Carrier)
+	if err == nil && ev.incomplete {
+		c.report.Unsettled++ // Its manifest may lack the carrier.
+		return nil
+	}
 	f := ev.find(carrier)
 	if err != nil || f == nil || !slices.Contains(f.Services, row.Service) {
 		return fmt.Errorf("row %.160q is by carrier %.160q at %.160q, which the manifest of %q does not allow",

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
@@ -31,6 +33,7 @@ func newArchiveCommand() *cobra.Command {
 func newArchiveSetCommand() *cobra.Command {
 	var dir string
 	var after time.Duration
+	var acceptLoss bool
 	command := &cobra.Command{
 		Use:   "set LOCATION --dir DIR",
 		Short: "Give a cluster an archive, or change how long roots stay on its nodes",
@@ -38,7 +41,9 @@ func newArchiveSetCommand() *cobra.Command {
 It rewrites each node's node.json and keys.json in DIR. Copy those to the nodes, and do a rolling restart.
 
 To move an archive, copy all of it first. The nodes fetch what they have added since when they restart, so keep
-the old place until ` + "`rootfence archive check`" + ` finds the new one sound.`,
+the old place until ` + "`rootfence archive check`" + ` finds the new one sound.
+
+If the store has lost generation.json, give the same location: the file is written again.`,
 		Example: "  rootfence archive set s3://acme-fence/production --after 24h --dir cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -46,11 +51,12 @@ the old place until ` + "`rootfence archive check`" + ` finds the new one sound.
 			if err != nil {
 				return err
 			}
-			plan, err := config.ReadPlan(dir)
+			plan, done, err := config.EditPlan(dir)
 			if err != nil {
 				return err
 			}
-			if err := generations.SetArchive(command.Context(), plan, dir, setting); err != nil {
+			err = generations.SetArchive(command.Context(), plan, dir, setting, acceptLoss)
+			if err := errors.Join(err, done()); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Ended roots will leave for the archive after %v.\n"+
@@ -65,6 +71,8 @@ the old place until ` + "`rootfence archive check`" + ` finds the new one sound.
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the `DIR` that rootfence init wrote")
 	command.Flags().DurationVar(&after, "after", 0, archiveAfterUsage)
+	command.Flags().BoolVar(&acceptLoss, "accept-loss", false,
+		"take an empty place for an archive that is lost, with every root that had left the nodes")
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command
@@ -72,6 +80,7 @@ the old place until ` + "`rootfence archive check`" + ` finds the new one sound.
 
 func newArchiveCheckCommand() *cobra.Command {
 	var trustFile string
+	var followKeys bool
 	command := &cobra.Command{
 		Use:   "check LOCATION --trust FILE",
 		Short: "Check a whole archive offline",
@@ -85,7 +94,7 @@ It exits 0 if all is well, 3 if it lists problems, and 1 if it could not check.`
 	}
 	output := addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		report, err := checkArchive(command.Context(), args[0], trustFile)
+		report, err := checkArchive(command.Context(), args[0], trustFile, followKeys)
 		if err != nil {
 			return err
 		}
@@ -95,18 +104,19 @@ It exits 0 if all is well, 3 if it lists problems, and 1 if it could not check.`
 		}
 		return err
 	}
-	command.Flags().StringVar(&trustFile, "trust", "", "the trust.json `FILE` of the newest generation")
+	command.Flags().StringVar(&trustFile, "trust", "", "the cluster's newest trust.json `FILE`")
+	command.Flags().BoolVar(&followKeys, "follow-keys", false, followKeysUsage)
 	requireFlags(command, "trust")
 	return command
 }
 
-func checkArchive(ctx context.Context, location, trustFile string) (*generations.Report, error) {
+func checkArchive(ctx context.Context, location, trustFile string, followKeys bool) (*generations.Report, error) {
 	trust, trustErr := certificate.ReadTrust(trustFile)
 	store, err := objectstore.Open(ctx, location)
 	if err := errors.Join(trustErr, err); err != nil {
 		return nil, err
 	}
-	return generations.Check(ctx, store, trust)
+	return generations.Check(ctx, store, trust, followKeys)
 }
 
 func writeArchiveReport(w io.Writer, r *generations.Report) error {
@@ -123,6 +133,9 @@ func writeArchiveReport(w io.Writer, r *generations.Report) error {
 	}
 	say(w, "The archive has %d problems:", r.ProblemCount)
 	writeList(w, r.Problems)
+	if len(r.UnlistedKeys) > 0 {
+		say(w, "The trust file lacks the keys %s; %s.", strings.Join(r.UnlistedKeys, ", "), archive.UnlistedAdvice)
+	}
 	return nil
 }
 

@@ -95,9 +95,11 @@ func TestADeployedClusterGetsAnArchiveAndIsRestored(t *testing.T) {
 	stop()
 
 	d.describe("other", "mail")
-	d.run("restore the same services", "init", "other.json", "--out", "other", "--restore-from", "archive")
+	d.run("restore the same services", "init", "other.json", "--out", "other", "--restore-from", "archive",
+		"--trust", "old/trust.json")
 	d.describe("new", "tickets")
-	d.run("Restored from", "init", "new.json", "--out", "new", "--restore-from", "archive")
+	d.run("Restored from", "init", "new.json", "--out", "new", "--restore-from", "archive",
+		"--trust", "old/trust.json")
 	operator, _ = d.serve("new", true)
 	if must.Get(operator.GetCertificate(t.Context(), &apiv1.RootEpoch{Root: "ended", Epoch: 1})).Envelope != first {
 		t.Error("the certificate has changed its bytes")

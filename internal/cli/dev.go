@@ -71,7 +71,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	flags.BoolVar(&spec.Isolate, "isolate", false, isolateUsage)
 	flags.StringVar(&spec.Archive, "archive", "", "a `DIR` or s3:// URL that history leaves the nodes for")
 	flags.DurationVar(&spec.ArchiveAfter, "archive-after", 0, archiveAfterUsage)
-	addRestoreFlags(command, &spec.RestoreFrom, &spec.RestoreTrust, &spec.RestoreOlder)
+	addRestoreFlags(command, &spec.RestoreFrom, &spec.RestoreTrust, &spec.RestoreFollowKeys, &spec.RestoreOlder)
 	flags.StringVar(&spec.Webhook, "webhook", "", "a `URL` for events, signed with cluster.json's webhookSecret")
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))

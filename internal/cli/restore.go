@@ -22,19 +22,33 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-func addRestoreFlags(command *cobra.Command, from, trustFile *string, older *bool) {
+// followKeysUsage is of a switch that lets an old trust file do. It is off, since a key that was removed from the file
+// would be believed again. Turn it on if the newest file is lost, and no key has leaked.
+// See journal/removed-key-comes-back.md.
+const followKeysUsage = "if the trust file is old, believe the keys that came after its own too; " +
+	"never after a key has leaked"
+
+func addRestoreFlags(command *cobra.Command, from, trustFile *string, followKeys, older *bool) {
 	flags := command.Flags()
 	flags.StringVar(from, "restore-from", "",
 		"take the place of a lost cluster, whose archive is at this `DIR` or s3:// URL")
-	flags.StringVar(trustFile, "trust", "",
-		"the lost cluster's trust.json `FILE`: believe only its keys, and those that they lead to")
+	flags.StringVar(trustFile, "trust", "", "the lost cluster's newest trust.json `FILE`: believe only its keys")
+	flags.BoolVar(followKeys, "follow-keys", false, followKeysUsage)
+	unpinned := flags.Bool("without-trust", false,
+		"if no trust.json is left, believe the archive's own keys, which whoever can write to it can change")
 	flags.BoolVar(older, "older-point", false, "if the newest restore point is not whole, restore an older one")
 	command.PreRunE = func(*cobra.Command, []string) error {
-		switch {
-		case *from == "" && (flags.Changed("trust") || *older):
-			return errors.New("--trust and --older-point are for a restore; add --restore-from")
-		case flags.Changed("trust") && *trustFile == "":
+		switch pinned := flags.Changed("trust"); {
+		case *from == "" && (pinned || *older || *followKeys || *unpinned):
+			return errors.New("--trust, --follow-keys, --without-trust and --older-point are for a restore; " +
+				"add --restore-from")
+		case pinned && *trustFile == "":
 			return errors.New("--trust is empty; give it the lost cluster's trust.json")
+		case *unpinned && (pinned || *followKeys):
+			return errors.New("--without-trust goes with neither --trust nor --follow-keys; leave it out")
+		case *from != "" && !pinned && !*unpinned:
+			return errors.New("a restore needs the lost cluster's keys; give --trust its trust.json or, " +
+				"if no copy is left, add --without-trust")
 		}
 		return nil
 	}
@@ -58,7 +72,8 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	say(w, "A block from after that time may be missing, so check `rootfence blocks` first.")
 	writeGaps(w, s)
 	if !s.Pinned {
-		say(w, "\nWithout --trust, the archive's own keys were believed. Anyone who can write to it can change them,")
+		say(w, "")
+		say(w, "Without --trust, the archive's own keys were believed. Anyone who can write to it can change them,")
 		say(w, "so compare these fingerprints with each publicKey in the lost cluster's trust.json:")
 		for keys := s.Keys; keys != nil; keys = keys.Earlier {
 			for _, k := range keys.Keys {
@@ -66,7 +81,15 @@ func writeRestored(w io.Writer, s *generations.Source) {
 			}
 		}
 	}
-	say(w, "\nNo setting, declaration, webhook or identity provider was applied, and no service is in observe mode.")
+	say(w, "")
+	say(w, "Services have the description's settings, and the lost cluster's --allow lists. None is in observe mode.")
+	say(w, "No declaration was applied, not even the description's, nor a resolver that the lost cluster had replaced.")
+	for _, hook := range s.KeptWebhooks() {
+		say(w, "The events of the webhook %s wait until you set its URL, or remove it.", hook.Name)
+	}
+	for _, provider := range s.KeptProviders() {
+		say(w, "The identity provider %s is set as it was.", provider.Name)
+	}
 	if s.Number == 0 {
 		say(w, "This archive has no restore point, so its map is not signed, and it lacks what `service set` changed,")
 		say(w, "the webhooks and the providers. Set those up again.")
@@ -93,7 +116,8 @@ func writeGaps(w io.Writer, s *generations.Source) {
 		}
 	}
 	if len(s.Missing) > 0 {
-		say(w, "\nThe archive lacks %d objects. Until they are put back, the certificates and exports that need them",
+		say(w, "")
+		say(w, "The archive lacks %d objects. Until they are put back, the certificates and exports that need them",
 			len(s.Missing))
 		say(w, "are UNAVAILABLE. `rootfence archive check` names their roots.")
 		writeList(w, s.Missing[:min(len(s.Missing), shownMissing)])

@@ -146,7 +146,8 @@ func (s *lostSite) describeNext(services string) {
 
 const (
 	paymentsOnly = `{"name": "payments", "handler": "payments"}`
-	initNext     = "init next.json --restore-from archive --out "
+	initNext     = "init next.json --restore-from archive --trust trust.json --out "
+	initFromCopy = "init next.json --restore-from copy --trust trust.json --out next"
 )
 
 func payments() local.Spec { return local.Spec{Colocate: true, Services: fleet.StandIns("payments")} }
@@ -178,8 +179,11 @@ func TestARestoreHasAnAddedServiceAndFollowsRotatedKeys(t *testing.T) {
 		s.Must(node.Process.Kill())
 	}
 
-	s.exits(0, "archive check archive --trust trust.json", "is sound", "with 3 rows")
-	s.restore(s.trust)
+	s.exits(3, "archive check archive --trust trust.json", "lacks the key", "--follow-keys")
+	s.exits(0, "archive check archive --trust "+s.Cluster.File.TrustFile, "is sound", "with 3 rows")
+	s.exits(0, "archive check archive --trust trust.json --follow-keys", "is sound", "with 3 rows")
+	s.spec = local.Spec{Dir: s.d.TempDir(), RestoreFrom: s.archive, RestoreTrust: s.trust, RestoreFollowKeys: true}
+	s.Fleet = fleet.Start(t, s.spec)
 	s.exports("refunded", 3, 3, "was live when its cluster was lost")
 	must.Get(s.Client.Reauthorize(s.Ctx, &apiv1.ReauthorizeRequest{Root: "refunded", AfterEpoch: 1}))
 }
@@ -322,7 +326,7 @@ func TestARestoreSaysWhatItLacks(t *testing.T) {
 	s.Must(os.Remove(pack))
 
 	s.Must(os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
-	s.exits(0, "init next.json --restore-from copy --out next", "payments.0 was behind", filepath.Base(pack))
+	s.exits(0, initFromCopy, "payments.0 was behind", filepath.Base(pack))
 	s.restore(s.trust)
 	s.exports("whole", 0, 1)
 	s.exports("late", 3, 0, "lacks the rows", "any at payments.0 after")
@@ -357,10 +361,10 @@ func TestARestoreNeedsAWholePointOfTheRightKeysAndOnlyOneWins(t *testing.T) {
 	sound := must.Get(os.ReadFile(newest))
 	s.Must(os.WriteFile(newest, bytes.Replace(sound, []byte("127.0.0.1"), []byte("127.0.0.2"), 1), 0o600))
 	s.exits(3, "archive check archive --trust trust.json", "has signed it")
-	s.exits(1, initNext+"next --trust trust.json", "is not whole", "--older-point")
+	s.exits(1, initNext+"next", "is not whole", "--older-point")
 	s.exits(1, "init next.json --out next --trust trust.json", "add --restore-from")
 	s.Must(os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
-	s.exits(0, "init next.json --restore-from copy --older-point --out older", "was left out",
+	s.exits(0, "init next.json --restore-from copy --without-trust --older-point --out older", "was left out",
 		base64.StdEncoding.EncodeToString(must.Get(certificate.ReadTrust(s.trust)).Keys[0].PublicKey))
 	s.Must(os.WriteFile(newest, sound, 0o600))
 
@@ -378,7 +382,7 @@ func TestARestoreNeedsAWholePointOfTheRightKeysAndOnlyOneWins(t *testing.T) {
 		t.Errorf("%d restores at once have succeeded", winners.Load())
 	}
 	s.exits(1, initNext+"again", "took the archive over", "--older-point")
-	s.exits(0, initNext+"again --older-point --trust trust.json", "Restored from")
+	s.exits(0, initNext+"again --older-point", "Restored from")
 }
 
 func TestARestorePrintsTheSettingsAndAppliesNone(t *testing.T) {
@@ -413,7 +417,7 @@ func TestARestorePrintsTheSettingsAndAppliesNone(t *testing.T) {
 
 	s.describeNext(`{"name": "crm", "external": true}`)
 	s.Must(os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
-	printed := s.exits(0, "init next.json --restore-from copy --out next", "# rootfence webhook set", "/hook/HIDDEN")
+	printed := s.exits(0, initFromCopy, "# rootfence webhook set", "/hook/HIDDEN")
 	s.restore(s.trust)
 	if d := s.Client.Map().Services[0].Declarations; d != nil {
 		t.Errorf("the restore has applied the declarations %v", d)

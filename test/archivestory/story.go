@@ -238,7 +238,7 @@ func (s *Story) Check() *generations.Report {
 	s.Helper()
 	store := must.Get(objectstore.Open(s.Ctx, s.Spec.Archive))
 	trust := must.Get(certificate.ReadTrust(s.Cluster.File.TrustFile))
-	return must.Get(generations.Check(s.Ctx, store, trust))
+	return must.Get(generations.Check(s.Ctx, store, trust, false))
 }
 
 // AwaitArchived waits until that many roots have left the nodes, and the archive is sound.

@@ -114,6 +114,12 @@ func TestAnAmendmentUnderALiveRootReachesTheArchiveUnasked(t *testing.T) {
 	if got := s.Certificate("small"); got.Revision != 1 {
 		t.Errorf("the restored certificate is revision %d", got.Revision)
 	}
+	_, err = s.Client.AmendOutcome(s.Ctx, &apiv1.AmendOutcomeRequest{
+		Service: "billing", Carrier: s.Small.Id, Key: "bill", Outcome: "failed", Note: "once more",
+	})
+	if err == nil || !strings.Contains(err.Error(), "was restored") {
+		t.Errorf("an amendment after the restore got %v", err)
+	}
 }
 
 func TestAMovedArchiveIsSoundOnlyOnceItHasWhatWasWrittenSinceTheCopy(t *testing.T) {
@@ -129,7 +135,7 @@ func TestAMovedArchiveIsSoundOnlyOnceItHasWhatWasWrittenSinceTheCopy(t *testing.
 	s.Must(s.Cluster.Stop())
 
 	setting := must.Get(config.NewArchive(to, archivestory.Soon))
-	s.Must(generations.SetArchive(s.Ctx, must.Get(config.ReadPlan(s.Spec.Dir)), s.Spec.Dir, setting))
+	s.Must(generations.SetArchive(s.Ctx, must.Get(config.ReadPlan(s.Spec.Dir)), s.Spec.Dir, setting, false))
 	s.Spec.Archive = to
 	if problems := s.Check().Problems; len(problems) != 1 || !strings.Contains(problems[0], "is not finished") {
 		t.Fatalf("before any node has restarted, the check finds %v", problems)

@@ -23,8 +23,8 @@ const rootsPerCall = 500
 // Revoke cuts the epochs that are not yet final, waits for up to wait, and updates their states in the set.
 // Being pending or forced is a state, not an error. A call that fails stops no other.
 func Revoke(ctx context.Context, c *client.Client, set Epochs, why string, wait time.Duration) error {
-	// One that finished or expired is sent too, so that the incident has it.
-	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || revocation.Unattended(r) })
+	// One that finished or expired is sent too, so that the incident has it. A brief state does not say.
+	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || revocation.Unattended(r) || r.Brief })
 	return set.change(c, open, func(part Epochs) (Epochs, error) { return revokePart(ctx, c, part, why, wait) })
 }
 

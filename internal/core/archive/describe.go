@@ -25,7 +25,7 @@ func describeCluster(state *pb.ControlState) *pb.RestorePoint {
 		p.Changes = append(p.Changes, withoutSecrets(&pb.ServiceSetup{Service: s.Service, Settings: s.Settings}))
 	}
 	for _, w := range state.Webhooks {
-		p.Webhooks = append(p.Webhooks, &apiv1.Webhook{Name: w.Name, Url: secreturl.Hide(w.Url)})
+		p.Webhooks = append(p.Webhooks, &apiv1.Webhook{Name: w.Name, Id: w.Id, Url: secreturl.Hide(w.Url)})
 	}
 	for _, provider := range state.Providers {
 		provider = proto.CloneOf(provider)

@@ -9,7 +9,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// A restore believes the keys that it is given, and those that they lead to. A key of the authority leads to the
+// Nodes, and a restore that is told to, believe the keys that their own lead to. A key of the authority leads to the
 // one after it by a KeyChange, and to the services' keys by the restore point that it signs.
 
 const changeSignedAs = "rootfence key change v1\x00"

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +28,15 @@ func digestOf(item []byte) []byte {
 type Pack struct {
 	data  []byte
 	items []*pb.Location
+	// earlier has the packs that must still be there.
+	earlier []uint64
+}
+
+// RestsOn has the upload fail, with a loss, if the store no longer has the packs of these extents.
+func (p *Pack) RestsOn(extents []*pb.Extent) {
+	for _, extent := range extents {
+		p.earlier = append(p.earlier, extent.Index.Pack)
+	}
 }
 
 // Add appends an item. Its location is whole once the pack has been uploaded.
@@ -70,6 +80,11 @@ func (f Folder) freeName(p *Pack, nameOf func([]byte) uint64) (uint64, error) {
 
 // upload names the pack by its content, so a second try, or a deposed leader, can replace it only with the same.
 func (f Folder) upload(p *Pack) error {
+	for _, pack := range slices.Compact(p.earlier) {
+		if err := f.has(f.packName(pack)); err != nil {
+			return err
+		}
+	}
 	if len(p.items) == 0 {
 		return nil
 	}

@@ -3,6 +3,7 @@ package archive
 import (
 	"testing"
 
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -31,5 +32,17 @@ func TestAPackNeverTakesTheNameOfAnother(t *testing.T) {
 		if got := must.Get(f.freeName(p, byLength)); got != want || byLength(p.data) != want {
 			t.Errorf("%q is named %d, with the content %q; want %d", data, got, p.data, want)
 		}
+	}
+}
+
+func TestARootsLastPackNeedsItsEarlierOnes(t *testing.T) {
+	objects := manyObjects{data: map[string]string{}}
+	f, last := Folder{Store: objects}, &Pack{}
+	objects.data[f.packName(1)] = "rows"
+	last.RestsOn([]*pb.Extent{{Index: &pb.Location{Pack: 1}}})
+	must.Do(t, f.upload(last))
+	clear(objects.data)
+	if err := f.upload(last); !IsLoss(err) {
+		t.Errorf("with the first pack lost, the upload got %v", err)
 	}
 }

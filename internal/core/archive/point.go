@@ -31,7 +31,13 @@ const (
 type Points struct {
 	Store      Store
 	Generation uint32
+	// Exact believes no key but the pinned ones. A key that was removed from them looks like one that is newer.
+	Exact bool
 }
+
+// UnlistedAdvice is for what a key has signed that the pinned ones lead to, and that Exact does not believe.
+const UnlistedAdvice = "give --trust the cluster's newest trust.json, or add --follow-keys if no key was removed " +
+	"from this one"
 
 func (ps Points) series() string { return GenerationFolder(ps.Generation) + "/" + PointsFolder }
 
@@ -45,6 +51,8 @@ type Point struct {
 	// Keys has those that it was checked against, and all that they lead to.
 	Keys  *certificate.Trust
 	Store Store
+	// Unlisted has the ids of the keys that it lists, and that Points.Exact has kept out of Keys.
+	Unlisted []string
 }
 
 // Open reads a point, which must be signed by a key that the pinned ones lead to.
@@ -63,21 +71,32 @@ func (ps Points) Open(number uint64, pinned *certificate.Trust) (*Point, error) 
 	if err != nil || p.Number != number || p.Map.GetGeneration() != ps.Generation || p.Map.ClusterId != listed.Cluster {
 		return nil, damaged(name, "it is not this restore point")
 	}
-	believed := listed
+	believed, exact := listed, ps.Exact && pinned != nil
 	if pinned != nil {
 		if believed = pinned.Of(listed.Cluster); believed == nil {
 			return nil, damaged(name, fmt.Sprintf("the trust file has no keys of its cluster, %.40q", listed.Cluster))
 		}
-		believed = follow(believed, p.KeyChanges)
 	}
-	if !isSigned(believed.Keys, certificate.Authority, signed.KeyId, pointSignedAs, signed.Point, signed.Signature) {
+	followed := follow(believed, p.KeyChanges)
+	if !isSigned(followed.Keys, certificate.Authority, signed.KeyId, pointSignedAs, signed.Point, signed.Signature) {
 		return nil, damaged(name, "no key that the trust file has, or leads to, has signed it")
+	}
+	if exact && !hasKey(believed, certificate.Authority, signed.KeyId) {
+		return nil, damaged(name, fmt.Sprintf("the trust file lacks the key %.80q, which has signed it; %s",
+			signed.KeyId, UnlistedAdvice))
 	}
 	if err := store.Decode(signed.Point, &pb.RestorePoint{}); err != nil {
 		return nil, fmt.Errorf("%s is from a newer program: %w", name, err)
 	}
-	p.Keys = WithKeys(believed, listed.Keys...)
-	p.Keys.Earlier = listed.Earlier
+	p.Keys = WithKeys(followed, listed.Keys...)
+	// A file of this generation has all the keys of the earlier ones, but for those that were removed.
+	p.Keys.Earlier = believed.Earlier
+	if exact {
+		for _, key := range p.Keys.Keys[len(believed.Keys):] {
+			p.Unlisted = append(p.Unlisted, key.ID)
+		}
+		p.Keys = believed
+	}
 	p.Layout, err = topology.New(p.Map)
 	return p, err
 }
@@ -154,12 +173,26 @@ func (p *Point) Past(group topology.GroupID, restoredMs int64) *Past {
 	}
 	g := p.Layout.Group(group)
 	past := pastOf(g)
+	for _, hook := range p.KeptWebhooks() {
+		past.Webhooks = append(past.Webhooks, hook.Id)
+	}
 	for _, shard := range p.Layout.Shards {
 		if g.Kind == topology.KindAuthority && shard != g {
 			past.Peers = append(past.Peers, pastOf(shard))
 		}
 	}
 	return &past
+}
+
+// KeptWebhooks returns those that the next generation begins with. They have no URL, so their events wait until an
+// operator has set one. A point of an earlier release has no ids, and its batches no events.
+func (p *Point) KeptWebhooks() (kept []*apiv1.Webhook) {
+	for _, hook := range p.Webhooks {
+		if hook.Id != 0 {
+			kept = append(kept, &apiv1.Webhook{Name: hook.Name, Id: hook.Id})
+		}
+	}
+	return kept
 }
 
 // HasOlderRows looks for the batches from before a group's last sweep that have rows of live roots.

@@ -49,7 +49,7 @@ func (m pointMachine) Lead(leader replica.Leader) replica.Role {
 	maker.holdUntil = leader.Now() + changePatience
 	if m.config != nil && leader.Version() >= topology.FourthVersion {
 		maker.config = m.config
-		maker.points = Points{m.config.Store, leader.Map().Proto.Generation}
+		maker.points = Points{Store: m.config.Store, Generation: leader.Map().Proto.Generation}
 	} else {
 		leader.ClearSuspicion() // Nothing could show a rollback.
 	}

@@ -26,6 +26,8 @@ type Past struct {
 	// Trust has that generation's keys, and Signer is who signs the group's batches.
 	Trust  *certificate.Trust
 	Signer string
+	// Webhooks has the ids of those that the new generation begins with.
+	Webhooks []uint64
 	// Peers has the past of the other groups that got copies of some of this one's changes.
 	Peers []Past
 }

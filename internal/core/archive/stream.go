@@ -66,6 +66,14 @@ type Table interface {
 	Repeat(key string)
 }
 
+// SinceFifth is a table that is mirrored only from version 5 on.
+type SinceFifth struct{ Table }
+
+func isMirrored(table Table, version topology.Version) bool {
+	_, later := table.(SinceFifth)
+	return !later || version >= topology.FifthVersion
+}
+
 // Deleted is set in the kind of a note that says that a mirrored table has lost a key.
 const Deleted = 0x80
 
@@ -109,9 +117,11 @@ func OpenStream(state store.Reader, mirrored ...Table) *Stream {
 func (s *Stream) mirror() {
 	for prefix, table := range s.mirrored {
 		table.Observe(func(key string, value []byte, present bool) {
-			if present {
+			switch {
+			case !isMirrored(table, s.version):
+			case present:
 				s.Note(prefix, key, value)
-			} else {
+			default:
 				s.Note(prefix|Deleted, key)
 			}
 		})

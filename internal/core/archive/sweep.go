@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -86,7 +85,12 @@ func (w *Worker) sweepSome(full bool) {
 	if !s.HasFifthNotes && w.sealedBefore > 0 && w.host.Leader.Version() >= topology.FifthVersion {
 		earliest = max(earliest, w.sealedBefore+1) // What was noted before the rise is not enough.
 	}
-	prefixes := slices.AppendSeq([]byte{w.host.RootsPrefix}, maps.Keys(w.host.Stream.mirrored))
+	prefixes := []byte{w.host.RootsPrefix}
+	for prefix, table := range w.host.Stream.mirrored {
+		if isMirrored(table, w.host.Leader.Version()) {
+			prefixes = append(prefixes, prefix)
+		}
+	}
 	if full {
 		prefixes = append(prefixes, againPrefix)
 	}

@@ -49,6 +49,11 @@ func hasLeft(record *pb.RootRecord) bool {
 // isRecalled reports that an epoch which has left is back, in whole or in part.
 func isRecalled(record *pb.RootRecord) bool { return !isTombstone(record) || record.RecalledPieces > 0 }
 
+// isOldTombstone reports that a version before the fifth made it, which left out the creator and Unattended.
+func isOldTombstone(record *pb.RootRecord) bool {
+	return isTombstone(record) && record.Version < uint32(topology.FifthVersion)
+}
+
 // checkHere refuses to go by a tombstone, and asks the leader to recall the epoch.
 func (m *machine) checkHere(root ident.Root, record *pb.RootRecord) error {
 	if !isTombstone(record) {
@@ -68,7 +73,7 @@ func (m *machine) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 		Observed: record.Observed, Loss: record.Loss,
 	}
 	if m.version >= topology.FifthVersion {
-		t.Issuer = record.Issuer
+		t.Issuer, t.Unattended, t.Version = record.Issuer, record.Unattended, uint32(topology.FifthVersion)
 	}
 	if s := record.Survivors; s.GetRebound()+s.GetIndeterminate() > 0 {
 		t.Survivors = &pb.Survivors{Rebound: s.Rebound, Indeterminate: s.Indeterminate}

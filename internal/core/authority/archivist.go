@@ -164,7 +164,7 @@ func completeEpoch(epoch *pb.ArchivedEpoch) (*pb.ArchivedEpoch, error) {
 	if epoch.Record == nil || epoch.Detail.GetRoot() == nil || !archive.IsRoot(epoch.Root) {
 		return nil, archive.ErrDamaged
 	}
-	epoch.Detail.Manifest = epoch.Manifest
+	epoch.Detail.Manifest, epoch.Detail.Revisions = epoch.Manifest, withLastUnknowns(epoch.Detail.Revisions)
 	return epoch, nil
 }
 

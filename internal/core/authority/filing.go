@@ -12,7 +12,8 @@ import (
 )
 
 // Roots that became final before version 3 are filed a few at a time, from a while after an election. At version 5
-// the leader then goes through all roots once, those in the archive too, and files what the index lacks.
+// the leader then goes through all roots once, those in the archive too, files what the index lacks, and
+// completes the old tombstones.
 const (
 	filingPause = 10 * time.Millisecond
 	filingAfter = 5 * time.Second
@@ -28,6 +29,18 @@ func (m *machine) startIndex() {
 	m.history.SkipOlder()
 	if m.version >= topology.FifthVersion && !hasKeys(m.roots) {
 		m.history.Refile(&pb.Refile{Progress: &pb.Filing{Done: true}}, m.version)
+	}
+}
+
+func (m *machine) applyRefile(command *pb.Refile) {
+	m.history.Refile(command, m.version)
+	for _, r := range command.Roots {
+		root := ident.Root(r.Root)
+		if t := m.root(root); isOldTombstone(t) {
+			t.Issuer, t.Unattended, t.Version = r.Record.Issuer, r.Record.Unattended, uint32(topology.FifthVersion)
+			m.save(root, t)
+			m.noteRecord(root, t)
+		}
 	}
 }
 
@@ -71,21 +84,25 @@ func (r *leadership) refile(roots []ident.Root) {
 		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Refile{Refile: command}}
 		r.submit(entry, len(command.Roots), filingPause, func(result) { r.after(filingPause, r.keepFiling) })
 	})
-	take := func(root ident.Root, record *pb.RootRecord) {
-		if record.GetFinal() && r.history.Lacks(root, record, r.leader.Version()) {
-			terms := &pb.RootRecord{Labels: record.Labels, Issuer: record.Issuer, OtherIssuers: record.OtherIssuers}
-			command.Roots = append(command.Roots, &pb.RefiledRoot{Root: []byte(root), Record: terms})
-		}
+	take := func(root ident.Root, whole *pb.RootRecord) {
+		command.Roots = append(command.Roots, &pb.RefiledRoot{Root: []byte(root), Record: &pb.RootRecord{
+			Labels: whole.Labels, Issuer: whole.Issuer, OtherIssuers: whole.OtherIssuers, Unattended: whole.Unattended,
+		}})
 	}
 	for _, root := range roots {
-		if record := r.root(root); !isTombstone(record) {
-			take(root, record)
+		record := r.root(root)
+		if !isTombstone(record) {
+			if record.GetFinal() && r.history.Lacks(root, record, r.leader.Version()) {
+				take(root, record)
+			}
 			finish(nil)
-		} else {
-			r.archivist.read(record, func(epoch *pb.ArchivedEpoch, err error) {
-				take(root, epoch.GetRecord())
-				finish(err)
-			})
+			continue
 		}
+		r.archivist.read(record, func(epoch *pb.ArchivedEpoch, err error) {
+			if err == nil {
+				take(root, epoch.Record)
+			}
+			finish(err)
+		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // planFinish refuses a suspended root, whose fate is for the operator who suspended it to decide.
@@ -41,14 +42,19 @@ func (m *machine) cutUnattended(c *pb.Cut, entry replica.Entry, timeMs int64) re
 	return res
 }
 
-func isUnattended(record *pb.RootRecord) bool { return record.Unattended && !hasLeft(record) }
+func (m *machine) isUnattended(record *pb.RootRecord) bool {
+	return record.Unattended && (!hasLeft(record) || m.version >= topology.FifthVersion)
+}
 
 // noteLateRevoke puts the first key's revoke of an epoch that had finished or expired into the audit log, and so
 // into its incident. Otherwise an agent could keep itself out of one by finishing first.
 func (m *machine) noteLateRevoke(root ident.Root, record *pb.RootRecord, c *pb.Cut, timeMs int64) {
-	if isUnattended(record) {
+	if m.isUnattended(record) {
 		record.Unattended = false
 		m.save(root, record)
+		if record.Archive != nil && m.version >= topology.FifthVersion {
+			m.noteRecord(root, record)
+		}
 		m.note(timeMs, c.Actor, audit.Revoke, root.String(), c.Reason)
 	}
 }

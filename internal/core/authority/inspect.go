@@ -108,7 +108,7 @@ func (r reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetai
 		d.Evidence = r.evidence.Get(string(root))
 		// A new certificate is in memory as unsigned, which spares a read of the store.
 		if r.unsigned.Get(string(root)) == nil {
-			d.Revisions = r.revisions.Get(string(root)).GetRevisions()
+			d.Revisions = withLastUnknowns(r.revisions.Get(string(root)).GetRevisions())
 		}
 	}
 	return d

@@ -130,6 +130,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 	m.fitCaches()
 	m.openReserve()
 	mirrored := append(m.audit.Tables(), m.history.Terms, m.blocks, m.observed.table)
+	mirrored = append(mirrored, m.outbox.Tables()...)
 	m.stored, m.stream = state, archive.OpenStream(state, mirrored...)
 	return m
 }
@@ -244,7 +245,7 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		m.history.FileOlder(m.roots, m.version)
 		return result{}
 	case *pb.ShardEntry_Refile:
-		m.history.Refile(c.Refile, m.version)
+		m.applyRefile(c.Refile)
 		return result{}
 	case *pb.ShardEntry_Archive:
 		mover{m}.applyArchive(c.Archive)

@@ -199,6 +199,9 @@ func (m mover) takeRecalled(epoch *pb.ArchivedEpoch) {
 	if !isTombstone(tombstone) {
 		return
 	}
+	if !isOldTombstone(tombstone) {
+		record.Unattended = tombstone.Unattended
+	}
 	record.Archive, record.Survivors = tombstone.Archive, tombstone.Survivors
 	record.Residence, record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, epoch.Manifest
 	m.save(root, record)

@@ -15,9 +15,11 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/blocks"
+	"github.com/rootfence/rootfence/internal/core/outbox"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -64,6 +66,7 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 	if err := from.EachLaterNote(m.takeLaterBlock); err != nil {
 		return err
 	}
+	m.outbox.Inherit(from.Webhooks)
 	for name, epoch := range p.newest {
 		m.counters.Put(string(ident.NewRoot(name, 0)), &pb.Counter{Value: uint64(epoch)})
 	}
@@ -112,7 +115,7 @@ func (p *past) take(note archive.Note) error {
 	if note.Kind == marksPrefix {
 		return proto.Unmarshal(note.Value, p.observed.ObservedMarks)
 	}
-	if note.Kind < 'A' || note.Kind > 'Z' {
+	if note.Kind < 'A' || note.Kind > 'Z' || outbox.Owns(note) {
 		return p.Write(note)
 	}
 	if !archive.IsRoot(note.Key) {
@@ -209,6 +212,11 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 		Final: true, Forced: true, TimeMs: from.RestoredMs, KeyId: m.config.SigningKeyID,
 		CertificateFormat: certificateFormat,
 	})
+	if version >= topology.FifthVersion {
+		record.Unattended = revocation.Unattended(&apiv1.Revocation{RevokedBy: record.Cut.Actor})
+		m.save(root, record)
+		announce(m.outbox, root, record, 0, from.RestoredMs)
+	}
 	m.addUnsigned(root, m.config.SigningKeyID)
 	m.unacknowledged.add(root)
 	m.history.File(root, record, version)

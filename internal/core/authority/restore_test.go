@@ -54,11 +54,13 @@ func (o objects) List(folder string) ([]string, error) {
 type archivingRig struct {
 	*rig
 	config *archive.Config
+	// webhooks has the ids that a restore keeps.
+	webhooks []uint64
 }
 
 func newArchivingRig(t *testing.T) archivingRig {
 	signer := certificate.Signer{KeyID: "key", Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	g := archivingRig{newRig(t), &archive.Config{
+	g := archivingRig{rig: newRig(t), config: &archive.Config{
 		Store: objects{}, After: time.Hour, Signers: map[string]certificate.Signer{certificate.Authority: signer},
 		Trust: &certificate.Trust{Keys: []certificate.TrustedKey{signer.Trusted(certificate.Authority)}},
 		Go:    func(job func()) { job() }, Stop: func(err error) { t.Fatal(err) },
@@ -97,7 +99,7 @@ func (g archivingRig) pass(d time.Duration) {
 func (g archivingRig) past(s *shard) *archive.Past {
 	past := &archive.Past{
 		Folder: archive.Folder{Store: g.config.Store, Generation: 1, Group: s.spec.Name},
-		Trust:  g.config.Trust, Signer: certificate.Authority,
+		Trust:  g.config.Trust, Signer: certificate.Authority, Webhooks: g.webhooks,
 	}
 	last, err := past.Newest(past.Trust, past.Signer)
 	if err != nil || last.GetRestoreFrom() == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // These tests ask a shard the same before and after a restore, an upgrade or its roots' leaving.
@@ -165,4 +166,63 @@ func TestAnAddressFindsOldRootsInAnyCase(t *testing.T) {
 	g.replace(lost)
 	g.root(issuer, "next", 0)
 	g.finds(lost, byUser("ada@example.com"))
+}
+
+func TestARevokeOfAFinishedRunThatHasLeftIsInItsIncident(t *testing.T) {
+	atBothVersions(t, func(g archivingRig) func() {
+		g.config.After = time.Second
+		g.beginArchiving()
+		root := g.root(issuer, "run", 0)
+		_, err := g.ask(root, &pb.Finish{Root: []byte(root)})
+		g.want(err, "")
+		g.pass(200 * time.Millisecond)
+		g.storeRevision(root, 0)
+		g.pass(5 * time.Second)
+		return func() {
+			if record := g.shardOf(root).machine.root(root); !isTombstone(record) || record.Issuer != issuer.name {
+				g.t.Fatalf("the record is %v", record)
+			}
+			for range 2 {
+				g.want(g.cut(root), "")
+				g.want(g.authorize(issuer, root), reason.Revoked) // This recalls it.
+			}
+			events := g.shardOf(root).machine.audit.List(&pb.ListAudit{Actor: "revoker"}).Events
+			if len(events) != 1 || events[0].Target != root.String() {
+				g.t.Fatalf("the revoker's events are %v", events)
+			}
+		}
+	})
+}
+
+func TestARestoreHasTheEventsThatAWebhookHadNotAccepted(t *testing.T) {
+	atBothVersions(t, func(g archivingRig) func() {
+		const kept, removed = 1, 2
+		g.beginArchiving()
+		_, err := g.ask(g.nameIn("run", 0), &pb.Subscribe{Revision: 2, Webhooks: []uint64{kept, removed}})
+		g.want(err, "")
+		var roots []ident.Root
+		for _, name := range []string{"sent", "unsent"} {
+			roots = append(roots, g.root(issuer, name, 0))
+			g.end(roots[len(roots)-1])
+		}
+		_, err = g.ask(roots[0], &pb.EventsSent{Webhook: kept, Next: 1})
+		g.want(err, "")
+		live := g.root(issuer, "live", 0)
+		return func() {
+			g.webhooks = []uint64{kept}
+			g.replace(live)
+			page, err := g.ask(live, &pb.ReadEvents{Webhook: kept})
+			g.want(err, "")
+			var got []string
+			for _, encoded := range page.(*pb.EventPage).Events {
+				event := &pb.Event{}
+				g.want(proto.Unmarshal(encoded, event), "")
+				got = append(got, event.Revocation.Root+" "+event.Revocation.State)
+			}
+			want := []string{roots[1].Name() + " acknowledged", live.Name() + " forced"}
+			if !slices.Equal(got, want) || g.shardOf(live).machine.outbox.Webhooks() != 1 {
+				g.t.Fatalf("the events are %v, want %v", got, want)
+			}
+		}
+	})
 }

@@ -162,7 +162,7 @@ func (m *machine) planCut(c *pb.Cut) (_ result, writes bool) {
 	}
 	return result{}, slices.ContainsFunc(c.Roots, func(key []byte) bool {
 		record := m.peek(viewRoot(key))
-		return record.Cut == nil || isUnattended(record)
+		return record.Cut == nil || m.isUnattended(record)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -86,7 +87,9 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (foun
 		if !record.GetFinal() || hasLeft(record) || int(r.Number) != len(stored) {
 			continue
 		}
-		stored = append(slices.Clip(stored), r.Revision)
+		if stored = append(slices.Clip(stored), r.Revision); m.version >= topology.FifthVersion {
+			stored = withLastUnknowns(stored)
+		}
 		m.revisions.Put(string(root), &pb.Revisions{Revisions: stored})
 		m.stream.Push(archive.Soon, root)
 		if r.Number == 0 {
@@ -104,6 +107,29 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (foun
 		return m.scanForUnsigned()
 	}
 	return nil
+}
+
+// withLastUnknowns returns revisions in which only each partition's last amendments say what is still unknown.
+// Nothing reads the earlier lists, which together grow with the square of the amendments.
+func withLastUnknowns(revisions []*pb.Revision) []*pb.Revision {
+	revisions = slices.Clone(revisions)
+	amendedLater := map[uint32]bool{}
+	isStale := func(a *pb.PartitionAmendments) bool { return a.Unknown != nil && amendedLater[a.Partition] }
+	for i, r := range slices.Backward(revisions) {
+		if slices.ContainsFunc(r.Amendments, isStale) {
+			revisions[i] = &pb.Revision{KeyId: r.KeyId, Signature: r.Signature, TimeMs: r.TimeMs, Follows: r.Follows}
+			for _, a := range r.Amendments {
+				if isStale(a) {
+					a = &pb.PartitionAmendments{Partition: a.Partition, Through: a.Through, Signed: a.Signed}
+				}
+				revisions[i].Amendments = append(revisions[i].Amendments, a)
+			}
+		}
+		for _, a := range r.Amendments {
+			amendedLater[a.Partition] = true
+		}
+	}
+	return revisions
 }
 
 // amendedLeaves returns leaves that name only the unknown outcomes that the revisions leave. They are no evidence.

@@ -145,3 +145,31 @@ func TestAShardNamesARootWithAnUnknownOutcomeUntilItIsAmended(t *testing.T) {
 	w.Ask(w.Shard(r), revise(w, r, 1))
 	w.Check(len(named()) == 0, "it is named with nothing left to amend")
 }
+
+func TestOnlyTheLastRevisionListsWhatIsStillUnknown(t *testing.T) {
+	w := coretest.NewWorld(t)
+	r := w.Root("r", 0, coretest.Both...)
+	var carriers []ident.Carrier
+	for _, name := range []string{"a", "b", "c", "d"} {
+		carriers = append(carriers, w.Carrier(r, name, coretest.Both...))
+		w.Expect(w.Permit(carriers[len(carriers)-1], "k", ident.Unknown), sink.Recorded)
+	}
+	w.Acknowledge(r)
+	for i, c := range carriers[:3] {
+		w.Expect(sink.Op{
+			Kind: sink.Amend, Carrier: c, Key: []byte("k"), Outcome: ident.Failed, SettledBy: []byte("ann"),
+			Note: []byte("not in their log"),
+		}, sink.Recorded)
+		w.Ask(w.Shard(r), revise(w, r, int64(i+1)))
+	}
+	w.Restart()
+	var listed []string
+	for _, revision := range w.RootDetail(r).Revisions {
+		for _, a := range revision.Amendments {
+			listed = append(listed, a.Unknown.GetCarriers()...)
+		}
+	}
+	w.Check(slices.Equal(listed, []string{carriers[3].String()}), "the revisions list %v", listed)
+	got := w.Certified(r, carriers[3], certificate.Indeterminate, 0)
+	w.Check(got.Revision == 3 && w.Revoke(r).Indeterminate == 1, "it is revision %d", got.Revision)
+}

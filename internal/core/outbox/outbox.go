@@ -8,13 +8,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/queue"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
 const (
-	outboxKey = "outbox"
+	statesPrefix, eventsPrefix = 'O', 'W'
+	outboxKey                  = "outbox"
 	// DroppedPerEntry bounds the work of deleting a removed webhook's events.
 	DroppedPerEntry = 2048
 	cachedBytes     = 2 << 20
@@ -31,8 +33,8 @@ type Outbox struct {
 // Open reads it from the shard's store.
 func Open(state store.Reader) Outbox {
 	o := Outbox{
-		states: store.NewTable[pb.Outbox](state, 'O', 1),
-		events: store.NewBytesTable(state, 'W', cachedBytes).Weighed(func(e []byte) int { return len(e) }),
+		states: store.NewTable[pb.Outbox](state, statesPrefix, 1),
+		events: store.NewBytesTable(state, eventsPrefix, cachedBytes).Weighed(func(e []byte) int { return len(e) }),
 	}
 	if o.state = o.states.Get(outboxKey); o.state == nil {
 		o.state = &pb.Outbox{}
@@ -53,6 +55,28 @@ func (o Outbox) Trim() {
 // Checkpoint is as for a store.Table.
 func (o Outbox) Checkpoint() store.Checkpoint {
 	return store.Checkpoints{o.states.Checkpoint(), o.events.Checkpoint()}
+}
+
+// Tables returns those that the shard's stream must mirror, for a restore to have the events.
+func (o Outbox) Tables() []archive.Table {
+	return []archive.Table{archive.SinceFifth{Table: o.states}, archive.SinceFifth{Table: o.events}}
+}
+
+// Owns reports that a note is of one of those.
+func Owns(note archive.Note) bool { return note.Kind == statesPrefix || note.Kind == eventsPrefix }
+
+// Inherit keeps, in a restored shard, the queues of the webhooks that the new cluster begins with.
+func (o Outbox) Inherit(webhooks []uint64) {
+	if len(webhooks)+o.Webhooks() == 0 && o.Revision() == 0 {
+		return
+	}
+	o.state.Revision = 0
+	o.subscribe(&pb.Subscribe{Revision: 1, Webhooks: webhooks})
+	for o.HasRemoved() {
+		o.dropRemoved()
+	}
+	o.state.Revision = 0 // The new cluster numbers its lists afresh.
+	o.save()
 }
 
 // Revision is that of the list of webhooks.

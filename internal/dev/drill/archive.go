@@ -182,7 +182,7 @@ func (r *run) checkArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.archive.Check, err = generations.Check(ctx, store, r.trust); err != nil {
+	if r.archive.Check, err = generations.Check(ctx, store, r.trust, false); err != nil {
 		return err
 	}
 	for _, problem := range r.archive.Check.Problems {

@@ -23,8 +23,9 @@ func (s *Spec) findSource(ctx context.Context) (*generations.Source, error) {
 	if s.RestoreFrom == "" {
 		return nil, nil
 	}
-	source, err := generations.FindSource(ctx,
-		generations.Restore{Location: s.RestoreFrom, TrustFile: s.RestoreTrust, Older: s.RestoreOlder})
+	source, err := generations.FindSource(ctx, generations.Restore{
+		Location: s.RestoreFrom, TrustFile: s.RestoreTrust, FollowKeys: s.RestoreFollowKeys, Older: s.RestoreOlder,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -124,5 +125,5 @@ func (c *Cluster) updateArchive(ctx context.Context, plan *config.Plan) error {
 	if err != nil || want == nil || have != nil && want.Location == have.Location && want.AfterMs == have.AfterMs {
 		return err
 	}
-	return generations.SetArchive(ctx, plan, c.spec.Dir, want)
+	return generations.SetArchive(ctx, plan, c.spec.Dir, want, false)
 }

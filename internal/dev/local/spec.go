@@ -46,8 +46,8 @@ type Spec struct {
 	Archive      string
 	ArchiveAfter time.Duration
 	// RestoreFrom is the archive of a lost cluster, whose place a new one takes. See generations.Restore.
-	RestoreFrom, RestoreTrust string
-	RestoreOlder              bool
+	RestoreFrom, RestoreTrust       string
+	RestoreOlder, RestoreFollowKeys bool
 	// Webhook is a URL that gets the cluster's events.
 	Webhook string
 	// TLS protects the client ports.

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
@@ -76,6 +77,10 @@ func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest)
 	detail, err := a.read(ctx, &pb.Inspect{Root: birth})
 	if err != nil {
 		return nil, err
+	}
+	if cluster, generation := authority.RowsOf(detail, a.cluster); generation != 0 {
+		return nil, reason.Invalid.Errorf("this carrier acted in the cluster %s, from which this one was restored; "+
+			"only that cluster's sinks could sign an amendment, so keep your finding beside the certificate", cluster)
 	}
 	op.Layout = ident.Layouts(detail.Layouts).Of(r.Service)
 	partition, err := sinkapi.PartitionOf(m, r.Service, &op)

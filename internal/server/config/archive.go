@@ -124,10 +124,37 @@ type Predecessor struct {
 	Gaps           *apiv1.Restored
 	// Origin is as in Keys.
 	Origin []byte
+	// Changes has what operators had set, without the secrets of its URLs.
+	Changes []*pb.ServiceSetup
+	// Webhooks and Providers are those that the new cluster begins with.
+	Webhooks  []*apiv1.Webhook
+	Providers []*apiv1.Provider
+}
+
+// withoutWithdrawn leaves out what ends permits, and may have proved untrue since the service was described.
+func (old *Predecessor) withoutWithdrawn(s *ServiceDescription) {
+	s.Declarations = Declarations{}
+	for _, change := range old.Changes {
+		if set := change.Settings.GetResolver(); change.Service == s.Name && set != "" && set != s.Resolver {
+			s.Resolver = ""
+		}
+	}
+}
+
+// passOn gives the new cluster what only restricts.
+func (old *Predecessor) passOn(p *Plan) {
+	for _, s := range p.Map.Services {
+		at := slices.IndexFunc(old.Map.Proto.Services, func(o *apiv1.Service) bool { return o.Name == s.Name })
+		s.Allow = old.Map.Proto.Services[at].Allow
+	}
+	p.inherited = &pb.ControlState{Webhooks: old.Webhooks, Providers: old.Providers}
+	for _, hook := range old.Webhooks {
+		p.inherited.WebhooksRevision = max(p.inherited.WebhooksRevision, hook.Id)
+	}
 }
 
 // Succeed plans the cluster that takes a lost one's place. It has the old services and groups, since the archive
-// files everything by group. All else is the description's, since a forged setting or declaration would do harm.
+// files everything by group. Its settings are the description's, since a forged one would do harm.
 func Succeed(d Description, old Predecessor) (*Plan, error) {
 	if old.NextGeneration > math.MaxInt16 {
 		return nil, errors.New("the archive has had as many generations as a token can name")
@@ -140,6 +167,7 @@ func Succeed(d Description, old Predecessor) (*Plan, error) {
 			return nil, fmt.Errorf("the archive has no service %q with external set to %t; "+
 				"restore the same services, and add others afterwards", s.Name, s.External)
 		}
+		old.withoutWithdrawn(s)
 		added := func(g *topology.Group) bool { return g.Layout != 0 }
 		s.Partitions = len(slices.DeleteFunc(slices.Clone(partitions), added))
 	}
@@ -154,6 +182,7 @@ func Succeed(d Description, old Predecessor) (*Plan, error) {
 	}
 	p.Map.Generation, p.Map.Restored = old.NextGeneration, append(slices.Clip(old.Map.Proto.Restored), old.Gaps)
 	p.Secrets.Earlier, p.Secrets.Origin = old.Trust, old.Origin
+	old.passOn(p)
 	planned, err := topology.New(p.Map)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
@@ -40,6 +41,9 @@ type Plan struct {
 	Nodes       []*Placement      `json:"nodes"`
 	Map         *apiv1.ClusterMap `json:"map"`
 	Secrets     *Secrets          `json:"-"`
+
+	// inherited is what a restored cluster's control state begins with, besides the map and the first key.
+	inherited *pb.ControlState
 }
 
 // Placement is a node, and the machine that runs it.
@@ -149,6 +153,7 @@ func (p *Plan) Write(dir string) error {
 		return err
 	}
 	state := control.InitialState(p.Map, p.Secrets.OperatorKey)
+	proto.Merge(state, p.inherited)
 	for _, node := range p.Nodes {
 		if err := p.WriteNode(dir, node, state); err != nil {
 			return err

@@ -42,15 +42,18 @@ type Report struct {
 	KnownUntilMs int64 `json:"knownUntilMs"`
 	// Replaced counts the batches that are lost, and whose content their group has uploaded again.
 	Replaced uint64 `json:"replaced"`
+	// UnlistedKeys has the ids of those that the point lists and the trust file lacks. Nothing that they signed counts.
+	UnlistedKeys []string `json:"unlistedKeys,omitempty"`
 	// Problems has the first few of ProblemCount.
 	Problems     []string `json:"problems"`
 	ProblemCount int      `json:"problemCount"`
 }
 
 type checker struct {
-	ctx   context.Context
-	store archive.Store
-	trust *certificate.Trust
+	ctx        context.Context
+	store      archive.Store
+	trust      *certificate.Trust
+	followKeys bool
 
 	mu     sync.Mutex
 	report Report
@@ -61,13 +64,14 @@ type checker struct {
 
 // Check reads a whole archive, and holds it against the public keys alone. An error means that it could not finish.
 // It keeps about 200 bytes in memory for each archived root at each of its groups.
-func Check(ctx context.Context, store archive.Store, trust *certificate.Trust) (*Report, error) {
+// FollowKeys is as in Restore.
+func Check(ctx context.Context, store archive.Store, trust *certificate.Trust, followKeys bool) (*Report, error) {
 	newest, err := newestGeneration(store)
 	if err != nil {
 		return nil, err
 	}
 	c := &checker{
-		ctx: ctx, store: store, trust: trust, report: Report{Problems: []string{}},
+		ctx: ctx, store: store, trust: trust, followKeys: followKeys, report: Report{Problems: []string{}},
 		groups: map[uint32]*topology.Group{}, items: newInventory(),
 	}
 	// The newest generation goes first, since its point has the keys of the others.
@@ -103,6 +107,9 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust) (
 		return c.eachPackedRow(key, func(*ledger.Row) error { return nil })
 	})
 	slices.Sort(c.report.Problems)
+	if p := points[newest]; p != nil {
+		c.report.UnlistedKeys = p.Unlisted
+	}
 	return &c.report, ctx.Err()
 }
 
@@ -150,9 +157,11 @@ func (c *checker) folder(group string) archive.Folder {
 // findPoint returns the point that the next generation began from, or else the newest, and this one's origin.
 // There may be a point beside an error.
 func (c *checker) findPoint(f folder, next *Origin) (*archive.Point, *Origin, error) {
-	record, err := f.record()
-	if err != nil {
+	record, err := f.recordByPoint(c.trust)
+	if record == nil {
 		return nil, nil, err
+	} else if err != nil {
+		c.note(fmt.Errorf("%w; %s", err, reclaimAdvice))
 	}
 	if c.trust.Of(record.Cluster) == nil {
 		return nil, record.From, errOtherTrust(record)
@@ -168,9 +177,10 @@ func (c *checker) findPoint(f folder, next *Origin) (*archive.Point, *Origin, er
 		p, err := c.pieceTogether(f, record)
 		return p, record.From, err
 	}
-	p, err := f.points().Open(number, c.trust)
+	points := f.pointsByFile(c.followKeys)
+	p, err := points.Open(number, c.trust)
 	if archive.IsLoss(err) {
-		p, _ = f.points().Find(c.trust, true, func(*archive.Point) error { return nil })
+		p, _ = points.Find(c.trust, true, func(*archive.Point) error { return nil })
 	}
 	if p != nil && next == nil {
 		c.trust = p.Keys
@@ -208,7 +218,7 @@ func (c *checker) checkGeneration(p *archive.Point) {
 		c.groups[uint32(g.ID)] = g
 	}
 	each(c, p.Positions, func(at *pb.GroupPosition) error { return c.checkStream(p, at) })
-	points := folder{c.store, p.Map.Generation}.points()
+	points := folder{c.store, p.Map.Generation}.pointsByFile(c.followKeys)
 	for first := uint64(1); first < p.Number; first += pointsAtOnce {
 		numbers := make([]uint64, min(pointsAtOnce, p.Number-first))
 		for i := range numbers {

@@ -29,6 +29,8 @@ func copyArchive(ctx context.Context, location string, to archive.Store) error {
 	}
 	if _, err := newestGeneration(to); err == nil {
 		return errors.New("the new archive has a cluster's history already; choose an empty place")
+	} else if !errors.Is(err, errNoArchive) {
+		return err
 	}
 	newest, err := newestGeneration(from)
 	for generation := uint32(1); err == nil && generation <= newest; generation++ {

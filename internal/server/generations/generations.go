@@ -12,6 +12,7 @@
 package generations
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
 )
@@ -35,18 +37,6 @@ type Record struct {
 	Cluster string `json:"cluster"`
 	// From is absent in the first generation.
 	From *Origin `json:"from,omitzero"`
-}
-
-// namesAnother tells another cluster's id from a damaged copy of this one's, which must stop no node.
-// The record has no checksum, but two random ids never agree in three quarters of their digits.
-func (r *Record) namesAnother(own string) bool {
-	differing := 0
-	for i := range min(len(own), len(r.Cluster)) {
-		if own[i] != r.Cluster[i] {
-			differing++
-		}
-	}
-	return len(own) != len(r.Cluster) || differing > len(own)/4
 }
 
 // Origin says what a restored generation began from. Its groups do not go by it, since it is not signed.
@@ -87,12 +77,14 @@ func (f folder) readJSON(name string, into any) error {
 }
 
 // claim fails with ErrExists if another cluster has the folder.
-func (f folder) claim(r *Record) error {
+func (f folder) claim(r *Record) error { return f.writeRecord(r, f.store.Create) }
+
+func (f folder) writeRecord(r *Record, write func(name string, data []byte) error) error {
 	text, err := json.Marshal(r, json.Deterministic(true), jsontext.WithIndent("  "))
 	if err != nil {
 		return err
 	}
-	return f.store.Create(f.name(recordFile), append(text, '\n'))
+	return write(f.name(recordFile), append(text, '\n'))
 }
 
 func (f folder) record() (*Record, error) {
@@ -106,6 +98,40 @@ func (f folder) record() (*Record, error) {
 	return r, nil
 }
 
+// newestPoint returns the last that can be read, by its own keys. It is nil if there is none.
+func (f folder) newestPoint() (*archive.Point, error) {
+	p, err := f.points().Find(nil, true, func(*archive.Point) error { return nil })
+	if _, notWhole := errors.AsType[*archive.NotWholeError](err); notWhole || errors.Is(err, archive.ErrNoPoint) {
+		return nil, nil
+	}
+	return p, err
+}
+
+// recordByPoint is record for a file that may be lost or damaged. It has no checksum, so where it differs from the
+// newest restore point, which is signed, that is right. What the point says is then returned beside the error.
+// The trust may be nil.
+func (f folder) recordByPoint(trust *certificate.Trust) (*Record, error) {
+	r, loss := f.record()
+	if loss != nil && !archive.IsLoss(loss) || r != nil && trust.Of(r.Cluster) != nil {
+		return r, loss
+	}
+	p, err := f.newestPoint()
+	if err != nil {
+		return nil, err
+	} else if p == nil || r != nil && r.Cluster == p.Map.ClusterId {
+		return r, loss
+	}
+	signed := &Record{Version: recordVersion, Cluster: p.Map.ClusterId}
+	if n := len(p.Map.Restored); n > 0 && p.Keys.Earlier != nil {
+		signed.From = &Origin{Generation: p.Map.Restored[n-1].Generation, Cluster: p.Keys.Earlier.Cluster}
+	}
+	return signed, cmp.Or(loss, fmt.Errorf("%s: %w", f.name(recordFile), archive.ErrDamaged))
+}
+
+const reclaimAdvice = "`rootfence archive set` writes it again"
+
+var errNoArchive = errors.New("there is no archive there; give the directory or URL that holds generation-1")
+
 func newestGeneration(store archive.Store) (newest uint32, err error) {
 	names, err := store.List("")
 	if err != nil {
@@ -113,12 +139,18 @@ func newestGeneration(store archive.Store) (newest uint32, err error) {
 	}
 	for _, name := range names {
 		var generation uint32
-		if _, err := fmt.Sscanf(name, "generation-%d", &generation); err == nil {
-			newest = max(newest, generation)
+		if _, err := fmt.Sscanf(name, "generation-%d", &generation); err != nil || generation < newest {
+			continue
+		}
+		// A claim that failed may have left an empty folder.
+		if inside, err := store.List(archive.GenerationFolder(generation)); err != nil {
+			return 0, fmt.Errorf("the archive cannot be read: %w", err)
+		} else if len(inside) > 0 {
+			newest = generation
 		}
 	}
 	if newest == 0 {
-		return 0, errors.New("there is no archive there; give the directory or URL that holds generation-1")
+		return 0, errNoArchive
 	}
 	return newest, nil
 }

@@ -1,6 +1,7 @@
 package generations
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	}
 	k := &Keeper{node: c, folder: folder{store, m.Proto.Generation}, stopped: make(chan error, 1)}
 	k.groups = &archive.Config{
-		Store: claimed{store, k}, After: c.Archive.After(), Trust: c.Keys.Trust,
+		Store: k.claimed(), After: c.Archive.After(), Trust: c.Keys.Trust,
 		Signers: map[string]certificate.Signer{}, KeyChanges: c.Keys.Changes, Setups: map[string]*pb.ServiceSetup{},
 		Go: func(job func()) { go job() }, Together: together, Stop: k.stop,
 	}
@@ -77,8 +78,9 @@ func (k *Keeper) survey(m *topology.Map) {
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		k.checkSuccessor()
-		k.checkOwner(m)
+		if k.checkSuccessor() == nil {
+			k.checkOwner(m)
+		}
 	}()
 	select {
 	case <-answered:
@@ -86,18 +88,26 @@ func (k *Keeper) survey(m *topology.Map) {
 	}
 }
 
+// checkOwner stops no node for a record alone, which may be damaged. The node does not write there either way.
 func (k *Keeper) checkOwner(m *topology.Map) {
-	if r, err := k.folder.record(); err == nil && r.namesAnother(m.Proto.ClusterId) {
+	r, err := k.folder.record()
+	if err != nil || r.Cluster == m.Proto.ClusterId {
+		return
+	}
+	if p, _ := k.folder.newestPoint(); p != nil && p.Map.ClusterId == r.Cluster {
 		k.stop(errTaken(r))
 	}
 }
 
-func (k *Keeper) checkSuccessor() {
+// checkSuccessor stops the node if a restore has taken its cluster's place, and returns why.
+func (k *Keeper) checkSuccessor() (replaced error) {
 	next := folder{k.folder.store, k.folder.generation + 1}
 	if r, err := next.record(); err == nil && r.From != nil && k.node.Keys.Trust.Of(r.From.Cluster) != nil {
-		k.stop(fmt.Errorf("the archive has been restored as the cluster %s, which has taken this one's place; "+
-			"use that cluster, and never start this node again", r.Cluster))
+		replaced = fmt.Errorf("the archive has been restored as the cluster %s, which has taken this one's place; "+
+			"use that cluster, and never start this node again", r.Cluster)
+		k.stop(replaced)
 	}
+	return replaced
 }
 
 func (k *Keeper) stop(cause error) {
@@ -128,12 +138,21 @@ func (k *Keeper) Run(ctx context.Context, current func() *topology.Map, log *slo
 	if k == nil {
 		return
 	}
+	// The groups use the store for longer, and a stop must not wait for one that hangs.
+	store, err := objectstore.OpenForNode(ctx, k.node.Archive.Location)
+	if err != nil {
+		k.stop(err)
+		return
+	}
+	k = &Keeper{node: k.node, folder: folder{store, k.folder.generation}, stopped: k.stopped}
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	watching.Go(func() { pause.Every(ctx, watchInterval, k.checkSuccessor) })
+	watching.Go(func() { pause.Every(ctx, watchInterval, func() { _ = k.checkSuccessor() }) })
 	watching.Go(func() { k.uploadMaps(ctx, current) })
 	k.followMove(ctx, current, log)
 }
+
+func (k *Keeper) claimed() claimed { return claimed{k.folder.store, k} }
 
 // claimed writes only where the archive says that the folder is this cluster's.
 type claimed struct {
@@ -156,17 +175,19 @@ func (c claimed) write(put func(string, []byte) error, name string, data []byte)
 	return c.checkClaim()
 }
 
-// List lets no directory that is not mounted pass for one without batches.
+// List lets no directory that is not mounted pass for one without batches. A listing clears a group that has
+// restarted, so a cluster that has been replaced gets none.
 func (c claimed) List(folder string) ([]string, error) {
 	names, err := c.Store.List(folder)
 	if err != nil {
 		return nil, err
 	}
-	return names, c.checkClaim()
+	return names, cmp.Or(c.checkClaim(), c.keeper.checkSuccessor())
 }
 
 // errUnclaimed is no archive.ErrMissing, or each time that a directory is not mounted would cost a full sweep.
-var errUnclaimed = errors.New("is missing; check the archive's location, and that its directory is mounted")
+var errUnclaimed = errors.New("is missing; check the archive's location, and that its directory is mounted; " +
+	"if the store has lost it, " + reclaimAdvice)
 
 func (c claimed) checkClaim() error {
 	switch r, err := c.keeper.folder.record(); {
@@ -174,10 +195,9 @@ func (c claimed) checkClaim() error {
 		return fmt.Errorf("%s %w", c.keeper.folder.name(recordFile), errUnclaimed)
 	case err != nil:
 		return err
-	case r.namesAnother(c.keeper.node.Map.Proto.ClusterId):
-		return errTaken(r)
 	case r.Cluster != c.keeper.node.Map.Proto.ClusterId:
-		return fmt.Errorf("%s: %w", c.keeper.folder.name(recordFile), archive.ErrDamaged)
+		return fmt.Errorf("%s names the cluster %.40q; check the archive's location; if the file is damaged, %s",
+			c.keeper.folder.name(recordFile), r.Cluster, reclaimAdvice)
 	}
 	return nil
 }

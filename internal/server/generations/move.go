@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -23,12 +24,17 @@ import (
 // move is recorded at the new place, and each node adds its arrival. Only a restore point that every group has
 // answered for after the last arrival names all the packs, and only then can a check find the new place sound.
 
-const movesFolder = "_moves"
+const (
+	movesFolder      = "_moves"
+	arrivalsInterval = 2 * time.Second
+)
 
 // move is _moves/NUMBER.json. The newest is the one that counts.
 type move struct {
 	From  string            `json:"from"`
 	Nodes []topology.NodeID `json:"nodes"`
+	// Point is the newest restore point of the copy.
+	Point uint64 `json:"point"`
 
 	number uint64
 }
@@ -63,51 +69,127 @@ func (f folder) lastMove() (*move, error) {
 	return m, f.readJSON(moveFile(number), m)
 }
 
-func (f folder) recordMove(setting *config.Archive, plan *config.Plan) error {
-	last, err := f.highestNumber(movesFolder)
-	if err != nil {
+// beginMove sets the place that the nodes must fetch from, and records the move in the folder.
+func (f folder) beginMove(ctx context.Context, plan *config.Plan, setting *config.Archive) (err error) {
+	if setting.MovedFrom, err = placeInUse(ctx, plan); err != nil {
 		return err
 	}
-	m := move{From: setting.MovedFrom}
+	last, err := f.lastMove()
+	if err != nil && !archive.IsLoss(err) {
+		return err
+	}
+	if setting.MovedFrom == setting.Location { // The move is taken back.
+		if setting.MovedFrom = ""; last != nil {
+			setting.MovedFrom = last.From
+		}
+		return nil
+	}
+	m := move{From: setting.MovedFrom, number: 1}
+	if last != nil {
+		m.number = last.number + 1
+	}
 	for _, node := range plan.Nodes {
 		m.Nodes = append(m.Nodes, node.ID)
 	}
-	return f.writeJSON(moveFile(last+1), m)
+	if m.Point, err = f.points().Newest(); err != nil {
+		return err
+	}
+	return f.writeJSON(moveFile(m.number), m)
 }
 
-// followMove runs until the node needs nothing more from the archive's old place.
+// placeInUse returns where the nodes write, which is not yet the plan's location if none has been restarted since
+// the last move. It fails if they are in the middle of that. A place that cannot be read may be why they move on.
+func placeInUse(ctx context.Context, plan *config.Plan) (string, error) {
+	old := plan.Description.Archive
+	store, err := objectstore.Open(ctx, old.Location)
+	if err != nil || old.MovedFrom == "" {
+		return old.Location, nil //nolint:nilerr // See above.
+	}
+	f := folder{store, plan.Map.Generation}
+	m, moveErr := f.lastMove()
+	p, pointErr := f.newestPoint()
+	if moveErr != nil || pointErr != nil || m == nil || p == nil {
+		return old.Location, nil //nolint:nilerr // See above.
+	}
+	arrivals, err := f.arrivals(m)
+	if err == nil && len(arrivals) == 0 && p.Number == m.Point {
+		return m.From, nil
+	}
+	if err := f.checkMove(p); err != nil {
+		return "", fmt.Errorf("finish the move to %s first: %w", old.Location, err)
+	}
+	return old.Location, nil
+}
+
+func (f folder) arrivals(m *move) (map[topology.NodeID]arrival, error) {
+	arrivals := map[topology.NodeID]arrival{}
+	for _, node := range m.Nodes {
+		var a arrival
+		if err := f.readJSON(m.arrivalFile(node), &a); err == nil {
+			arrivals[node] = a
+		} else if !archive.IsLoss(err) {
+			return nil, err
+		}
+	}
+	return arrivals, nil
+}
+
+// followMove runs until the node needs nothing more from the archive's old place. It fetches at once, and again
+// when the last node has arrived or has been replaced, since until then that may write there.
 func (k *Keeper) followMove(ctx context.Context, current func() *topology.Map, log *slog.Logger) {
-	for failures := 1; k.node.Archive.MovedFrom != ""; failures++ {
-		err := errors.Join(k.arrive(), k.fetchPacks(ctx, current(), log))
-		if err == nil || ctx.Err() != nil {
+	fetched := false
+	for failures := 0; k.node.Archive.MovedFrom != ""; {
+		m := current()
+		last, err := k.arrive(m)
+		if !fetched || last {
+			err = errors.Join(err, k.fetchPacks(ctx, m, log))
+			fetched = fetched || err == nil
+		}
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			failures++
+			log.Warn("cannot finish the move from the archive's old place", "error", err)
+		case last:
+			log.Info("this node needs nothing more from the archive's old place")
 			return
 		}
-		log.Warn("cannot finish the move from the archive's old place", "error", err)
-		if !pause.For(ctx, min(moveRetry, watchInterval<<min(failures, 6))) {
-			return
-		}
+		pause.For(ctx, min(moveRetry, arrivalsInterval<<min(failures, 5)))
 	}
 }
 
-// arrive keeps the node's first arrival. A node whose settings are from before the last move has not arrived.
-func (k *Keeper) arrive() error {
-	f := folder{k.groups.Store, k.folder.generation}
+// arrive records the node's first arrival, and reports that no node is left at the old place, as far as it can tell.
+// A node whose settings are from before the last move has not arrived.
+func (k *Keeper) arrive(layout *topology.Map) (all bool, err error) {
+	f := folder{k.claimed(), k.folder.generation}
 	m, err := f.lastMove()
 	if err != nil || m == nil || m.From != k.node.Archive.MovedFrom {
-		return err
+		return err == nil, err
 	}
-	var a arrival
-	if err := f.readJSON(m.arrivalFile(k.node.ID), &a); !archive.IsLoss(err) {
-		return err
+	arrivals, err := f.arrivals(m)
+	if _, arrived := arrivals[k.node.ID]; err == nil && !arrived && slices.Contains(m.Nodes, k.node.ID) {
+		var a arrival
+		if a.Point, err = f.points().Newest(); err == nil {
+			arrivals[k.node.ID], err = a, f.writeJSON(m.arrivalFile(k.node.ID), a)
+		}
 	}
-	if a.Point, err = f.points().Newest(); err != nil {
-		return err
+	return err == nil && len(m.absent(layout, arrivals)) == 0, err
+}
+
+// absent names the nodes that may still write to the old place. One that was replaced is in no group.
+func (m *move) absent(layout *topology.Map, arrivals map[topology.NodeID]arrival) (names []string) {
+	for _, id := range m.Nodes {
+		isMember := func(g *topology.Group) bool { return slices.Contains(g.Members, id) }
+		if _, arrived := arrivals[id]; !arrived && slices.ContainsFunc(layout.Groups, isMember) {
+			names = append(names, layout.Node(id).Name)
+		}
 	}
-	return f.writeJSON(m.arrivalFile(k.node.ID), a)
+	return names
 }
 
 // fetchPacks copies those that the node's groups wrote to the old place after the operator had copied that.
-// The last member of a group to restart finds them all. Batches need no copy, since a group that misses one sweeps.
+// Batches need no copy, since a group that misses one sweeps.
 func (k *Keeper) fetchPacks(ctx context.Context, m *topology.Map, log *slog.Logger) error {
 	old, err := objectstore.OpenForNode(ctx, k.node.Archive.MovedFrom)
 	if err != nil {
@@ -122,11 +204,10 @@ func (k *Keeper) fetchPacks(ctx context.Context, m *topology.Map, log *slog.Logg
 		return err
 	}
 	for _, g := range k.node.Groups(m) {
-		if err := copyFolder(ctx, old, k.groups.Store, k.folder.name(g.Name, "packs")); err != nil {
+		if err := copyFolder(ctx, old, k.claimed(), k.folder.name(g.Name, "packs")); err != nil {
 			return err
 		}
 	}
-	log.Info("this node needs nothing more from the archive's old place")
 	return nil
 }
 
@@ -136,21 +217,16 @@ func (f folder) checkMove(p *archive.Point) error {
 	if err != nil || m == nil {
 		return err
 	}
+	arrivals, err := f.arrivals(m)
+	if err != nil {
+		return err
+	}
 	var arrived uint64
-	var absent []string
-	for _, node := range p.Map.Nodes {
-		var a arrival
-		if !slices.Contains(m.Nodes, topology.NodeID(node.Id)) {
-			continue
-		} else if err := f.readJSON(m.arrivalFile(topology.NodeID(node.Id)), &a); archive.IsLoss(err) {
-			absent = append(absent, node.Name)
-		} else if err != nil {
-			return err
-		}
+	for _, a := range arrivals {
 		arrived = max(arrived, a.Point)
 	}
 	unfinished := "the move from " + m.From + " is not finished, so keep that place: "
-	if len(absent) > 0 {
+	if absent := m.absent(p.Layout, arrivals); len(absent) > 0 {
 		return fmt.Errorf("%s%s must yet be restarted with the new node.json and this release", unfinished,
 			phrase.SomeOf(absent, strings.Clone))
 	}

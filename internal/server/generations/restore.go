@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +15,8 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -25,8 +30,9 @@ import (
 // Restore says what to restore.
 type Restore struct {
 	Location string
-	// TrustFile, if set, has the only keys that are believed, besides those that they lead to.
-	TrustFile string
+	// TrustFile, if set, has the only keys that are believed. FollowKeys adds those that they lead to.
+	TrustFile  string
+	FollowKeys bool
 	// Older lets it pass over restore points that are not whole, and generations that have none.
 	Older bool
 }
@@ -44,6 +50,14 @@ type Source struct {
 
 	location       string
 	nextGeneration uint32
+}
+
+// KeptProviders returns those that the next generation begins with, since what they push would otherwise be lost.
+// One that is polled keeps its events, and a rehearsal must not take them.
+func (s *Source) KeptProviders() []*apiv1.Provider {
+	return slices.DeleteFunc(slices.Clone(s.Providers), func(p *apiv1.Provider) bool {
+		return !s.Pinned || p.PollUrl != "" || strings.Contains(p.KeysUrl, secreturl.Hidden)
+	})
 }
 
 // groupsAtOnce is how many groups' batches are checked at a time.
@@ -67,7 +81,7 @@ func FindSource(ctx context.Context, r Restore) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, err := findSource(store, pinned, r.Older)
+	source, err := findSource(store, pinned, r)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored or changed: %w", err)
 	}
@@ -75,17 +89,18 @@ func FindSource(ctx context.Context, r Restore) (*Source, error) {
 	return source, nil
 }
 
-func findSource(store archive.Store, pinned *certificate.Trust, older bool) (*Source, error) {
+func findSource(store archive.Store, pinned *certificate.Trust, r Restore) (*Source, error) {
+	older := r.Older
 	newest, err := newestGeneration(store)
 	if err != nil {
 		return nil, err
 	}
 	for f := (folder{store, newest}); ; {
-		record, err := f.record()
-		if err != nil {
+		record, err := f.recordByPoint(pinned)
+		if record == nil {
 			return nil, err
 		}
-		source, err := f.source(record, pinned, older)
+		source, err := f.source(record, pinned, r)
 		_, notWhole := errors.AsType[*archive.NotWholeError](err)
 		empty := errors.Is(err, archive.ErrNoPoint)
 		hasEarlier := record.From != nil && record.From.Generation < f.generation
@@ -113,7 +128,21 @@ func (f folder) points() archive.Points {
 	return archive.Points{Store: f.store, Generation: f.generation}
 }
 
-func (f folder) source(record *Record, pinned *certificate.Trust, older bool) (*Source, error) {
+// pointsByFile is points for the keys of a trust file.
+func (f folder) pointsByFile(followKeys bool) archive.Points {
+	return archive.Points{Store: f.store, Generation: f.generation, Exact: !followKeys}
+}
+
+// explainUnlisted adds to a loss that it may only be the trust file's.
+func explainUnlisted(p *archive.Point, err error) error {
+	if !errors.Is(err, archive.ErrDamaged) || len(p.Unlisted) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w (the trust file lacks the keys %s; %s)",
+		err, phrase.SomeOf(p.Unlisted, strconv.Quote), archive.UnlistedAdvice)
+}
+
+func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*Source, error) {
 	newest, err := f.points().Newest()
 	if err != nil {
 		return nil, err
@@ -125,11 +154,11 @@ func (f folder) source(record *Record, pinned *certificate.Trust, older bool) (*
 	var items *inventory
 	check := func(p *archive.Point) (err error) {
 		items, err = readBatches(p)
-		return err
+		return explainUnlisted(p, err)
 	}
 	if newest == 0 {
-		err = f.pieceTogether(s, record, pinned, older, check)
-	} else if s.Point, err = f.points().Find(pinned, older, check); err == nil {
+		err = f.pieceTogether(s, record, pinned, r.Older, check)
+	} else if s.Point, err = f.pointsByFile(r.FollowKeys).Find(pinned, r.Older, check); err == nil {
 		s.Gaps, s.PassedOver = s.Restored(), s.Number < newest
 	}
 	if err != nil {
@@ -210,16 +239,15 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		plan, err = config.Generate(d)
 	} else {
 		d.Archive = cmp.Or(d.Archive, &config.Archive{Location: source.location})
-		from = &Origin{
-			Generation: source.Map.Generation, Cluster: source.Map.ClusterId, Point: source.Number,
-			KnownUntilMs: source.KnownUntilMs(), RestoredMs: time.Now().UnixMilli(),
-		}
+		origin := &pb.Origin{RestoredMs: time.Now().UnixMilli(), Point: &pb.RestorePoint{
+			Number: source.Number, TimeMs: source.TimeMs, Map: source.Map, Positions: source.Positions,
+			Webhooks: source.KeptWebhooks(),
+		}}
+		from = originOf(origin)
 		plan, err = config.Succeed(d, config.Predecessor{
 			Map: source.Layout, Trust: source.Keys, NextGeneration: source.nextGeneration, Gaps: source.Gaps,
-			Origin: store.Encode(&pb.Origin{
-				Point:      &pb.RestorePoint{TimeMs: source.TimeMs, Map: source.Map, Positions: source.Positions},
-				RestoredMs: from.RestoredMs,
-			}),
+			Changes: source.Changes, Webhooks: source.KeptWebhooks(), Providers: source.KeptProviders(),
+			Origin: store.Encode(origin),
 		})
 	}
 	claim := func() error {
@@ -236,31 +264,4 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		return Claim(store, plan, from)
 	}
 	return plan, claim, err
-}
-
-// SetArchive gives a cluster an archive, or changes its settings. Once it has one, a new location must be a copy.
-func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *config.Archive) error {
-	store, err := objectstore.Open(ctx, setting.Location)
-	if err != nil {
-		return err
-	}
-	f, old := folder{store, plan.Map.Generation}, plan.Description.Archive
-	if old != nil {
-		if setting.MovedFrom = old.MovedFrom; old.Location != setting.Location {
-			setting.MovedFrom = old.Location
-		}
-		if _, err := f.record(); err != nil {
-			return fmt.Errorf("the cluster's history is in %s, and not at the new location: %w; copy all of it first",
-				old.Location, err)
-		}
-	}
-	if err := Claim(store, plan, nil); err != nil {
-		return err
-	}
-	if old != nil && old.Location != setting.Location {
-		if err := f.recordMove(setting, plan); err != nil {
-			return fmt.Errorf("the archive cannot be written: %w", err)
-		}
-	}
-	return plan.SetArchive(dir, setting)
 }

@@ -41,7 +41,7 @@ func (k *Keeper) uploadMaps(ctx context.Context, current func() *topology.Map) {
 			if err != nil {
 				return err
 			}
-			return k.groups.Store.Put(k.folder.name(kind, fmt.Sprintf("%012d.json", number)), text)
+			return k.claimed().Put(k.folder.name(kind, fmt.Sprintf("%012d.json", number)), text)
 		}
 		keys, keysErr := json.Marshal(k.node.Keys.Trust)
 		layout, err := protojson.Marshal(m.Proto)

@@ -21,20 +21,34 @@ func (d directory) path(name string) string {
 	return filepath.Join(string(d), filepath.FromSlash(name))
 }
 
+const (
+	privateFolder fs.FileMode = 0o700
+	sharedFolder  fs.FileMode = 0o770 | fs.ModeSetgid
+	fileBits      fs.FileMode = 0o666
+)
+
+// folderMode lets nodes with users of their own share a directory that was set up for its group.
+func (d directory) folderMode() fs.FileMode {
+	if top, err := os.Stat(string(d)); err == nil && top.Mode()&sharedFolder == sharedFolder {
+		return sharedFolder
+	}
+	return privateFolder
+}
+
 func (d directory) Put(name string, data []byte) error {
-	path := d.path(name)
-	if err := makeDurable(filepath.Dir(path)); err != nil {
+	path, mode := d.path(name), d.folderMode()
+	if err := makeDurable(filepath.Dir(path), mode); err != nil {
 		return err
 	}
-	return atomicfile.Write(path, data, 0o600)
+	return atomicfile.Write(path, data, mode&fileBits)
 }
 
 func (d directory) Create(name string, data []byte) error {
-	path := d.path(name)
-	if err := makeDurable(filepath.Dir(path)); err != nil {
+	path, mode := d.path(name), d.folderMode()
+	if err := makeDurable(filepath.Dir(path), mode); err != nil {
 		return err
 	}
-	if err := atomicfile.Create(path, data, 0o600); !errors.Is(err, fs.ErrExist) {
+	if err := atomicfile.Create(path, data, mode&fileBits); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	if err := holds(d, name, data); err != nil {
@@ -45,15 +59,21 @@ func (d directory) Create(name string, data []byte) error {
 
 // makeDurable makes a folder that outlives a loss of power. It syncs the parent even if the
 // folder exists, since whoever made it may not have got that far.
-func makeDurable(folder string) error {
-	err := os.Mkdir(folder, 0o700)
+func makeDurable(folder string, mode fs.FileMode) error {
+	err := os.Mkdir(folder, mode.Perm())
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = makeDurable(filepath.Dir(folder)); err == nil {
-			err = os.Mkdir(folder, 0o700)
+		if err = makeDurable(filepath.Dir(folder), mode); err == nil {
+			err = os.Mkdir(folder, mode.Perm())
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
+	}
+	if mode == sharedFolder {
+		// The umask may have kept the group out. Only the owner can mend that, and for others the write will fail.
+		if info, err := os.Stat(folder); err == nil && info.Mode()&mode != mode {
+			_ = os.Chmod(folder, info.Mode()|mode)
+		}
 	}
 	parent, err := os.Open(filepath.Dir(folder))
 	if err != nil {

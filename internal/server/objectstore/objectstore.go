@@ -36,7 +36,7 @@ func OpenForNode(ctx context.Context, location string) (archive.Store, error) {
 
 func open(ctx context.Context, location string, patience time.Duration) (archive.Store, error) {
 	if IsDirectory(location) {
-		return directory(location), nil
+		return detached{directory(location), ctx}, nil
 	}
 	return openS3(ctx, location, patience)
 }

@@ -90,6 +90,9 @@ func (s *Sender) Run(ctx context.Context) {
 
 func lanesOf(shard topology.GroupID, hooks []*apiv1.Webhook) (lanes []lane) {
 	for _, hook := range hooks {
+		if hook.Url == "" {
+			continue // It is from before a restore, and its events wait.
+		}
 		lanes = append(lanes,
 			lane{shard, hook.Id, hook.Name, hook.Url, false}, lane{shard, hook.Id, hook.Name, hook.Url, true})
 	}
@@ -192,7 +195,10 @@ func (s *Sender) postInTurn(ctx context.Context, l lane, events [][]byte, post f
 // Problems returns what needs attention, as lines for `rootfence status`.
 func (s *Sender) Problems(node string) (problems []string) {
 	for _, hook := range s.config.State().Webhooks {
-		if _, err := readSecrets(s.config.Dir, hook.Name); err != nil {
+		if hook.Url == "" {
+			problems = append(problems, fmt.Sprintf("webhook %s has had no URL since the restore, so its events wait; "+
+				"run `rootfence webhook set`, or `rootfence webhook remove`", hook.Name))
+		} else if _, err := readSecrets(s.config.Dir, hook.Name); err != nil {
 			problems = append(problems,
 				fmt.Sprintf("node %s cannot sign the events of webhook %s: %v", node, hook.Name, err))
 		}

@@ -1,0 +1,88 @@
+package generations
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// SetArchive gives a cluster an archive, or changes its settings. Once it has one, the location must have the
+// cluster's history. With acceptLoss it may be empty, and the nodes then upload what they still have.
+func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *config.Archive, acceptLoss bool) error {
+	store, err := objectstore.Open(ctx, setting.Location)
+	if err != nil {
+		return err
+	}
+	f, old := folder{store, plan.Map.Generation}, plan.Description.Archive
+	newest, err := newestGeneration(store)
+	switch empty := errors.Is(err, errNoArchive); {
+	case err != nil && !empty:
+	case newest > f.generation:
+		err = fmt.Errorf("the archive there has been restored as generation %d, and this cluster's nodes would stop; "+
+			"choose another place", newest)
+	case old == nil:
+		err = Claim(store, plan, nil)
+	case empty && acceptLoss:
+		err = f.reclaim(plan)
+	default:
+		err = f.requireHistory(plan)
+	}
+	if err == nil && old != nil {
+		if setting.MovedFrom = old.MovedFrom; old.Location != setting.Location {
+			err = f.beginMove(ctx, plan, setting)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return plan.SetArchive(dir, setting)
+}
+
+// requireHistory writes a record again that is lost or damaged, if the cluster has signed the folder's points.
+func (f folder) requireHistory(plan *config.Plan) error {
+	r, err := f.recordByPoint(plan.Trust())
+	switch {
+	case r == nil && archive.IsLoss(err):
+		return fmt.Errorf("that place does not have the cluster's history: %w; copy all of %s there first or, if "+
+			"that is lost for good, give an empty place and add --accept-loss", err, plan.Description.Archive.Location)
+	case r == nil:
+		return fmt.Errorf("the archive cannot be read: %w", err)
+	case r.Cluster != plan.Map.ClusterId:
+		return errTaken(r)
+	case err == nil:
+		return nil
+	}
+	if _, err := f.points().Find(plan.Trust(), true, func(*archive.Point) error { return nil }); err != nil {
+		return fmt.Errorf("the archive there does not show that it is this cluster's: %w", err)
+	}
+	return f.reclaim(plan)
+}
+
+func (f folder) reclaim(plan *config.Plan) error {
+	r, origin := &Record{Version: recordVersion, Cluster: plan.Map.ClusterId}, &pb.Origin{}
+	if err := proto.Unmarshal(plan.Secrets.Origin, origin); err != nil {
+		return fmt.Errorf("the origin in the cluster's secrets is malformed: %w", err)
+	}
+	if origin.Point != nil {
+		r.From = originOf(origin)
+	}
+	if err := f.writeRecord(r, f.store.Put); err != nil {
+		return fmt.Errorf("the archive cannot be written: %w", err)
+	}
+	return nil
+}
+
+func originOf(o *pb.Origin) *Origin {
+	p := &archive.Point{RestorePoint: o.Point}
+	return &Origin{
+		Generation: p.Map.GetGeneration(), Cluster: p.Map.GetClusterId(), Point: p.Number,
+		KnownUntilMs: p.KnownUntilMs(), RestoredMs: o.RestoredMs,
+	}
+}
