@@ -115,6 +115,9 @@ func (r *replica) allow(from topology.NodeID, m *raftpb.Message) bool {
 			return false
 		}
 		if m.GetTerm() >= r.term {
+			if m.GetType() == raftpb.MsgApp && r.appendForks(from, m) {
+				return false
+			}
 			r.leaderHeard = r.node.shell.Now()
 			r.campaignAt = r.leaderHeard + r.leaderTimeout
 		}

@@ -1,7 +1,9 @@
 package replica_test
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -208,4 +210,38 @@ func TestOneGoodCopyRepairsTwoEmptyDisks(t *testing.T) {
 	w.restore(A, w.node(A).emptied())
 	w.restore(B, w.node(B).emptied())
 	w.heal(A, B, C)
+}
+
+// C runs on a backup, which has had elections of its own, when A and B get their newest disks back.
+func TestAMemberOnOldDisksOverwritesNoCommittedEntry(t *testing.T) {
+	for _, lost := range []int{3, 200} {
+		w := newWorld(t, 1, 3, A, B, C)
+		putBack := func(from map[nodeID]disks, ids ...nodeID) {
+			for _, id := range ids {
+				w.crash(id)
+			}
+			for _, id := range ids {
+				w.restore(id, from[id])
+			}
+		}
+		copies := func() map[nodeID]disks {
+			return map[nodeID]disks{A: w.node(A).clone(), B: w.node(B).clone(), C: w.node(C).clone()}
+		}
+		old := copies()
+		w.mustWrite(lost+10, A, A, B, C)
+		newest, applied := copies(), maps.Clone(w.applied)
+		clear(w.applied)
+		putBack(old, A, B, C)
+		w.await("the backup", func() bool { return w.ready(A, B, C) })
+		w.run(5*time.Second, A, B, C)
+
+		putBack(newest, A, B)
+		w.run(5*time.Second, A, B, C)
+		if _, forked := errors.AsType[*replica.ForkedError](cmp.Or(w.node(A).failed, w.node(B).failed)); !forked {
+			t.Errorf("with %d entries lost, A is %+v", lost, w.node(A).status())
+		}
+		w.applied = applied
+		putBack(map[nodeID]disks{A: w.node(A).disks, B: w.node(B).disks, C: newest[C].emptied()}, A, B, C)
+		w.heal(A, B, C)
+	}
 }

@@ -89,7 +89,7 @@ func (receiver *snapshotReceiver) ack(to topology.NodeID, a chunkAck) {
 
 func (receiver *snapshotReceiver) onChunk(from topology.NodeID, e envelope, c *chunk) {
 	r := receiver.replica
-	if !r.admit(from, e) || r.raft == nil {
+	if !r.admit(from, e) || r.raft == nil || r.stopsAtFork(from, c.of) {
 		return
 	}
 	if r.log.has(c.of) {

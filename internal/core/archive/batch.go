@@ -170,7 +170,8 @@ func (e *RolledBackError) Error() string {
 		"back and revoked tokens would work again; %s", e.Group, e.Batch, rollbackAdvice)
 }
 
-const rollbackAdvice = "put the newest data directories back, or restore the archive as a new generation"
+const rollbackAdvice = "stop all of the group's nodes and put the newest data directories back, " +
+	"or restore the archive as a new generation"
 
 // CheckContent reads the whole batch.
 func (b *Batch) CheckContent() error {
