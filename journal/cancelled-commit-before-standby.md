@@ -7,6 +7,8 @@ A tester of the clients cancelled a `COMMIT` that was waiting for a synchronous 
 **Fix.** Both go through `commitDurably`, which reads the server's messages and takes a warning from `syncrep.c` for a failure. The holder then writes the row again, which waits for the standby, or leaves the permit open.
 The pool is the caller's, so `OnNotice` could not be used. The warning is known by its source file, since its text may be translated, and the transaction sets `client_min_messages` so that no role hides it.
 Setting that in every transaction was wrong: it hid the notices of deferred triggers, which the hostile table showed.
+Writing to the connection ourselves also skipped pgx's check that it is not busy, so work that left rows open raced its own rollback and could commit.
+`TestWorkThatFailsLeavesNoEffectAndNoPermit` showed that, and `commitDurably` now checks.
 
 **Cost.** One more statement in the same message. A pgx query tracer no longer sees that message.
 

@@ -18,12 +18,18 @@ SELECT set_config('client_min_messages', 'warning', true) WHERE current_setting(
 // standbyWaitFile is the server's source file that warns of a wait that was cut short. Its text may be translated.
 const standbyWaitFile = "syncrep.c"
 
-var errNotReplicated = errors.New("the commit was cancelled while it waited for a standby, so a failover may undo it")
+var (
+	errNotReplicated = errors.New("the commit was cancelled while it waited for a standby, so a failover may undo it")
+	errBusy          = errors.New("the work has left rows or a batch open, so it was not committed; close them")
+)
 
 // commitDurably sends one message of statements that end in COMMIT. A COMMIT that is cancelled while it waits for a
 // standby reports success, with a warning. pgx shows warnings only to a handler that the pool's owner sets,
 // so this reads the server's messages itself.
 func commitDurably(ctx context.Context, conn *pgconn.PgConn, statements string) error {
+	if conn.IsBusy() {
+		return errBusy
+	}
 	// Closing the socket ends a write too.
 	socket := conn.Conn()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
