@@ -1,9 +1,7 @@
 package sinknode
 
 import (
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/url"
@@ -15,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/atomicfile"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -30,12 +29,10 @@ type configuredUpstream struct {
 }
 
 func newConfiguredUpstream(dataDir string, service config.Service) *configuredUpstream {
-	u, address := &configuredUpstream{service: service}, service.Upstream
-	if parsed, err := url.Parse(address); err == nil {
-		parsed.User = nil // A new password is no new upstream.
-		address, u.host = strings.TrimSuffix(parsed.String(), "/"), parsed.Hostname()
+	u := &configuredUpstream{service: service, digest: declared.Digest(service.Upstream)}
+	if address, err := url.Parse(service.Upstream); err == nil {
+		u.host = address.Hostname()
 	}
-	u.digest = fmt.Sprintf("%x", sha256.Sum256([]byte(address)))
 	u.stamped = sync.OnceValue(func() string { return u.stamp(filepath.Join(dataDir, service.Name+".upstream")) })
 	return u
 }

@@ -12,16 +12,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 )
 
 const (
 	// timePerByte is added to the timeout for each byte of the request and the answer: a second for each MiB.
 	timePerByte = time.Second >> 20
-	// readGrace is how long a read's answer may flow on once it is unwanted.
+	// readGrace is how long a read's answer may flow on once it is unwanted, if cutting it off ends its permit.
 	readGrace = time.Minute
 )
 
@@ -55,6 +57,7 @@ type exchange struct {
 	began, deadline time.Time
 	// cutOff ends an answer that flows on although its agent has gone, or a revoke waits for it.
 	cutOff time.Time
+	grace  time.Duration
 	// skip and keep are the part of the body that the agent is still to get. received counts all of it.
 	skip, keep, received int64
 }
@@ -62,6 +65,7 @@ type exchange struct {
 // act makes the one request of an attempt, and reads the answer to its end.
 func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 	x.attempt, x.fenced = attempt.ID, attempt.Fenced
+	x.grace = graceOf(x.call.effect.Read, attempt.Declarations, x.rules.timeout)
 	if x.call.refusal != nil {
 		return guard.Result{}, guard.NotDone(x.call.refusal)
 	}
@@ -230,16 +234,22 @@ func (x *exchange) extend() {
 	// Watching for a fence costs a call, which a quick answer need not make.
 	if x.cutOff.IsZero() && now.Sub(x.began) > relayAfter &&
 		(x.relay.r.Context().Err() != nil || x.fenced().Err() != nil) {
-		x.cutOff = now.Add(max(x.rules.timeout, DefaultTimeout))
-		if x.call.effect.Read {
-			x.cutOff = now.Add(readGrace)
-		}
+		x.cutOff = now.Add(x.grace)
 	}
 	left := max(x.deadline.Sub(now), x.rules.timeout)
 	if !x.cutOff.IsZero() {
 		left = min(left, x.cutOff.Sub(now))
 	}
 	x.timeout.Reset(left + time.Duration(x.received)*timePerByte)
+}
+
+// graceOf returns how long an answer may flow on once it is unwanted. Unless a declaration covers it,
+// one that is cut off has no proved end, and holds its revoke for a person.
+func graceOf(isRead bool, owner *apiv1.Declarations, timeout time.Duration) time.Duration {
+	if isRead && (owner.GetReadsHaveNoEffects() || declared.Time(owner) > 0) {
+		return readGrace
+	}
+	return max(timeout, DefaultTimeout)
 }
 
 // store adds to the answer. With no room it goes at the agent's speed, and keeps only what the agent has yet to get.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -144,10 +145,12 @@ func setupCommands(p *pb.RestorePoint) (commands [][]string) {
 		}
 	}
 	for _, service := range p.Map.Services {
-		settings := settingsIn(p, service.Name)
+		settings, isDeclaredOfIt := settingsIn(p, service.Name)
 		// A new upstream inherits no declaration, so those come second.
 		add(flagsOf(settings.ProtoReflect()), "service", "set", service.Name)
-		add(flagsOf(service.Declarations.ProtoReflect()), "service", "declare", service.Name)
+		if isDeclaredOfIt {
+			add(flagsOf(service.Declarations.ProtoReflect()), "service", "declare", service.Name)
+		}
 	}
 	for _, webhook := range p.Webhooks {
 		add([]string{webhook.Url}, "webhook", "set", webhook.Name)
@@ -158,21 +161,24 @@ func setupCommands(p *pb.RestorePoint) (commands [][]string) {
 	return commands
 }
 
-// settingsIn returns the settings that were in force for a service.
-func settingsIn(p *pb.RestorePoint, service string) *apiv1.ProxySettings {
-	var configured, set *apiv1.ProxySettings
+// settingsIn returns the settings that were in force for a service, and whether its declarations were about them.
+func settingsIn(p *pb.RestorePoint, service string) (_ *apiv1.ProxySettings, isDeclaredOfIt bool) {
+	var configured *pb.ServiceSetup
 	for _, setup := range p.Services {
 		if setup.Service == service && setup.Handler == local.HandlerHTTP {
-			configured = setup.Settings
+			configured = setup
 		}
 	}
+	changed := &pb.ServiceSetup{}
 	for _, changes := range p.Changes {
 		if changes.Service == service {
-			set = changes.Settings
+			proto.Merge(changed, changes)
 		}
 	}
-	// Two upstreams may differ in just what is hidden.
-	return declared.InForce(configured, set, strings.Contains(set.GetUpstream(), secreturl.Hidden))
+	first, last, set := changed.UpstreamDigest, configured.GetUpstreamDigest(), changed.Settings.GetUpstream()
+	// Two upstreams may also differ in just what is hidden.
+	edited := first != "" && last != "" && first != last || strings.Contains(set, secreturl.Hidden)
+	return declared.InForce(configured.GetSettings(), changed.Settings, edited), !edited || set != ""
 }
 
 // otherFlags has the fields whose flag is not spelled as they are. One without a flag has "".

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -31,6 +34,31 @@ func TestARestorePrintsAResolverOnlyForItsOwnUpstream(t *testing.T) {
 		})
 		if slices.Contains(commands[0], resolver) != c.isPrinted {
 			t.Errorf("%+v prints %s", c, strings.Join(commands[0], " "))
+		}
+	}
+}
+
+func TestARestorePrintsNothingOfTheFirstUpstreamForAnEditedOne(t *testing.T) {
+	const first = "https://old.test"
+	for configured, want := range map[string]string{
+		first: "[[service set bank --upstream https://old.test --resolver https://old.test/resolve] " +
+			"[service declare bank --final-status=504]]",
+		"https://new.test": "[[service set bank --upstream https://new.test]]",
+	} {
+		commands := setupCommands(&pb.RestorePoint{
+			Map: &apiv1.ClusterMap{Services: []*apiv1.Service{
+				{Name: "bank", Declarations: &apiv1.Declarations{FinalStatuses: []int32{504}}},
+			}},
+			Services: []*pb.ServiceSetup{
+				config.Service{Name: "bank", Handler: local.HandlerHTTP, Upstream: configured}.Setup(),
+			},
+			Changes: []*pb.ServiceSetup{
+				{Service: "bank", Settings: &apiv1.ProxySettings{Resolver: first + "/resolve"}},
+				{Service: "bank", UpstreamDigest: declared.Digest(first)},
+			},
+		})
+		if got := fmt.Sprint(commands); got != want {
+			t.Errorf("for %s it prints %s", configured, got)
 		}
 	}
 }

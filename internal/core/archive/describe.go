@@ -24,6 +24,9 @@ func describeCluster(state *pb.ControlState) *pb.RestorePoint {
 	for _, s := range state.Settings {
 		p.Changes = append(p.Changes, withoutSecrets(&pb.ServiceSetup{Service: s.Service, Settings: s.Settings}))
 	}
+	for _, first := range state.FirstUpstreams {
+		p.Changes = append(p.Changes, &pb.ServiceSetup{Service: first.Service, UpstreamDigest: first.Digest})
+	}
 	for _, w := range state.Webhooks {
 		p.Webhooks = append(p.Webhooks, &apiv1.Webhook{Name: w.Name, Id: w.Id, Url: secreturl.Hide(w.Url)})
 	}

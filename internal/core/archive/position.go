@@ -105,6 +105,9 @@ func (w *Worker) answerAskers(now replica.Instant) replica.Instant {
 // authority's nodes lack.
 func (w *Worker) describe(p *pb.Position) *pb.Position {
 	p.Keys, p.Setup = map[string][]byte{}, withoutSecrets(w.config.Setups[w.host.Group.Service])
+	if p.Setup != nil && w.host.Leader.Version() < topology.FifthVersion {
+		p.Setup.UpstreamDigest = ""
+	}
 	for _, key := range w.config.Trust.Keys {
 		if key.Signer == SignerOf(w.host.Group) {
 			p.Keys[key.ID] = key.PublicKey

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -106,7 +107,10 @@ func (s Service) Setup() *pb.ServiceSetup {
 		settings.AllowHeaders, settings.VaryingHeaders = p.AllowHeaders, p.VaryingHeaders
 		settings.AllowParameters, settings.PublicUrl = p.AllowParameters, p.PublicURL
 	}
-	return &pb.ServiceSetup{Service: s.Name, Handler: s.Handler, Listener: s.Listen != "", Settings: settings}
+	return &pb.ServiceSetup{
+		Service: s.Name, Handler: s.Handler, Listener: s.Listen != "", Settings: settings,
+		UpstreamDigest: declared.Digest(s.Upstream),
+	}
 }
 
 // Setup is that of the service's nodes.

@@ -1,10 +1,27 @@
 package declared
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"net/url"
+	"strings"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 )
+
+// Digest stands for the upstream in a node's configuration, and is "" for none. Nodes' files hold it.
+func Digest(upstream string) string {
+	if upstream == "" {
+		return ""
+	}
+	if u, err := url.Parse(upstream); err == nil {
+		u.User = nil // A new password is no new upstream.
+		upstream = strings.TrimSuffix(u.String(), "/")
+	}
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(upstream)))
+}
 
 // InForce returns a proxy's settings, from those of its node's configuration and those that an operator has set.
 // Either may be nil. edited says that the configuration's upstream is not the one that the service began with.

@@ -375,13 +375,15 @@ func (x *GroupPosition) GetBehind() bool {
 
 // How a service's nodes run it.
 type ServiceSetup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Handler       string                 `protobuf:"bytes,2,opt,name=handler,proto3" json:"handler,omitempty"`
-	Listener      bool                   `protobuf:"varint,3,opt,name=listener,proto3" json:"listener,omitempty"`
-	Settings      *apiv1.ProxySettings   `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Handler  string                 `protobuf:"bytes,2,opt,name=handler,proto3" json:"handler,omitempty"`
+	Listener bool                   `protobuf:"varint,3,opt,name=listener,proto3" json:"listener,omitempty"`
+	Settings *apiv1.ProxySettings   `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	// From version 5. As in FirstUpstream: that of the nodes' upstream or, among the changes, that of the first.
+	UpstreamDigest string `protobuf:"bytes,150,opt,name=upstream_digest,json=upstreamDigest,proto3" json:"upstream_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServiceSetup) Reset() {
@@ -440,6 +442,13 @@ func (x *ServiceSetup) GetSettings() *apiv1.ProxySettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ServiceSetup) GetUpstreamDigest() string {
+	if x != nil {
+		return x.UpstreamDigest
+	}
+	return ""
 }
 
 // Has a shard or a partition upload all that it has applied. Reply: Position.
@@ -700,12 +709,13 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\v2 .rootfence.internal.v1.BatchInfoR\x04last\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12$\n" +
 	"\x0eknown_until_ms\x18\x04 \x01(\x03R\fknownUntilMs\x12\x16\n" +
-	"\x06behind\x18\x05 \x01(\bR\x06behind\"\x97\x01\n" +
+	"\x06behind\x18\x05 \x01(\bR\x06behind\"\xc1\x01\n" +
 	"\fServiceSetup\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x1a\n" +
 	"\blistener\x18\x03 \x01(\bR\blistener\x127\n" +
-	"\bsettings\x18\x04 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\"\r\n" +
+	"\bsettings\x18\x04 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\x12(\n" +
+	"\x0fupstream_digest\x18\x96\x01 \x01(\tR\x0eupstreamDigest\"\r\n" +
 	"\vGetPosition\"\x91\x02\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x16\n" +
