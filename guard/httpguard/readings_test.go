@@ -192,7 +192,8 @@ func TestObserveModeLetsAnUploadFlowOn(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	}()
-	response := must.Get(http.Post(r.proxies[0], "application/octet-stream", body))
+	response, err := http.Post(r.proxies[0], "application/octet-stream", body)
+	must.Do(t, err)
 	defer response.Body.Close()
 	if got := string(must.Get(io.ReadAll(response.Body))); got != fmt.Sprint(parts*size) {
 		t.Errorf("the upload got %d %.200s", response.StatusCode, got)

@@ -113,7 +113,7 @@ func awaitEmpty(notes string, log *slog.Logger) error {
 			return err
 		}
 		if !warned {
-			log.Warn("an earlier gateway's supervisor was killed, so its tool server's helper processes may still run, "+
+			log.Warn("an earlier gateway's supervisor was killed, so its tool server's helpers may still run, "+
 				"and revokes wait for them; end any that are left, and then delete this folder", "folder", notes)
 		}
 		time.Sleep(time.Second)

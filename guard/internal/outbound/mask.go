@@ -35,7 +35,8 @@ type pattern struct {
 func (c *Credential) hide(text string, doubt error) {
 	anchor := slices.MaxFunc(append(run.FindAllString(text, -1), ""), func(a, b string) int { return len(a) - len(b) })
 	add := func(expression string, longest int) {
-		c.hidden = append(c.hidden, pattern{Regexp: regexp.MustCompile(expression), anchor: []byte(anchor), doubt: doubt})
+		p := pattern{Regexp: regexp.MustCompile(expression), anchor: []byte(anchor), doubt: doubt}
+		c.hidden = append(c.hidden, p)
 		c.longest = max(c.longest, longest)
 	}
 	for _, b := range []byte(text) {
