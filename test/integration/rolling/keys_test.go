@@ -56,7 +56,7 @@ func keepsUpstreamKeys(t *testing.T, release string) {
 	pay := func(parent, service string) any {
 		lastKey.Store("")
 		nodes, child := f.Cluster.File.Nodes, spawn(parent)
-		at := slices.IndexFunc(nodes, func(n client.ClusterNode) bool { return n.Name == f.Nodes(service)[0] })
+		at := slices.IndexFunc(nodes, func(n client.ClusterNode) bool { return n.Service == service })
 		f.Until("the payment is made", func() bool {
 			request := must.Get(http.NewRequestWithContext(f.Ctx, http.MethodPost, nodes[at].ProxyURL+"/pay",
 				strings.NewReader("100")))
