@@ -27,19 +27,23 @@ import (
 const secondRelease = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
 
 func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
-	fromEachRelease(t, func(t *testing.T, release string, _ topology.Version) { keepsUpstreamKeys(t, release) })
-	t.Run("from version 2, all nodes at once", func(t *testing.T) { keepsUpstreamKeys(t, secondRelease) })
+	fromEachRelease(t, keepsUpstreamKeys)
+	t.Run("from version 2, all nodes at once", func(t *testing.T) {
+		keepsUpstreamKeys(t, secondRelease, topology.SecondVersion)
+	})
 }
 
-func keepsUpstreamKeys(t *testing.T, release string) {
+func keepsUpstreamKeys(t *testing.T, release string, version topology.Version) {
 	var lastKey atomic.Value
 	api := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		lastKey.Store(r.Header.Get("Idempotency-Key"))
 	}))
 	defer api.Close()
-	f := fleet.Start(t, local.Spec{Release: buildRelease(t, release), Shards: 2, Services: []local.Service{
-		local.Protected("eu", api.URL+"/eu"), local.Protected("us", api.URL+"/us"),
-	}})
+	// The cluster file has one proxy's URL for a node, and from version 4 services share their nodes by default.
+	f := fleet.Start(t, local.Spec{
+		Release: buildRelease(t, release), Shards: 2, Isolate: version >= topology.FourthVersion,
+		Services: []local.Service{local.Protected("eu", api.URL+"/eu"), local.Protected("us", api.URL+"/us")},
+	})
 	spawn := func(parent string) (child *apiv1.SpawnedCarrier) {
 		spec := &apiv1.CarrierSpec{Name: rand.Text(), Kind: "task", Services: []string{"eu", "us"}}
 		f.Until("a child is spawned", func() bool {
