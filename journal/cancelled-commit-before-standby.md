@@ -8,7 +8,7 @@ A tester of the clients cancelled a `COMMIT` that was waiting for a synchronous 
 The pool is the caller's, so `OnNotice` could not be used. The warning is known by its source file, since its text may be translated, and the transaction sets `client_min_messages` so that no role hides it.
 Setting that in every transaction was wrong: it hid the notices of deferred triggers, which the hostile table showed.
 Writing to the connection ourselves also skipped pgx's check that it is not busy, so work that left rows open raced its own rollback and could commit.
-`TestWorkThatFailsLeavesNoEffectAndNoPermit` showed that, and `commitDurably` now checks.
+`TestWorkThatFailsLeavesNoEffectAndNoPermit` showed that, and `commitDurably` now checks that, and that the connection is not closed.
 
 **Cost.** One more statement in the same message. A pgx query tracer no longer sees that message.
 

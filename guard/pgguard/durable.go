@@ -27,8 +27,12 @@ var (
 // standby reports success, with a warning. pgx shows warnings only to a handler that the pool's owner sets,
 // so this reads the server's messages itself.
 func commitDurably(ctx context.Context, conn *pgconn.PgConn, statements string) error {
-	if conn.IsBusy() {
+	// pgx makes these checks only for what it sends itself. A closed connection's socket may still be open.
+	switch {
+	case conn.IsBusy():
 		return errBusy
+	case conn.IsClosed():
+		return pgconn.ErrConnClosed
 	}
 	// Closing the socket ends a write too.
 	socket := conn.Conn()

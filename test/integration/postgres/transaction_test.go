@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -53,6 +54,15 @@ func TestWorkThatFailsLeavesNoEffectAndNoPermit(t *testing.T) {
 		"its own error": func(context.Context, pgx.Tx) error { return errors.New("no") },
 		"a swallowed error": func(ctx context.Context, tx pgx.Tx) error {
 			_ = run("SELECT 1/0")(ctx, tx)
+			return nil
+		},
+		"a swallowed timeout": func(ctx context.Context, tx pgx.Tx) error {
+			ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+			defer cancel()
+			// Unless the statement has begun, the timeout leaves the transaction sound.
+			if err := run("SELECT pg_sleep(5)")(ctx, tx); pgconn.SafeToRetry(err) {
+				return err
+			}
 			return nil
 		},
 		"rows left open": func(ctx context.Context, tx pgx.Tx) error {
