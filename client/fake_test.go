@@ -53,6 +53,16 @@ type fakeNode struct {
 	onCommit func(service string, r *apiv1.CommitRequest) error
 	onRevoke func(ctx context.Context, r *apiv1.RevokeRequest) error
 	onRebind func() error
+	// onKeys is for a call that lists keys or revokes one.
+	onKeys func() error
+}
+
+func (n *fakeNode) ListKeys(context.Context, *apiv1.ListKeysRequest) (*apiv1.ListKeysResponse, error) {
+	return &apiv1.ListKeysResponse{}, n.onKeys()
+}
+
+func (n *fakeNode) RevokeKey(context.Context, *apiv1.RevokeKeyRequest) (*apiv1.KeyChange, error) {
+	return &apiv1.KeyChange{}, n.onKeys()
 }
 
 func (n *fakeNode) Rebind(context.Context, *apiv1.RebindRequest) (*apiv1.RebindResponse, error) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
@@ -30,10 +31,22 @@ type unary struct {
 	anyNode bool
 }
 
+// clusterReads has the calls of the Cluster service that change nothing. One connection makes all of its calls.
+var clusterReads = map[string]bool{
+	apiv1.Cluster_GetMap_FullMethodName: true, apiv1.Cluster_GetNodeStatus_FullMethodName: true,
+	apiv1.Cluster_GetHealth_FullMethodName: true, apiv1.Cluster_CheckRestart_FullMethodName: true,
+	apiv1.Cluster_ListKeys_FullMethodName: true, apiv1.Cluster_ListAuditEvents_FullMethodName: true,
+	apiv1.Cluster_ListWebhooks_FullMethodName: true, apiv1.Cluster_ListProviders_FullMethodName: true,
+}
+
 func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
 	body, err := encode(request.(proto.Message), limits.Message)
 	if err != nil {
 		return err
+	}
+	if clusterReads[method] {
+		reader := *u
+		u, reader.reads = &reader, true
 	}
 	answer, err := u.group.await(&call{ctx: ctx, options: u.options, body: body, unary: u, method: method})
 	if err != nil {

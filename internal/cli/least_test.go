@@ -37,11 +37,14 @@ func aScopedCarrier(s *shift) {
 	// An unset variable must not give a carrier with no scope.
 	spawn(scoped, "unset", "").ends(1, "pattern")
 	// A slow node can leave an attempt unanswered, and the client then cannot vouch for the refusal of the next.
-	err := error(reason.OutcomeUnknown.Errorf("not yet sent"))
-	for reason.Of(err) == reason.OutcomeUnknown {
-		_, err = s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{Token: scoped, Key: "k"})
-	}
-	s.want(err, reason.Forbidden)
+	localtest.Eventually(s, func() error {
+		_, err := s.api.Commit(s.Context(), "payments", &apiv1.CommitRequest{Token: scoped, Key: "k"})
+		if reason.Of(err) == reason.OutcomeUnknown {
+			return err
+		}
+		s.want(err, reason.Forbidden)
+		return nil
+	})
 	s.run("revoke", scoped, "--reason", "it leaked", "--yes").ends(0)
 }
 

@@ -1,0 +1,27 @@
+package client
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestOnlyAChangeIsUncertainAfterALostAnswer(t *testing.T) {
+	var attempts atomic.Int64
+	loseOneAndRefuse := func() error {
+		if attempts.Add(1)%2 == 1 {
+			return reason.OutcomeUnknown.Errorf("the answer was lost")
+		}
+		return reason.Unauthenticated.Errorf("the key was revoked")
+	}
+	_, c := newFakeCluster(t, func(n *fakeNode) { n.onKeys = loseOneAndRefuse })
+	cluster := c.Cluster(Options{Node: "n1"})
+	if _, err := cluster.ListKeys(t.Context(), &apiv1.ListKeysRequest{}); reason.Of(err) != reason.Unauthenticated {
+		t.Errorf("a read got %v", err)
+	}
+	if _, err := cluster.RevokeKey(t.Context(), &apiv1.RevokeKeyRequest{}); reason.Of(err) != reason.OutcomeUnknown {
+		t.Errorf("a change got %v", err)
+	}
+}
