@@ -69,7 +69,7 @@ func TestASinkMayAskOtherGroupsForAlmostNothing(t *testing.T) {
 		}
 		slices.Sort(allowed)
 		// An empty Delivered has no leaf, and so says nothing.
-		want := []string{"ChangeControl", "Delivered", "GetGauges", "ListAudit", "WatchControl"}
+		want := []string{"ChangeControl", "Delivered", "GetGauges", "WatchControl"}
 		if !slices.Equal(allowed, want) {
 			t.Errorf("a node of mail may send group %d these: %v", to, allowed)
 		}
@@ -103,6 +103,10 @@ func TestANodeSpeaksOnlyForWhatItHosts(t *testing.T) {
 		{mailNode, control, event("vouch", "pay-0"), false},
 		{mailNode, control, event("revoke", "mail-0"), false},
 		{mailNode, control, event("signal-missed", "corp"), false},
+		{mailNode, control, &pb.ListAudit{}, false},
+		{mailNode, shard, &pb.ListAudit{}, false},
+		{mailNode, pay, &pb.ListAudit{}, false},
+		{authorityNode, pay, &pb.ListAudit{}, true},
 		{mailNode, mail, &pb.Ops{}, true},
 		{mailNode, mail, &pb.Deliver{}, false},
 		{spareMailNode, mail, &pb.Ops{}, true},

@@ -31,6 +31,10 @@ func (s *Server) ListAuditEvents(
 	if err := s.require(ctx, access.Auditor); err != nil {
 		return nil, err
 	}
+	if !s.config.Authority {
+		// No group gives its log to another service's node. With this reason, a client goes on to the next node.
+		return nil, reason.Unavailable.Errorf("only the authority's nodes can read the audit log; ask one of those")
+	}
 	cursor, err := parseCursor(request.PageToken)
 	if err != nil {
 		return nil, err
