@@ -1,11 +1,39 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/rootfence/rootfence/internal/replica/replicatest"
 )
+
+func TestACheckpointWaitsForEarlierJobs(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.resumes(A)
+	w.run(6*time.Second, A, B, C)
+	before := w.call(A, replicatest.Read(), time.Minute)
+	w.pump(A, B, C)
+
+	leader := w.node(A)
+	leader.holdNextJob = true
+	slow := w.call(A, replicatest.Read(), time.Hour)
+	w.pump(A, B, C)
+	w.mustWrite(3, A, A, B, C)
+	w.run(6*time.Second, A, B, C)
+	if slow.done || leader.heldJob == nil {
+		t.Fatal("the read was not held")
+	}
+	leader.heldJob()
+	w.pump(A, B, C)
+	got, want := replicatest.Values(slow.reply), replicatest.Values(before.reply)
+	if len(want) == 0 || !slices.Equal(got, want) {
+		t.Errorf("the job read %v, and the store had %v when it was handed over", got, want)
+	}
+	w.heal(A, B, C)
+}
 
 func TestAnUrgentJobWaitsForAnEarlierLeaderships(t *testing.T) {
 	w := newWorld(t, 1, 3, A, B, C)
