@@ -30,6 +30,7 @@ func TestTasks(t *testing.T) {
 	forEach(t, cluster, "one is settled before its agent reads its end", allSetups, taskEndIsShown)
 	forEach(t, cluster, "a gateway that stops settles its processes' own", stdioSetups, tasksAtAStop)
 	forEach(t, cluster, "a fence makes up no sample", []setup{httpStateless, stdioStateless}, questionsOfATask)
+	forEach(t, cluster, "one outlasts its session", []setup{httpSessions}, taskOutlastsSession)
 	forEach(t, cluster, "a list has only the root's own", []setup{httpSessions, httpWithoutIDs}, listedTasks)
 }
 
@@ -295,4 +296,14 @@ func questionsOfATask(t *testing.T, r *rig) {
 	if got := r.received("tasks/update"); len(got) > 0 {
 		t.Errorf("the gateway answered with %s", mcpwire.Encode(got[0]))
 	}
+}
+
+func taskOutlastsSession(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	a.startTask("")
+	// The server restarts, and keeps its tasks.
+	r.server.sessions.Clear()
+	r.setTask(t, `"status":"completed","result":{}`)
+	a.expectOutcomes("committed")
 }

@@ -141,11 +141,13 @@ def perform(request: Any) -> dict[str, object]:
             return {"lines": [f"{found.revoked_by}: {r.root} {r.state}" for r in found.revocations], "bundle": bundle}
         case "certificate":
             return vars(client.get_certificate(root))
-    request.setdefault("allow", [])
+    request.setdefault("allow", None)
     return perform_as_agent(*(request[field] for field in ("op", "token", "service", "key", "times", "allow")))
 
 
-def perform_as_agent(op: str, token: str, service: str, key: str, times: int, allow: list[str]) -> dict[str, object]:
+def perform_as_agent(
+    op: str, token: str, service: str, key: str, times: int, allow: list[str] | None
+) -> dict[str, object]:
     if op == "spawn":
         return {"token": client.spawn(token, CarrierSpec(key, [service], allow=allow))[0].token}
     if op == "headers":

@@ -32,7 +32,13 @@ type Agent struct {
 	Session string
 }
 
-func (a Agent) name() string { return a.Carrier.String() + " " + a.Session }
+// name is "" for the gateway itself, which has no carrier.
+func (a Agent) name() string {
+	if a.Carrier.Birth == "" {
+		return ""
+	}
+	return a.Carrier.String() + " " + a.Session
+}
 
 // slot is whose room the agent's answers take. The gateway itself has no carrier.
 func (a Agent) slot() ident.Slot {
