@@ -127,8 +127,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 
 - [GetActivity counted too few calls of a root that left during the call](activity-of-an-archived-root.md)
 - [An amended effect was offered for amending again](amend-lists-amended.md)
+- [An early amendment left lists stale](amended-before-final.md)
+- [An amendment gave no event](amendment-gets-no-revision.md)
+- [An amendment got no revision until somebody asked](amendment-lost-in-restore.md)
 - [`status` and `safe-to-restart` took a node that answers for fit](answering-is-not-fitness.md)
+- [Nodes with users of their own could not share a directory](archive-directory-users.md)
 - [An atomic service ran twice at once for one partition](atomic-apply-overlaps.md)
+- [A restored audit log lacked its first events, and an incident crashed the shard](audit-gap-crashes-restore.md)
 - [A key that is the user of Basic authentication was shown](basic-user-key-not-masked.md)
 - [An OAuth token of the type BearerToken failed every request](bearertoken-type-refused.md)
 - [A block revoked newer roots, and called them live](block-calls-revoked-roots-live.md)
@@ -148,28 +153,38 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A node with an empty disk could not notice an edited upstream](empty-disk-misses-edited-upstream.md)
 - [A request id that had matched nothing was forgotten](empty-first-set-not-fixed.md)
 - [An empty scope was no limit at all](empty-scope.md)
+- [Two siblings that mean two equal effects get one](equal-calls-of-siblings-are-one.md)
 - [A failed checkpoint write hung the node, and SIGTERM no longer worked](failed-checkpoint-hangs.md)
+- [A restore that met a full disk blocked every later one](failed-claim-blocks-restore.md)
 - [An old primary's permits starved the resolver](failover-starves-resolver.md)
 - [A witness that was vouched past kept a farewell, and let an old disk join](farewell-outlives-a-vouch.md)
+- [A new `--final-status` did not end a read that had got that status](final-status-leaves-reads-open.md)
 - [The declared time ended a job that was seen to run](finished-within-ends-running-job.md)
+- [The proxy cut off a read that would have ended by itself](flowing-read-cut-leaves-permit.md)
 - [A node on another cluster's data directory joined, led, and lost confirmed effects](foreign-disk-joins.md)
+- [A gateway that is given another tool server keeps the service's declarations](gateway-upstream-keeps-declarations.md)
 - [Going back to an upstream lost its credential file and its jobs](going-back-loses-credential-file.md)
 - [In a guard, an upstream's 401 was its key's answer for good](guard-401-is-for-good.md)
 - [Changing a header's setting changed what a key stood for](header-setting-breaks-replay.md)
+- [A node never stopped while the archive's directory hung](hung-directory-blocks-stop.md)
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
 - [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
+- [A restore forgot which keys had used a live root](issuer-lost-in-restore.md)
 - [The query of a job's URL reached the export and the archive](job-query-in-export.md)
 - [A job whose status was still null or absent was `committed`](job-with-no-status-yet.md)
 - [A key in a header named like an account was shown](key-taken-for-public.md)
 - [A read that started a job was taken for a poll](known-status-path-hides-new-job.md)
+- [Old roots left for the archive before they were indexed](labels-lost-after-upgrade.md)
 - [A later `--no-effects` matched a permit's label, and not its call](later-declaration-matches-label.md)
 - [A new `--no-effects` did not end a call that was under way](later-no-effects-ends-nothing.md)
 - [A leaked token was called stopped while its call could land](leaked-token-exit-0.md)
+- [A finished run that had left was missing from its incident](left-root-escapes-incident.md)
 - [A limited revoker needed the archive to cut live roots](limited-revoker-needs-archive.md)
 - [A limited revoker could not revoke while the store was down](limited-revoker-needs-store.md)
 - [A limited revoker that could read all stopped nothing by label](limited-revoker-with-auditor.md)
 - [A node died, or froze, with the reader of its log](log-reader-gone.md)
 - [A node whose log was not being read froze its replicas](log-reader-stalled.md)
+- [Losing generation.json ended the archive](lost-claim-ends-archive.md)
 - [Data that was no secret was overwritten](masking-overwrites-data.md)
 - [A tool that had acted was certified as refused](mcp-acted-but-refused.md)
 - [A clean stop of the gateway lost the outcomes of finished tasks](mcp-clean-stop-strands-finished-task.md)
@@ -179,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A declaration about one MCP error ended permits after every other](mcp-final-status-covers-timeouts.md)
 - [A restart took a killed supervisor for proof that its helpers were dead](mcp-helper-outlives-killed-supervisor.md)
 - [Resting carriers used up the gateway's CPU](mcp-idle-holds-stall-other-roots.md)
+- [The gateway panicked when a task's session was lost](mcp-lost-session-panics.md)
 - [A null progress token got no answer](mcp-null-progress-token-holds-revoke.md)
 - [A tool that threw a parse error after acting was certified as refused](mcp-parse-error-after-acting.md)
 - [A plain result with a task member was taken for a task](mcp-result-with-task-field.md)
@@ -189,14 +205,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A list of tools without a token was refused after observe mode](mcp-tools-list-refused-after-observe.md)
 - [Another task with the same id could settle a permit](mcp-undated-task-settled-by-another.md)
 - [Helpers that the gateway did not wait for](mcp-unseen-helpers.md)
+- [A moved archive was called sound before it had the last packs](move-called-sound-too-early.md)
 - [A multipart/related upload was read as JSON](multipart-related-taken-for-json.md)
 - [After the newest disks were put back, other nodes ignored the group's leaders](newest-disks-are-ignored.md)
+- [With both declarations, a read's error was its key's answer for good](no-effects-error-keeps-key.md)
 - [In observe mode an upload was cut off after 30 s](observe-cuts-long-upload.md)
 - [In observe mode an agent could read the proxy's credential](observe-shows-credential.md)
 - [In observe mode, clean answers in another charset were withheld](observe-withholds-clean-answers.md)
+- [A member that stayed on its backup overwrote the newest disks](old-leader-overwrites-newest-disks.md)
+- [An old root was found only by the exact case of an address](old-roots-by-exact-case.md)
+- [A restore had no trace of an open permit](open-permit-vanishes.md)
 - [A request with one more header got another request's receipt](other-header-gets-first-receipt.md)
 - [A decoy in Content-Type took an override past the check](override-passes-the-check.md)
 - [Page tokens named other issuers' roots](page-token-names-foreign-roots.md)
+- [After a panic in `Act`, the declared time never started](panic-never-starts-declared-time.md)
 - [A pending revoke hid a failure from scripts](pending-hides-exit-1.md)
 - [A pending revoke did not name a carrier that went on](pending-report-names-no-survivor.md)
 - [A 404 ended a job that was still running](presumed-job-ends-on-404.md)
@@ -205,19 +227,30 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Prune could delete a row whose permit was open](prune-trusts-one-nodes-map.md)
 - [A forked Python worker could never call the cluster](python-fork-keeps-map-lock.md)
 - [A range came with the whole object's checksum](range-keeps-whole-checksum.md)
+- [A read of the cluster "may have taken effect"](read-may-have-taken-effect.md)
 - [The README's go get did not give a program that builds](readme-go-get.md)
 - [The Go client's Rebind denied what it had rebound](rebind-forgets-earlier-attempts.md)
+- [One late spawn under a large archived root panicked each leader](recall-of-large-epoch-crashes.md)
+- [Receipt ids began again at 1 after a restore](receipt-ids-repeat.md)
+- [A 301, a 302 or a tool's error counts as `committed`, also if nothing happened](redirect-counts-as-committed.md)
+- [A leaked key that was removed from the trust file was believed again](removed-key-comes-back.md)
 - [A replaced sink passed requests without a token after `observe off`](removed-proxy-still-observes.md)
+- [A node that was replaced during a move left its packs behind](replaced-node-skips-move.md)
 - [A revoke of exact epochs does not read its request id](request-id-of-exact-epochs.md)
 - [The same revoke again cut newer roots at a shard that had been silent](rerun-cuts-newer-roots.md)
 - [The resolver did not get the user of the upstream's URL](resolver-lacks-url-credential.md)
 - [A restart made the cluster forget a missed signal](restart-clears-missed-signal.md)
 - [A node could not start without a credential file that was replaced](restart-needs-replaced-credential-file.md)
+- [A restore dropped allow lists, providers and undelivered events](restore-drops-restrictions-and-events.md)
 - [A restore printed the old upstream's resolver for the new one](restore-prints-old-resolver.md)
+- [A restore brought back a declaration that had been withdrawn](restore-revives-declaration.md)
+- [`verify` called a restored cluster's own export forged](restored-export-fails-verify.md)
+- [After a restore, an amendment denied that the effect existed](restored-unknown-not-found.md)
 - [A resume of two roots answered INVALID, and one ran again](resume-invalid-resumes.md)
 - [A resume that had worked was reported as REVOKED](resume-revoked-resumed.md)
 - [A key was reported retired while it was still the active one](retire-without-use.md)
 - [A retired signing key stayed in the operator's directory](retired-signing-key-stays-in-directory.md)
+- [A hundred amendments made a certificate unobtainable](revisions-outgrow-a-frame.md)
 - [Revoking a key on old disks hid the control group's rollback](revoke-hides-control-rollback.md)
 - [A revoked key got profiles from a node that was cut off](revoked-key-profiles-cut-off-node.md)
 - [A revoked key still got certificates on an open stream](revoked-key-stream.md)
@@ -241,10 +274,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Python and TypeScript lost a service whose nodes were replaced](sdk-loses-replaced-nodes.md)
 - [Refreshing the map delayed revokes at the operator port](sdk-refresh-stalls-revokes.md)
 - [A service's other resolver voided pgguard's attempts](second-resolver-voids-transactions.md)
+- [A corrected move forgot where the nodes were writing](second-set-forgets-old-place.md)
 - [Only the first token on a line was revoked](second-token-on-a-line.md)
 - [A new service had two replicas of a partition on one machine](service-add-two-replicas-on-one-machine.md)
 - [A provider's event acted again after the upgrade from version 3](signal-repeats-after-upgrade.md)
 - [A signal that was sent again had no report, or part of one](signal-retry-loses-report.md)
+- [Any node could read the whole audit log](sink-reads-the-audit-log.md)
 - [A slow answer with a length had no receipt](slow-answer-has-no-receipt.md)
 - [A node behind a slow link never caught up](slow-link-snapshots.md)
 - [Disks that were rolled back one machine after another skipped the rollback check](staggered-rollback.md)
@@ -269,9 +304,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A trailing slash widened a scope](trailing-slash-widens-scope.md)
 - [An undefined label widened a revoke to a whole team](ts-undefined-label.md)
 - [Two promotions gave one identity](two-promotions-one-identity.md)
+- [Four places took the store's state for granted](unchecked-answers-of-the-store.md)
 - [An answer whose charset is in no registry was withheld](unknown-charset-loses-answer.md)
 - [The resolver was asked as another tenant](unmarked-key-asks-wrong-tenant.md)
 - [An answer that the proxy had not kept hid its job](unread-answer-hides-job.md)
 - [A bad sector in the log kept a node from ever starting](unreadable-log-stops-start.md)
+- [In a rolling upgrade from 0.3.0, an old leader cannot follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
 - [An answer in UTF-16 showed the credential](utf16-answer-shows-credential.md)
+- [Withdrawing a declaration stranded the calls that were under way](withdrawn-declaration-strands-reads.md)
 - [A secret in XML's wrapped base64 leaked if the answer was split there](xml-wrapped-secret-split.md)
