@@ -314,6 +314,7 @@ func (q *request) effect() (effect guard.Effect, err error) {
 	}
 	// Any tool may answer with a task, which the resolver can find.
 	effect.Operation, effect.Call, effect.Voidable = name, callpattern.ToolPrefix+name, true
+	effect.VoidScope = callScope
 	effect.Payload = append([]byte(name+"\n"), canonical(arguments)...)
 	delete(rest, "name")
 	delete(rest, "arguments")

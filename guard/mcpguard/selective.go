@@ -2,8 +2,11 @@ package mcpguard
 
 import "github.com/rootfence/rootfence/guard/internal/adapters"
 
-// Resolves implements guard.Selective. Only pgguard's attempts cannot be taken for the gateway's, whose scopes may be
-// empty or name a place as the proxy's do. Resolve leaves open whatever is neither a task, a check nor a hold.
+// callScope marks the permit of a tool's call, so that the service's other resolvers leave it alone.
+const callScope = "mcp/call"
+
+// Resolves implements guard.Selective. Releases before 0.5.0 gave a tool's call no scope.
+// Resolve leaves such a permit open unless it names a task.
 func (*taskResolver) Resolves(voidScope string) bool {
-	return adapters.Of(voidScope) != adapters.Postgres
+	return voidScope == "" || adapters.Of(voidScope) == adapters.Gateway
 }

@@ -24,7 +24,7 @@ const (
 var (
 	postgres = regexp.MustCompile(`^postgres/-?\d+/[0-9A-F]{8}/\d+(/[A-Z2-7]+)?$`)
 	proxy    = regexp.MustCompile(`^(no key|job only)?(~moved)?(@[0-9a-f]{16})?$`)
-	gateway  = regexp.MustCompile(`^mcp/(check|helpers)(~moved)?(@[0-9a-f]{16})?$`)
+	gateway  = regexp.MustCompile(`^mcp/(call|check|helpers)(~moved)?(@[0-9a-f]{16})?$`)
 )
 
 // Of returns the adapter that has written the scope.

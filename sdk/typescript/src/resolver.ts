@@ -14,7 +14,7 @@ const decided = ["committed", "refused", "failed", "unknown"];
 // The void scopes of pgguard, the proxy and the gateway. Only their own resolvers can stop such attempts.
 const adaptersScopes = [
   /^postgres\/-?\d+\/[0-9A-F]{8}\/\d+(\/[A-Z2-7]+)?$/,
-  /^(no key|job only|mcp\/check|mcp\/helpers)?(~moved)?(@[0-9a-f]{16})?$/,
+  /^(no key|job only|mcp\/(call|check|helpers))?(~moved)?(@[0-9a-f]{16})?$/,
 ];
 
 /**

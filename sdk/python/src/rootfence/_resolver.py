@@ -21,7 +21,7 @@ _DECIDED = ("committed", "refused", "failed", "unknown")
 # The void scopes of pgguard, the proxy and the gateway. Only their own resolvers can stop such attempts.
 _ADAPTERS_SCOPE = re.compile(
     r"postgres/-?[0-9]+/[0-9A-F]{8}/[0-9]+(/[A-Z2-7]+)?"
-    r"|(no key|job only|mcp/check|mcp/helpers)?(~moved)?(@[0-9a-f]{16})?"
+    r"|(no key|job only|mcp/(call|check|helpers))?(~moved)?(@[0-9a-f]{16})?"
 )
 
 
