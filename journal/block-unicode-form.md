@@ -9,3 +9,6 @@
 **Cost.** Until version 5, a block refuses only new roots of its own form. `Unblock` first reads every shard's blocks.
 
 **Test.** `TestAnAnswerIsTrueOfWhatHappened/anAccentInTheOtherForm`, and `TestABlockTakesBothFormsOfAnAccentSinceVersion5` for the replay.
+
+Its tester found two gaps. An address with "İ" still differed from its other form, since the two have different small letters (`anAddressWithADottedCapital`).
+And an `Unblock` with nothing to lift pinned no spelling, so its retry lifted a later block in another (`anUnblockRepeatedAfterAnotherSpelling`).

@@ -9,7 +9,7 @@
 | A carrier had "stopped" with a permit abandoned under its next root | a forced root lets go of it, and so was no holder | [the report says so](leaked-token-exit-0.md) |
 | Another cluster's token opened a root with the same id | its cluster was not read | it is compared with the map's |
 | A secret in Issuer or Labels got into the address | only the id's field was checked | they refuse one |
-| Auditors saw a token in a reason | it was stored whole | the API keeps only its prefix (`TestLeakedTokens/aTokenInAReason`) |
+| Auditors saw a token in a reason | it was stored whole | the API, a provider's reason and the command's saved set keep only its prefix (`TestLeakedTokens/aTokenInAReason`) |
 | A finished revoke's page froze when its node restarted | a failed report passed for an empty one, which ended the refreshes | the page warns, and asks again |
 | Downloads had old evidence | they used what the page had | they fetch it, and those pages keep refreshing |
 | Lists showed old states, and a silent node showed none for 20 s | they were read once, and only an error gave a warning | they refresh, and warn after 3 s |

@@ -11,3 +11,6 @@
 **Test.** `TestASignalThatVersion3HasDoneStaysDone`.
 
 The digest has the labels' names, so an event acts again after `provider set` has changed them. That stays: the first time it reached other roots or none, and sending it again is how an operator repairs that.
+
+**The first fix broke rolling upgrades,** as its tester found. It always sent the new field, which a leader of version 4 refuses, so an upgraded node answered signals with 503.
+The field now waits for version 5 (`TestALeaderOfVersion4IsNotAskedAboutAToken`).

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -114,9 +115,12 @@ func aTokenInAReason(s *shift) {
 	token := localtest.Carrier(s, s.api, "quoted", "crm")
 	s.labelled("quoting", "of=quote")
 	s.run("suspend", "quoting", "--reason", "saw "+token).ends(0)
-	revoke := s.run("revoke", "--label", "of=quote", "--block", "--reason", "saw "+token, "--yes")
+	revoke := s.run("revoke", "--label", "of=quote", "--block", "--reason", "saw "+token, "--yes", "--out", "out")
 	if revoke.ends(0); revoke.lacks("not recorded") == nil {
 		s.Fatalf("it takes its own revoke for another's:\n%s", &revoke.stdout)
+	}
+	if strings.Contains(s.read("out/"+filepath.Base(s.files("out/.revoke-*", 1)[0])), token) {
+		s.Fatal("the saved set has the token")
 	}
 	if log := s.run("audit").ends(0, "revoke .*saw rft1_…"); strings.Contains(log, token) {
 		s.Fatal("the audit log has the token")

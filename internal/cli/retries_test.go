@@ -13,7 +13,8 @@ import (
 func TestAnAnswerIsTrueOfWhatHappened(t *testing.T) {
 	t.Parallel()
 	onShift(t, local.Spec{Colocate: true, Shards: 2}, aResumeThatEndsOnlySome, aResumeRepeatedAfterARevoke,
-		retriesOfCallsThatMatchedNothing, anAccentInTheOtherForm, aBlockAfterTheSameRevoke, incidentsSinceYearOne)
+		retriesOfCallsThatMatchedNothing, anAccentInTheOtherForm, aBlockAfterTheSameRevoke, incidentsSinceYearOne,
+		anUnblockRepeatedAfterAnotherSpelling, anAddressWithADottedCapital)
 }
 
 func (s *shift) resume(request *apiv1.ResumeRequest, want reason.Reason) {
@@ -100,4 +101,23 @@ func incidentsSinceYearOne(s *shift) {
 	if err != nil || page.More {
 		s.Fatalf("got %v (%v), want one whole page", page, err)
 	}
+}
+
+func anUnblockRepeatedAfterAnotherSpelling(s *shift) {
+	s.block("owner=gus@example.com").ends(0)
+	s.run("unblock", "--label", "owner=gus@example.com").ends(0)
+	request := &apiv1.UnblockRequest{Labels: map[string]string{"owner": "gus@example.com"}}
+	_, err := s.api.Unblock(s.Context(), request)
+	s.must(err)
+	s.block("owner=Gus@example.com").ends(0)
+	if again, err := s.api.Unblock(s.Context(), request); err != nil || len(again.Remaining) != 1 {
+		s.Fatalf("the repeat got %v (%v), want the later block to remain", again, err)
+	}
+}
+
+func anAddressWithADottedCapital(s *shift) {
+	s.labelled("dotted", "owner=\u0130pek@example.com")
+	s.block("owner=I\u0307pek@example.com").ends(0, "1 of 1 acknowledged")
+	s.labelled("city", "city=\u0130zmir")
+	s.block("city=i\u0307zmir").ends(1, "stop nothing")
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/atomicfile"
 	"github.com/rootfence/rootfence/internal/base/textfile"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
 const (
@@ -80,6 +81,7 @@ type Plan struct {
 // NewPlan finds the set: that of an earlier run for the same selection, or else what matches now. It changes nothing.
 func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, error) {
 	cluster := c.Map().ClusterId
+	request.Reason = revocation.Reason(request.Reason)
 	p := &Plan{request: request, patience: firstPatience}
 	s, now, unreached, err := p.firstSearch(ctx, c)
 	if err != nil {
@@ -226,6 +228,7 @@ func readRecords(dir, cluster string) (records map[string]record, damaged []stri
 		if err != nil || json.Unmarshal(text, &r) != nil || r.Version != recordVersion || len(r.Epochs) == 0 {
 			damaged = append(damaged, path)
 		} else if r.Cluster == cluster {
+			r.Reason = revocation.Reason(r.Reason) // An older program kept any secret in it.
 			records[path] = r
 		}
 	}

@@ -114,14 +114,10 @@ func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string
 	}
 	spellings, whole, err := a.pinned(ctx, pinID, asked)
 	if err == nil && !whole {
-		if spellings = a.spellingsOf(ctx, r.Labels); len(spellings) == 0 {
-			// The block may be one that has been lifted, or one that only a silent shard has.
-			err = a.setBlock(ctx, &pb.BlockRecord{Labels: r.Labels, Actor: actor}, id)
-			if reason.Of(err) != reason.NotFound {
-				return err
-			}
+		if spellings, err = a.spellingsToLift(ctx, r.Labels, actor, id); err == nil {
+			spellings, err = a.fix(ctx, pinID, asked, spellings)
+			err = afterBlock(err)
 		}
-		spellings, err = a.fix(ctx, pinID, asked, spellings)
 	}
 	if err == nil && len(spellings) == 0 {
 		err = reason.NotFound.Errorf("no block has exactly the labels %s, or none had when this requestId was first "+
@@ -135,23 +131,38 @@ func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string
 		if lifted.Actor = actor; !maps.Equal(lifted.Labels, r.Labels) {
 			own = fmt.Sprintf("%s\nspelling %d", id, i)
 		}
-		if err = a.setBlock(ctx, lifted, own); i > 0 {
-			err = afterBlock(err)
-		}
+		err = afterBlock(a.setBlock(ctx, lifted, own))
 	}
 	return err
 }
 
-// spellingsOf returns the labels of each standing block that has just these, encoded as keys of a pin.
-// It returns none if a shard does not answer.
-func (a *Server) spellingsOf(ctx context.Context, labels map[string]string) (spellings []ident.Root) {
-	standing, _ := a.standingBlocks(ctx, labels)
+// spellingsToLift returns the labels of each standing block that has just these, encoded as keys of a pin.
+// If none stands, it returns the given ones, unless their owner says that they were never blocked.
+func (a *Server) spellingsToLift(
+	ctx context.Context, labels map[string]string, actor, requestID string,
+) (spellings []ident.Root, _ error) {
+	encode := func(labels map[string]string) ident.Root {
+		return ident.Root(store.Encode(&pb.BlockRecord{Labels: labels}))
+	}
+	standing, unlisted := a.standingBlocks(ctx, labels)
 	for _, block := range standing {
 		if len(block.Labels) == len(labels) {
-			spellings = append(spellings, ident.Root(store.Encode(&pb.BlockRecord{Labels: block.Labels})))
+			spellings = append(spellings, encode(block.Labels))
 		}
 	}
-	return spellings
+	if len(spellings) > 0 {
+		return spellings, nil
+	}
+	// The block may have been lifted, or a shard may be silent. The owner takes a request id only once.
+	request := &pb.SetBlock{Block: &pb.BlockRecord{Labels: labels, Actor: actor}, RequestId: requestID}
+	call := &relay.Call{To: a.config.Caller.Map().Shard(blocks.Slot(labels)), Writes: true, Urgent: true}
+	switch _, err := relay.Ask(ctx, a.config.Caller, request, call); {
+	case reason.Of(err) == reason.NotFound:
+		return nil, unlisted
+	case err != nil:
+		return nil, err
+	}
+	return []ident.Root{encode(labels)}, nil
 }
 
 // ListBlocks implements apiv1.AuthorityServer.

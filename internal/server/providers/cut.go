@@ -28,7 +28,11 @@ type cutter struct {
 
 // checkNotDone returns errRepeated if a copy of the signal has succeeded.
 func (c *cutter) checkNotDone(ctx context.Context) error {
-	state, err := relay.Ask(ctx, c.caller, &pb.FindSignal{Digest: c.digest, Token: c.token}, c.keeper)
+	request := &pb.FindSignal{Digest: c.digest}
+	if c.caller.Map().ClusterVersion() >= topology.FifthVersion { // An older leader would refuse the field.
+		request.Token = c.token
+	}
+	state, err := relay.Ask(ctx, c.caller, request, c.keeper)
 	if err == nil && state.Done {
 		return errRepeated
 	}

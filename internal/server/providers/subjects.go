@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
 const (
@@ -109,7 +110,7 @@ func (s *subject) identify(issuer, emailLabel string, idLabels ...string) (label
 func (s *signal) reason() string {
 	text := fmt.Sprintf("%.60s of %.100s (event %.100s)", s.kind, s.labels[0].Value, s.id)
 	if s.note != "" {
-		text += ": " + s.note
+		text += ": " + revocation.Reason(s.note)
 	}
 	text = strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
 	return strings.ToValidUTF8(text[:min(len(text), limits.Reason)], "")

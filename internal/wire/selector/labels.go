@@ -113,13 +113,22 @@ func CanonicalAt(version topology.Version, value string) string {
 	if version < topology.FourthVersion {
 		return value
 	}
-	if value = Trim(value); strings.Contains(value, "@") {
-		value = strings.ToLower(value)
+	value = Trim(value)
+	switch isAddress := strings.Contains(value, "@"); {
+	case version >= topology.FifthVersion && isAddress:
+		return fold(value)
+	case version >= topology.FifthVersion:
+		return norm.NFC.String(value)
+	case isAddress:
+		return strings.ToLower(value)
 	}
-	if version < topology.FifthVersion {
-		return value
-	}
-	return norm.NFC.String(value)
+	return value
+}
+
+// fold returns text in small letters, with its accents composed. The small letter of "İ" is a plain "i", so that of
+// its other form must be too. Composing first would part values that version 4 took for the same.
+func fold(text string) string {
+	return norm.NFC.String(strings.ReplaceAll(norm.NFD.String(strings.ToLower(text)), "i\u0307", "i"))
 }
 
 // Matches reports whether labels has every one of the wanted.
@@ -164,7 +173,7 @@ func containsInOrder(text string, pieces []string) (found bool) {
 
 // words returns the parts of a text in small letters, with a space before and after each.
 func words(text string) string {
-	parts := strings.FieldsFunc(norm.NFC.String(strings.ToLower(text)), func(r rune) bool {
+	parts := strings.FieldsFunc(fold(text), func(r rune) bool {
 		return unicode.IsSpace(r) || strings.ContainsRune(quoteMarks+",:;|&=<>[]{}()", r)
 	})
 	return " " + strings.Join(append(parts, ""), " ")
