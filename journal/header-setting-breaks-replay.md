@@ -5,7 +5,7 @@ and a sibling's repeat had another `Idempotency-Key` at the API, which paid twic
 
 **Cause.** A request's digest had the headers that the present lists named, and the upstream key was made from that digest.
 
-**Fix.** From cluster version 5, the settings keep each earlier pair of lists.
+**Fix.** From cluster version 5, the settings keep each earlier pair of lists. Nodes report those of their node.json, so an edit there counts too.
 
 - A key that seems to be reused is also looked up by the digests of those lists, but for any that would overlook a header which counts now.
 - The upstream key has a header if it counted when it first passed. So no change moves it.
@@ -18,6 +18,6 @@ Refusing every change would have left no way to mend a header that was allowed b
 **Cost.** A header that was allowed first and made varying later may differ between retries, but siblings that send different values are still separate effects,
 as they were before the change. A reused key takes one more admission for each earlier list that gives another digest.
 
-**Still open.** The cluster does not see an edit of the lists in node.json, and a restore does not bring back the earlier lists.
+**Still open.** Nothing refuses an edit of node.json that makes a varying header count, and a restore does not bring back the earlier lists.
 
-**Test.** `TestAChangeOfTheHeaderListsChangesNoKeysMeaning` in guard/httpguard.
+**Tests.** `TestAChangeOfTheHeaderListsChangesNoKeysMeaning` and `TestAnEditOfTheHeaderListsInNodeJSONChangesNoKeysMeaning` in guard/httpguard.

@@ -1,6 +1,7 @@
 package sinknode
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -66,7 +67,11 @@ func (u *configuredUpstream) isEdited(cache *control.Cache) bool {
 }
 
 func (u *configuredUpstream) describe(cache *control.Cache) *pb.ConfiguredProxy {
+	lists := cmp.Or(u.service.Proxy, &config.Proxy{})
 	return &pb.ConfiguredProxy{
+		Headers: &pb.ConfiguredHeaders{
+			Service: u.service.Name, AllowHeaders: lists.AllowHeaders, VaryingHeaders: lists.VaryingHeaders,
+		},
 		First:  &pb.FirstUpstream{Service: u.service.Name, Digest: u.first(cache)},
 		Edited: u.isEdited(cache), Host: u.host, HasCredentialFile: u.service.CredentialFile != "",
 	}

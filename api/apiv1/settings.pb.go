@@ -44,10 +44,12 @@ type ProxySettings struct {
 	// "POST /v1/mail/*" or "tool:read_*". This alone is also for a service that is no proxy.
 	Allow []string `protobuf:"bytes,11,rep,name=allow,proto3" json:"allow,omitempty"`
 	// The cluster sets this, from version 5: the allow_headers and varying_headers that the service had before,
-	// oldest first. They keep a key's meaning the same across a change.
+	// oldest first. They keep a key's meaning the same across a change. Each may have its time's configured_headers.
 	FormerHeaders []*ProxySettings `protobuf:"bytes,12,rep,name=former_headers,json=formerHeaders,proto3" json:"former_headers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The cluster sets this, from version 5: those two lists as the nodes' configurations have had them, oldest first.
+	ConfiguredHeaders []*ProxySettings `protobuf:"bytes,13,rep,name=configured_headers,json=configuredHeaders,proto3" json:"configured_headers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProxySettings) Reset() {
@@ -160,6 +162,13 @@ func (x *ProxySettings) GetAllow() []string {
 func (x *ProxySettings) GetFormerHeaders() []*ProxySettings {
 	if x != nil {
 		return x.FormerHeaders
+	}
+	return nil
+}
+
+func (x *ProxySettings) GetConfiguredHeaders() []*ProxySettings {
+	if x != nil {
+		return x.ConfiguredHeaders
 	}
 	return nil
 }
@@ -364,7 +373,7 @@ var File_rootfence_v1_settings_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x1brootfence/v1/settings.proto\x12\frootfence.v1\"\xde\x03\n" +
+	"\x1brootfence/v1/settings.proto\x12\frootfence.v1\"\xaa\x04\n" +
 	"\rProxySettings\x12#\n" +
 	"\rallow_headers\x18\x01 \x03(\tR\fallowHeaders\x12'\n" +
 	"\x0fvarying_headers\x18\x02 \x03(\tR\x0evaryingHeaders\x12)\n" +
@@ -380,7 +389,8 @@ const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\x06former\x18\n" +
 	" \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x06former\x12\x14\n" +
 	"\x05allow\x18\v \x03(\tR\x05allow\x12B\n" +
-	"\x0eformer_headers\x18\f \x03(\v2\x1b.rootfence.v1.ProxySettingsR\rformerHeaders\"\x80\x01\n" +
+	"\x0eformer_headers\x18\f \x03(\v2\x1b.rootfence.v1.ProxySettingsR\rformerHeaders\x12J\n" +
+	"\x12configured_headers\x18\r \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x11configuredHeaders\"\x80\x01\n" +
 	"\x04Jobs\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x1c\n" +
@@ -418,13 +428,14 @@ var file_rootfence_v1_settings_proto_depIdxs = []int32{
 	1, // 0: rootfence.v1.ProxySettings.jobs:type_name -> rootfence.v1.Jobs
 	0, // 1: rootfence.v1.ProxySettings.former:type_name -> rootfence.v1.ProxySettings
 	0, // 2: rootfence.v1.ProxySettings.former_headers:type_name -> rootfence.v1.ProxySettings
-	0, // 3: rootfence.v1.SetServiceRequest.settings:type_name -> rootfence.v1.ProxySettings
-	0, // 4: rootfence.v1.SetServiceResponse.settings:type_name -> rootfence.v1.ProxySettings
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 3: rootfence.v1.ProxySettings.configured_headers:type_name -> rootfence.v1.ProxySettings
+	0, // 4: rootfence.v1.SetServiceRequest.settings:type_name -> rootfence.v1.ProxySettings
+	0, // 5: rootfence.v1.SetServiceResponse.settings:type_name -> rootfence.v1.ProxySettings
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_settings_proto_init() }

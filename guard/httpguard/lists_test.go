@@ -10,15 +10,17 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/reason"
 )
 
-func TestAChangeOfTheHeaderListsChangesNoKeysMeaning(t *testing.T) {
-	t.Parallel()
+// newPayments returns an API that makes one payment for each key, and answers with its number.
+func newPayments() http.HandlerFunc {
 	var mu sync.Mutex
 	payments := map[string]int{}
-	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()
 		key := r.Header.Get("Idempotency-Key")
@@ -26,7 +28,36 @@ func TestAChangeOfTheHeaderListsChangesNoKeysMeaning(t *testing.T) {
 			payments[key] = len(payments) + 1
 		}
 		fmt.Fprint(w, payments[key])
-	}), false)
+	}
+}
+
+func TestAnEditOfTheHeaderListsInNodeJSONChangesNoKeysMeaning(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newPayments(), false, func(s *local.Service) {
+		s.Proxy = &config.Proxy{AllowHeaders: []string{"X-Client"}}
+	})
+	root, cluster := r.root(t), localtest.Connect(t, r.File).Cluster(client.Options{})
+	pay := func(token string) reply {
+		q := request{line: "POST /", token: token, key: "k", headers: []string{"X-Client: 1"}}
+		return q.send(t, r.proxies[0], "")
+	}
+	first, sibling := pay(root.Token), root.Child("sibling", service)
+	localtest.Eventually(t, func() error {
+		shown, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{Service: service})
+		if !strings.Contains(shown.GetSettings().String(), "X-Client") {
+			return errors.Join(err, errors.New("the cluster has not noted the lists"))
+		}
+		return nil
+	})
+	r.editNodes(t, `"allowHeaders"`, `"varyingHeaders"`)
+	if retry, repeat := pay(root.Token), pay(sibling); !retry.replayed() || repeat.body != first.body {
+		t.Errorf("after the payment %s, a retry got %v, and a sibling's repeat %v", first.body, retry, repeat)
+	}
+}
+
+func TestAChangeOfTheHeaderListsChangesNoKeysMeaning(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newPayments(), false)
 	root, proxy := r.root(t), r.proxies[0]
 	pay := func(token, key, header string, want reason.Reason) reply {
 		t.Helper()

@@ -6,9 +6,44 @@ import (
 	"slices"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 )
 
 // The owner's lists say which headers a key stands for, and they can change while a key is in use.
+
+// headerRules returns the present rules, with those of each earlier list.
+func (c Config) headerRules(from origin, credential *outbound.Credential) (*headerRules, error) {
+	of := func(c Config, lists *apiv1.ProxySettings) (*headerRules, error) {
+		if c, _ = c.with(lists, false); from.secrets.Signs() {
+			c = c.withS3Headers()
+		}
+		return newHeaderRules(c, credential)
+	}
+	present, err := of(c, from.settings)
+	if err != nil {
+		return nil, err
+	}
+	former := from.settings.GetFormerHeaders()
+	if len(from.settings.GetConfiguredHeaders()) > 0 {
+		// This node's own lists may be an edit that the cluster has yet to note.
+		former = append(slices.Clone(former), declared.LastHeaders(from.settings))
+	}
+	for _, lists := range former {
+		then := c
+		for _, configured := range lists.ConfiguredHeaders {
+			then.AllowHeaders, then.VaryingHeaders = configured.AllowHeaders, configured.VaryingHeaders
+		}
+		rules, err := of(then, lists)
+		if err != nil {
+			return nil, err
+		}
+		present.former = append(present.former, rules)
+	}
+	return present, nil
+}
 
 // digests are a request's.
 type digests struct {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -143,19 +142,8 @@ func newRules(base Config, from origin) (*rules, error) {
 		r.scopeEnd = declared.Moved + r.place
 	}
 	r.buffers.New = func() any { return new(make([]byte, bufferSize+r.margin)) }
-	for _, lists := range append(slices.Clone(settings.GetFormerHeaders()), settings) {
-		then, _ := base.with(lists, false)
-		if secrets.Signs() {
-			then = then.withS3Headers()
-		}
-		next, err := newHeaderRules(then, upstream.Credential)
-		if err != nil {
-			return nil, err
-		}
-		if r.headers != nil {
-			next.former = append(r.headers.former, r.headers)
-		}
-		r.headers = next
+	if r.headers, err = base.headerRules(from, upstream.Credential); err != nil {
+		return nil, err
 	}
 	r.headers.tenant = tenant
 	if r.unfenced, err = newUnfenced(upstream.URL, config); err != nil {

@@ -22,10 +22,12 @@ import (
 )
 
 // editUpstream moves the upstream from /v1 to /v2 in each node.json, and restarts the nodes.
-func (r *rig) editUpstream(t *testing.T) {
+func (r *rig) editUpstream(t *testing.T) { r.editNodes(t, r.upstream.URL+"/v1", r.upstream.URL+"/v2") }
+
+func (r *rig) editNodes(t *testing.T, old, next string) {
 	for _, node := range r.nodes {
 		path := filepath.Join(filepath.Dir(r.File.TrustFile), "nodes", node, "node.json")
-		edited := strings.ReplaceAll(string(must.Get(os.ReadFile(path))), r.upstream.URL+"/v1", r.upstream.URL+"/v2")
+		edited := strings.ReplaceAll(string(must.Get(os.ReadFile(path))), old, next)
 		must.Do(t, os.WriteFile(path, []byte(edited), 0o600))
 	}
 	r.restartProxies(t)

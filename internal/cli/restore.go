@@ -184,7 +184,7 @@ func settingsIn(p *pb.RestorePoint, service string) (_ *apiv1.ProxySettings, isD
 // otherFlags has the fields whose flag is not spelled as they are. One without a flag has "".
 var otherFlags = map[protoreflect.Name]string{
 	"name": "", "former": "", "final_statuses": "final-status", "not_processed_statuses": "not-processed-status",
-	"former_headers": "", "audiences": "audience", "events": "event",
+	"former_headers": "", "configured_headers": "", "audiences": "audience", "events": "event",
 }
 
 func flagOf(field protoreflect.FieldDescriptor) string {

@@ -7,23 +7,67 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
 
 // maxFormerHeaders bounds a service's earlier lists of headers, in bytes. Keys never expire, so none is dropped.
 const maxFormerHeaders = 64 << 10
 
-// changeHeaders keeps the lists from before a change, by which a proxy knows a retry and makes an upstream key.
-func changeHeaders(before, after *apiv1.ProxySettings) error {
-	lists := &apiv1.ProxySettings{AllowHeaders: before.GetAllowHeaders(), VaryingHeaders: before.GetVaryingHeaders()}
-	isWithdrawn := func(name string) bool { return !slices.Contains(after.AllowHeaders, name) }
-	// A request with a header that is allowed only now was refused before.
-	onlyAdds := slices.Equal(lists.VaryingHeaders, after.VaryingHeaders) &&
-		!slices.ContainsFunc(lists.AllowHeaders, isWithdrawn)
-	isSame := func(then *apiv1.ProxySettings) bool { return proto.Equal(then, lists) }
-	if !onlyAdds && !slices.ContainsFunc(after.FormerHeaders, isSame) {
+// LacksHeaders reports lists of a node's configuration that the service's settings do not have yet.
+func LacksHeaders(state *pb.ControlState, configured *pb.ConfiguredHeaders) bool {
+	lists := listsOf(configured)
+	return proto.Size(lists) > 0 && !hasLists(FindSettings(state, configured.Service).GetConfiguredHeaders(), lists)
+}
+
+func listsOf(configured *pb.ConfiguredHeaders) *apiv1.ProxySettings {
+	return &apiv1.ProxySettings{
+		AllowHeaders: configured.GetAllowHeaders(), VaryingHeaders: configured.GetVaryingHeaders(),
+	}
+}
+
+func hasLists(all []*apiv1.ProxySettings, lists *apiv1.ProxySettings) bool {
+	return slices.ContainsFunc(all, func(one *apiv1.ProxySettings) bool { return proto.Equal(one, lists) })
+}
+
+// keepLists adds the lists from before a change to the former ones, by which a proxy knows a retry and makes its keys.
+func keepLists(before, after *apiv1.ProxySettings) {
+	if lists := declared.LastHeaders(before); !hasLists(after.FormerHeaders, lists) {
 		after.FormerHeaders = append(slices.Clone(after.FormerHeaders), lists)
+	}
+}
+
+func checkKeptLists(s *apiv1.ProxySettings) error {
+	kept := &apiv1.ProxySettings{FormerHeaders: s.FormerHeaders, ConfiguredHeaders: s.ConfiguredHeaders}
+	return limits.Count("bytes of earlier lists of headers", proto.Size(kept), maxFormerHeaders)
+}
+
+// noteHeaders follows an edit of the lists in a node's configuration, or the node's first start.
+func (d *draft) noteHeaders(configured *pb.ConfiguredHeaders) error {
+	if !LacksHeaders(d.ControlState, configured) {
+		return nil
+	}
+	settings := FindSettings(d.ControlState, configured.Service)
+	if settings == nil {
+		settings = &apiv1.ProxySettings{}
+		d.Settings = append(d.Settings, &pb.ServiceSettings{Service: configured.Service, Settings: settings})
+	}
+	if len(settings.ConfiguredHeaders) > 0 {
+		keepLists(settings, settings)
+	}
+	settings.ConfiguredHeaders = append(settings.ConfiguredHeaders, listsOf(configured))
+	return checkKeptLists(settings)
+}
+
+// changeHeaders follows an operator's change of the settings.
+func changeHeaders(before, after *apiv1.ProxySettings) error {
+	isWithdrawn := func(name string) bool { return !slices.Contains(after.AllowHeaders, name) }
+	// A request with a header that is allowed only now was refused before, so that alone changes no key.
+	if !slices.Equal(before.GetVaryingHeaders(), after.VaryingHeaders) ||
+		slices.ContainsFunc(before.GetAllowHeaders(), isWithdrawn) {
+		keepLists(before, after)
 	}
 	var allowedEarlier []string
 	for _, then := range after.FormerHeaders {
@@ -36,9 +80,11 @@ func changeHeaders(before, after *apiv1.ProxySettings) error {
 			}
 		}
 		allowedEarlier = append(allowedEarlier, then.AllowHeaders...)
+		for _, configured := range then.ConfiguredHeaders {
+			allowedEarlier = append(allowedEarlier, configured.AllowHeaders...)
+		}
 	}
-	kept := &apiv1.ProxySettings{FormerHeaders: after.FormerHeaders}
-	return limits.Count("bytes of earlier lists of headers", proto.Size(kept), maxFormerHeaders)
+	return checkKeptLists(after)
 }
 
 // covers reports whether a list has every header that an entry stands for. One that ends in "*" is a prefix.

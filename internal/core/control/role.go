@@ -42,8 +42,12 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.raiseVersion(request, replica.AnswerTo(request, reply))
 	case *pb.Founded:
 		r.founded(request, replica.AnswerTo(request, reply))
+	case *pb.ConfiguredHeaders:
+		edit := func(d *draft) error { return d.noteHeaders(request) }
+		r.note(request.Service, edit, replica.AnswerTo(request, reply))
 	case *pb.FirstUpstream:
-		r.noteFirstUpstream(request, replica.AnswerTo(request, reply))
+		edit := func(d *draft) error { return d.noteFirstUpstream(request) }
+		r.note(request.Service, edit, replica.AnswerTo(request, reply))
 	case *pb.Observation:
 		r.advanceObservation(request, replica.AnswerTo(request, reply))
 	case *pb.RecordEvent:

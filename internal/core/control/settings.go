@@ -45,7 +45,7 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 		after.Jobs = nil
 	}
 	proto.Merge(after, request.Settings)
-	after.Former, after.FormerHeaders = nil, nil
+	after.Former, after.FormerHeaders, after.ConfiguredHeaders = nil, nil, nil
 	for _, list := range []*[]string{&after.AllowHeaders, &after.VaryingHeaders, &after.AllowParameters} {
 		*list = slices.Compact(slices.Sorted(slices.Values(*list)))
 	}
@@ -57,6 +57,7 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 		return nil, err
 	}
 	after.Former, after.FormerHeaders = before.GetFormer(), before.GetFormerHeaders()
+	after.ConfiguredHeaders = before.GetConfiguredHeaders()
 	if d.clusterVersion() >= topology.FifthVersion {
 		if err := changeHeaders(before, after); err != nil {
 			return nil, err

@@ -17,25 +17,30 @@ func FindFirstUpstream(state *pb.ControlState, service string) string {
 	return find(state.FirstUpstreams, func(u *pb.FirstUpstream) bool { return u.Service == service }).GetDigest()
 }
 
-// noteFirstUpstream needs no key: it comes from one of the service's nodes, and only the first counts.
-func (r *role) noteFirstUpstream(first *pb.FirstUpstream, reply replica.Answer[*pb.Empty]) {
-	d := &draft{ControlState: r.proposed}
+// note takes what one of a service's nodes says of its own configuration, which needs no key.
+func (r *role) note(service string, edit func(*draft) error, reply replica.Answer[*pb.Empty]) {
+	d := &draft{ControlState: proto.CloneOf(r.proposed)}
 	// On old disks, a new version of the state could hide that they are old.
-	if d.clusterVersion() < topology.FifthVersion || d.service(first.Service) == nil || r.leader.Suspect() {
-		reply(nil, reason.Unavailable.Errorf("the control group cannot note an upstream yet; try again"))
+	if d.clusterVersion() < topology.FifthVersion || d.service(service) == nil || r.leader.Suspect() {
+		reply(nil, reason.Unavailable.Errorf("the control group cannot note a configuration yet; try again"))
 		return
 	}
-	if err := limits.Text("the digest of an upstream", first.Digest, 2*sha256.Size); err != nil {
+	if err := edit(d); err != nil {
 		reply(nil, err)
 		return
 	}
 	entry := &pb.ControlEntry{}
-	if FindFirstUpstream(r.proposed, first.Service) == "" {
-		next := proto.CloneOf(r.proposed)
-		next.Version++
-		next.FirstUpstreams = append(next.FirstUpstreams,
-			&pb.FirstUpstream{Service: first.Service, Digest: first.Digest})
-		entry.State, r.proposed = next, next
+	if !proto.Equal(d.ControlState, r.proposed) {
+		d.Version++
+		entry.State, r.proposed = d.ControlState, d.ControlState
 	}
 	r.propose(entry, func() { reply(&pb.Empty{}, nil) })
+}
+
+// noteFirstUpstream keeps only the first.
+func (d *draft) noteFirstUpstream(first *pb.FirstUpstream) error {
+	if FindFirstUpstream(d.ControlState, first.Service) == "" {
+		d.FirstUpstreams = append(d.FirstUpstreams, &pb.FirstUpstream{Service: first.Service, Digest: first.Digest})
+	}
+	return limits.Text("the digest of an upstream", first.Digest, 2*sha256.Size)
 }

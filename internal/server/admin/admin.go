@@ -109,7 +109,7 @@ func (s *Server) Run(ctx context.Context) {
 			s.gossip()
 			return
 		}
-		s.reportUpstreams(ctx)
+		s.reportProxies(ctx)
 		if err := s.deliverEvents(ctx); err != nil && ctx.Err() == nil {
 			s.config.Log.Warn("an audit event is still waiting on this node's disk", "error", err)
 		}

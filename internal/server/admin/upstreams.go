@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -24,16 +25,23 @@ func (s *Server) proxyOf(service string) *pb.ConfiguredProxy {
 	return s.config.Proxy(service)
 }
 
-// reportUpstreams tells the control group of each first upstream that it lacks. A failure is tried again later.
-func (s *Server) reportUpstreams(ctx context.Context) {
-	for _, service := range s.config.Services {
-		first := s.proxyOf(service).GetFirst()
-		if first.GetDigest() == "" || s.config.Cache.Map().ClusterVersion() < topology.FifthVersion ||
-			control.FindFirstUpstream(s.config.Cache.State(), service) != "" {
-			continue
+// reportProxies tells the control group what it lacks of this node's proxies. A failure is tried again later.
+func (s *Server) reportProxies(ctx context.Context) {
+	if s.config.Cache.Map().ClusterVersion() < topology.FifthVersion {
+		return
+	}
+	report := func(request replica.Request[*pb.Empty]) {
+		if _, err := control.Ask(ctx, s.config.Host, topology.Control, request, urgent(callTimeout)); err != nil {
+			s.config.Log.Debug("the control group has not noted a proxy's configuration yet", "error", err)
 		}
-		if _, err := control.Ask(ctx, s.config.Host, topology.Control, first, urgent(callTimeout)); err != nil {
-			s.config.Log.Debug("the control group has not noted an upstream yet", "service", service, "error", err)
+	}
+	for _, service := range s.config.Services {
+		proxy, state := s.proxyOf(service), s.config.Cache.State()
+		if proxy.GetFirst().GetDigest() != "" && control.FindFirstUpstream(state, service) == "" {
+			report(proxy.First)
+		}
+		if proxy != nil && control.LacksHeaders(state, proxy.Headers) {
+			report(proxy.Headers)
 		}
 	}
 }

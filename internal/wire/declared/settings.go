@@ -49,3 +49,12 @@ func WithoutStatuses(jobs *apiv1.Jobs) *apiv1.Jobs {
 	}
 	return &apiv1.Jobs{Url: jobs.Url, Field: jobs.Field}
 }
+
+// LastHeaders returns the lists of headers that are set, with the newest that a node's configuration is known to have.
+func LastHeaders(set *apiv1.ProxySettings) *apiv1.ProxySettings {
+	configured := set.GetConfiguredHeaders()
+	return &apiv1.ProxySettings{
+		AllowHeaders: set.GetAllowHeaders(), VaryingHeaders: set.GetVaryingHeaders(),
+		ConfiguredHeaders: configured[max(len(configured)-1, 0):],
+	}
+}

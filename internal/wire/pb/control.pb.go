@@ -208,21 +208,83 @@ func (x *FirstUpstream) GetDigest() string {
 	return ""
 }
 
+// Adds to a service's configured_headers. Reply: Empty.
+type ConfiguredHeaders struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Service        string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	AllowHeaders   []string               `protobuf:"bytes,2,rep,name=allow_headers,json=allowHeaders,proto3" json:"allow_headers,omitempty"`
+	VaryingHeaders []string               `protobuf:"bytes,3,rep,name=varying_headers,json=varyingHeaders,proto3" json:"varying_headers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ConfiguredHeaders) Reset() {
+	*x = ConfiguredHeaders{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfiguredHeaders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfiguredHeaders) ProtoMessage() {}
+
+func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfiguredHeaders.ProtoReflect.Descriptor instead.
+func (*ConfiguredHeaders) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConfiguredHeaders) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ConfiguredHeaders) GetAllowHeaders() []string {
+	if x != nil {
+		return x.AllowHeaders
+	}
+	return nil
+}
+
+func (x *ConfiguredHeaders) GetVaryingHeaders() []string {
+	if x != nil {
+		return x.VaryingHeaders
+	}
+	return nil
+}
+
 // What a node's configuration says of one of its proxies.
 type ConfiguredProxy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First *FirstUpstream         `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
 	// Its upstream is not the first.
-	Edited            bool   `protobuf:"varint,2,opt,name=edited,proto3" json:"edited,omitempty"`
-	Host              string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	HasCredentialFile bool   `protobuf:"varint,4,opt,name=has_credential_file,json=hasCredentialFile,proto3" json:"has_credential_file,omitempty"`
+	Edited            bool               `protobuf:"varint,2,opt,name=edited,proto3" json:"edited,omitempty"`
+	Host              string             `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	HasCredentialFile bool               `protobuf:"varint,4,opt,name=has_credential_file,json=hasCredentialFile,proto3" json:"has_credential_file,omitempty"`
+	Headers           *ConfiguredHeaders `protobuf:"bytes,5,opt,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConfiguredProxy) Reset() {
 	*x = ConfiguredProxy{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +296,7 @@ func (x *ConfiguredProxy) String() string {
 func (*ConfiguredProxy) ProtoMessage() {}
 
 func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +309,7 @@ func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredProxy.ProtoReflect.Descriptor instead.
 func (*ConfiguredProxy) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ConfiguredProxy) GetFirst() *FirstUpstream {
@@ -278,6 +340,13 @@ func (x *ConfiguredProxy) GetHasCredentialFile() bool {
 	return false
 }
 
+func (x *ConfiguredProxy) GetHeaders() *ConfiguredHeaders {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 type ServiceSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -288,7 +357,7 @@ type ServiceSettings struct {
 
 func (x *ServiceSettings) Reset() {
 	*x = ServiceSettings{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +369,7 @@ func (x *ServiceSettings) String() string {
 func (*ServiceSettings) ProtoMessage() {}
 
 func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +382,7 @@ func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSettings.ProtoReflect.Descriptor instead.
 func (*ServiceSettings) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ServiceSettings) GetService() string {
@@ -341,7 +410,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +422,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +435,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredKey) GetKey() *apiv1.Key {
@@ -395,7 +464,7 @@ type WatchControl struct {
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +476,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +489,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchControl) GetVersion() uint64 {
@@ -470,7 +539,7 @@ type ChangeControl struct {
 
 func (x *ChangeControl) Reset() {
 	*x = ChangeControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +551,7 @@ func (x *ChangeControl) String() string {
 func (*ChangeControl) ProtoMessage() {}
 
 func (x *ChangeControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +564,7 @@ func (x *ChangeControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControl.ProtoReflect.Descriptor instead.
 func (*ChangeControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeControl) GetSecret() string {
@@ -789,7 +858,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +870,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +883,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -841,7 +910,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +922,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +935,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -888,7 +957,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +969,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +982,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -943,7 +1012,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1024,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1037,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -1023,7 +1092,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1104,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1117,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1123,7 +1192,7 @@ type Examination struct {
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1204,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1217,7 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Examination) GetPeers() []uint64 {
@@ -1168,7 +1237,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1249,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1262,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -1223,7 +1292,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1304,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1317,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -1291,12 +1360,17 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\"A\n" +
 	"\rFirstUpstream\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\tR\x06digest\"\xa9\x01\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"{\n" +
+	"\x11ConfiguredHeaders\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12#\n" +
+	"\rallow_headers\x18\x02 \x03(\tR\fallowHeaders\x12'\n" +
+	"\x0fvarying_headers\x18\x03 \x03(\tR\x0evaryingHeaders\"\xed\x01\n" +
 	"\x0fConfiguredProxy\x12:\n" +
 	"\x05first\x18\x01 \x01(\v2$.rootfence.internal.v1.FirstUpstreamR\x05first\x12\x16\n" +
 	"\x06edited\x18\x02 \x01(\bR\x06edited\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12.\n" +
-	"\x13has_credential_file\x18\x04 \x01(\bR\x11hasCredentialFile\"d\n" +
+	"\x13has_credential_file\x18\x04 \x01(\bR\x11hasCredentialFile\x12B\n" +
+	"\aheaders\x18\x05 \x01(\v2(.rootfence.internal.v1.ConfiguredHeadersR\aheaders\"d\n" +
 	"\x0fServiceSettings\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\"D\n" +
@@ -1384,92 +1458,94 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
 	(*FirstUpstream)(nil),               // 1: rootfence.internal.v1.FirstUpstream
-	(*ConfiguredProxy)(nil),             // 2: rootfence.internal.v1.ConfiguredProxy
-	(*ServiceSettings)(nil),             // 3: rootfence.internal.v1.ServiceSettings
-	(*StoredKey)(nil),                   // 4: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 5: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 6: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 7: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                     // 8: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 9: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 10: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 11: rootfence.internal.v1.Probe
-	(*Examination)(nil),                 // 12: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 13: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 14: rootfence.internal.v1.AuditCursor
-	nil,                                 // 15: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 16: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),               // 17: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 18: rootfence.v1.Provider
-	(*Observation)(nil),                 // 19: rootfence.internal.v1.Observation
-	(*apiv1.ProxySettings)(nil),         // 20: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 21: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 22: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 23: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 24: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 25: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 26: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 27: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 28: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 29: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 30: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 31: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 32: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 33: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 34: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 35: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 36: rootfence.v1.ObserveRequest
-	(*apiv1.SetServiceRequest)(nil),     // 37: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 38: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 39: rootfence.v1.NodeStatus
+	(*ConfiguredHeaders)(nil),           // 2: rootfence.internal.v1.ConfiguredHeaders
+	(*ConfiguredProxy)(nil),             // 3: rootfence.internal.v1.ConfiguredProxy
+	(*ServiceSettings)(nil),             // 4: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 5: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 6: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 7: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 8: rootfence.internal.v1.RaiseVersion
+	(*Founded)(nil),                     // 9: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 10: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 11: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 12: rootfence.internal.v1.Probe
+	(*Examination)(nil),                 // 13: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 14: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 15: rootfence.internal.v1.AuditCursor
+	nil,                                 // 16: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 17: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),               // 18: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 19: rootfence.v1.Provider
+	(*Observation)(nil),                 // 20: rootfence.internal.v1.Observation
+	(*apiv1.ProxySettings)(nil),         // 21: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 22: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 23: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 24: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 25: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 26: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 27: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 28: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 29: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 30: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 31: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 32: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 33: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 34: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 35: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 36: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 37: rootfence.v1.ObserveRequest
+	(*apiv1.SetServiceRequest)(nil),     // 38: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 39: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 40: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	16, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	4,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	17, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	18, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	19, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	3,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	17, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	5,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	18, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	19, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	20, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	4,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
 	1,  // 6: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
 	1,  // 7: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	20, // 8: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	21, // 9: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	22, // 10: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	23, // 11: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	24, // 12: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	25, // 13: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	26, // 14: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	27, // 15: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	28, // 16: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	4,  // 17: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	29, // 18: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	30, // 19: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	31, // 20: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	32, // 21: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	33, // 22: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	34, // 23: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	35, // 24: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	36, // 25: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	37, // 26: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	38, // 27: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 28: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	38, // 29: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 30: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	39, // 31: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	3,  // 32: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	13, // 33: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	2,  // 34: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	12, // 35: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	15, // 36: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 8: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	21, // 9: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	22, // 10: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	23, // 11: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	24, // 12: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	25, // 13: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	26, // 14: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	27, // 15: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	28, // 16: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	29, // 17: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	5,  // 18: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	30, // 19: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	31, // 20: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	32, // 21: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	33, // 22: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	34, // 23: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	35, // 24: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	36, // 25: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	37, // 26: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	38, // 27: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	39, // 28: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 29: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	39, // 30: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 31: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	40, // 32: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	4,  // 33: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	14, // 34: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	3,  // 35: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	13, // 36: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	16, // 37: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1478,7 +1554,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_observe_proto_init()
-	file_rootfence_internal_v1_control_proto_msgTypes[6].OneofWrappers = []any{
+	file_rootfence_internal_v1_control_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
 		(*ChangeControl_ReplaceNode)(nil),
@@ -1503,7 +1579,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ func (*ChangeControl) ReplyType() *ControlState { return nil }
 func (*RaiseVersion) ReplyType() *ControlState  { return nil }
 func (*Founded) ReplyType() *Empty              { return nil }
 func (*FirstUpstream) ReplyType() *Empty        { return nil }
+func (*ConfiguredHeaders) ReplyType() *Empty    { return nil }
 func (*RecordEvent) ReplyType() *Empty          { return nil }
 
 // Requests to an authority shard, from an API.
