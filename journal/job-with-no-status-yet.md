@@ -6,12 +6,12 @@
 
 **Fix.** A status of `null` or `""` is an unfinished one. An answer with no such field is what every plain resource looks like, so it depends on `--job-url`:
 
-- With a path, the job is followed there. A 404 ends it as `committed`, unless the id had to be escaped.
+- With a path, the job is asked for there at once. A 400, 404 or 422 makes it `committed`, unless the id has a slash.
 - With a whole URL from the answer, asking would only show the same resource again. It is a job only if its status is a boolean, which many APIs leave out while false.
 
 Keeping every such answer open was rejected: each write at an API that has both jobs and plain resources would have needed a person, with no setting to end that.
 
-**Cost.** With a path, a plain resource's answer is `open`, and has its receipt once the job's URL has been asked.
+**Cost.** With a path, a plain resource's answer waits for one more request. If its id has a slash, its revoke waits for a person.
 
 **Still open.** A job with no status field is missed if its URL answers 404 at first, or if it is named by a whole URL and its status is text.
 

@@ -16,7 +16,11 @@ type answer struct {
 	body            *spool.Body
 	// withheld says why the agent cannot have it, if it cannot.
 	withheld error
+	// listChanges is how often the lists of headers had changed before its request, or unknownChanges.
+	listChanges int
 }
+
+const unknownChanges = -1
 
 // writeHead sends the status and the headers.
 func (a *answer) writeHead(w http.ResponseWriter, r *http.Request) {

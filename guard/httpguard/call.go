@@ -101,6 +101,9 @@ func (h *handler) prepare(r *http.Request, c *call) (err error) {
 	if c.header, err = h.headers.forUpstream(r.Header); err != nil {
 		return err
 	}
+	if err := h.headers.checkCounts(c.header); err != nil {
+		return err
+	}
 	c.wanted, err = widenRange(r.Method, c.header, h.margin)
 	return err
 }
@@ -130,7 +133,7 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 		if len(r.Trailer) > 0 {
 			bodyErr = errTrailers
 		}
-		c.refusal = cmp.Or(u.fenced, c.refusal, bodyErr)
+		c.refusal = cmp.Or(u.fenced, c.refusal, bodyErr, h.live.checkUnchanged(h.rules))
 	}
 	if c.keyless && c.refusal != nil {
 		return c.refusal

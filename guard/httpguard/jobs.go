@@ -33,6 +33,8 @@ var (
 	// jobField is a field of the answer in a job's URL, and jobTemplate all of such a URL.
 	jobField    = regexp.MustCompile(`\{[^{}\s]+\}`)
 	jobTemplate = regexp.MustCompile(`^(\{[^{}\s]+\}|/[^{}\s#]*(\{[^{}\s]+\}[^{}\s#]*)+)$`)
+	// noSuchID are the statuses with which APIs turn away an id that is no job's.
+	noSuchID = []int{http.StatusNotFound, http.StatusBadRequest, http.StatusUnprocessableEntity}
 )
 
 // job is work that the upstream does after its answer.
@@ -121,7 +123,7 @@ func (r *rules) followJob(ctx context.Context, j job, header http.Header) (ident
 	switch {
 	case err != nil || response.StatusCode == http.StatusAccepted:
 		return ident.Open, err
-	case j.bare && response.StatusCode == http.StatusNotFound:
+	case j.bare && slices.Contains(noSuchID, response.StatusCode):
 		return ident.Committed, nil // Nothing but an id suggested a job, and there is none.
 	case response.StatusCode != http.StatusOK:
 		return ident.Open, fmt.Errorf("the job's URL answered %d, which decides nothing", response.StatusCode)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -203,4 +204,29 @@ func TestAnUploadThatIsCutShortMayStillStartAJob(t *testing.T) {
 	close(release)
 	<-answered
 	r.runsUntilDone(t, root, &state)
+}
+
+func TestAPollWithAnotherCredentialIsFollowedAsTheJobIs(t *testing.T) {
+	t.Parallel()
+	var state atomic.Value
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			w.Header().Set("Location", "/v1/jobs/7")
+		}
+		if state.Load() != "done" {
+			w.WriteHeader(http.StatusAccepted)
+		}
+		fmt.Fprintf(w, `{"state": %q}`, state.Load())
+	}), false)
+	settings, root := followingJobs("Location"), r.root(t)
+	r.set(t, settings)
+	state.Store("running")
+	request{line: "POST /", token: root.Token, key: "job"}.send(t, r.proxies[0], "")
+	settings.CredentialFile = filepath.Join(t.TempDir(), "rotated")
+	rotated := strings.Replace(credentials, secret, "the-rotated-secret", 1)
+	must.Do(t, os.WriteFile(settings.CredentialFile, []byte(rotated), 0o600))
+	r.set(t, settings)
+	request{line: "GET /jobs/7", token: root.Token, key: "poll"}.send(t, r.proxies[1], "")
+	state.Store("done")
+	r.checkLedger(t, root, "committed", "committed")
 }

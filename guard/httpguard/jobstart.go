@@ -5,16 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
+
+// firstPollTimeout bounds how long an agent's answer waits for isOverAlready.
+const firstPollTimeout = 5 * time.Second
 
 // withJob returns what the answer means, given what the owner has said about jobs.
 // An answer that may start a job, for all that the proxy can see, counts as one that does.
@@ -26,21 +31,32 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 	if !certain && (result.Kind != guard.Done || x.call.effect.Read || !x.mayDescribeJob()) {
 		return result
 	}
-	started, err := x.findJob(attempt.Carrier)
-	if x.call.effect.Read && x.isPoll(ctx, attempt, started.path) {
+	var open []guard.Attempt
+	if x.call.effect.Read {
+		if x.outcomeOf(x.seen.fields) != ident.Open && x.answer.status == http.StatusOK {
+			return result // It shows a job that is over.
+		}
+		// Without the list, the read counts as a job.
+		open, _ = x.guard.OpenAttempts(ctx, attempt.Carrier.Birth.Name())
+	}
+	started, err := x.findJob(attempt.Carrier, open)
+	if x.isPoll(attempt, started.path, open) {
 		if result.Kind == guard.Started {
 			result.Kind = guard.Done
 		}
 		return result
 	}
+	if started.presumed = !certain; started.presumed {
+		_, hasStatus := x.seen.fields[x.jobs.Field]
+		// If an id has a slash, a 404 may only mean that the API wants it unescaped.
+		started.bare = !hasStatus && x.seen.unread == nil && !strings.Contains(started.path, "%2F")
+	}
+	if err == nil && started.bare && x.isOverAlready(ctx, started) {
+		return result
+	}
 	if result.Kind != guard.Started {
 		// What the owner has declared about this status is not about a job.
 		result = guard.Result{Kind: guard.Started}
-	}
-	if started.presumed = !certain; started.presumed {
-		_, hasStatus := x.seen.fields[x.jobs.Field]
-		// If an id had to be escaped, a 404 may only mean that the API reads it otherwise.
-		started.bare = !hasStatus && x.seen.unread == nil && !strings.Contains(started.path, "%")
 	}
 	if err == nil {
 		result.ExternalRef = started.ref(x.upstream.Credential)
@@ -53,6 +69,16 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 	}
 	x.recentJobs.Put(x.nameOfJob(attempt.Carrier, started.path), started)
 	return result
+}
+
+// isOverAlready asks about a bare job at once. Most are plain resources, whose answers should settle like any other.
+func (x *exchange) isOverAlready(ctx context.Context, j job) bool {
+	ctx, cancel := context.WithTimeout(ctx, firstPollTimeout)
+	defer cancel()
+	header := http.Header{}
+	maps.Copy(header, x.headers.ofQuestions(x.call.header))
+	outcome, _ := x.followJob(ctx, j, header)
+	return outcome == ident.Committed
 }
 
 // hasJobHeader leaves out a Location that only says where to send the same request.
@@ -80,14 +106,9 @@ func (x *exchange) mayDescribeJob() bool {
 	return missing == nil && (hasStatus || isBoolean || x.jobs.Url[0] != '{')
 }
 
-// isPoll reports a read that needs no permit of its own: it shows a job that is over, or it asked for the status of one
-// whose open permit holds the same revoke. named is the path of the job in its answer, or "".
-func (x *exchange) isPoll(ctx context.Context, own guard.Attempt, named string) bool {
-	if x.outcomeOf(x.seen.fields) != ident.Open && x.answer.status == http.StatusOK {
-		return true
-	}
-	// Without the list, the read counts as a job. So does that of a rebound carrier, whose own attempt is not in it.
-	open, _ := x.guard.OpenAttempts(ctx, own.Carrier.Birth.Name())
+// isPoll reports a read that asked for the status of a job whose open permit holds the same revoke. named is the path
+// of the job in its answer, or "". A rebound carrier's read is none: its own attempt is not among its birth root's.
+func (x *exchange) isPoll(own guard.Attempt, named string, open []guard.Attempt) bool {
 	answered, err := url.ParseRequestURI(cmp.Or(named, x.relay.r.URL.RequestURI()))
 	return err == nil && slices.ContainsFunc(open, func(a guard.Attempt) bool { return a.ID == own.ID }) &&
 		slices.ContainsFunc(open, func(a guard.Attempt) bool {
@@ -117,12 +138,19 @@ func (x *exchange) nameOfJob(carrier ident.Carrier, path string) string {
 }
 
 // findJob returns the job that the answer names. A read that names none may have asked for a job's status.
-func (x *exchange) findJob(carrier ident.Carrier) (job, error) {
+func (x *exchange) findJob(carrier ident.Carrier, open []guard.Attempt) (job, error) {
 	path, err := x.namedPath()
 	if err != nil && x.call.effect.Read {
 		asked := x.relay.r.URL
-		if known, _ := x.recentJobs.Get(x.nameOfJob(carrier, asked.RequestURI())); known.isAskedBy(asked) {
-			path, err = known.path, nil
+		recent, _ := x.recentJobs.Get(x.nameOfJob(carrier, asked.RequestURI()))
+		known := []job{recent}
+		for _, a := range open {
+			if started, isJob := jobOf(a.ExternalRef); isJob {
+				known = append(known, started)
+			}
+		}
+		if at := slices.IndexFunc(known, func(j job) bool { return j.isAskedBy(asked) }); at >= 0 {
+			path, err = known[at].path, nil
 		}
 	}
 	if path, _, _ = strings.Cut(path, "#"); err == nil {

@@ -1,8 +1,12 @@
 package httpguard_test
 
 import (
+	"bufio"
+	"io"
+	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,5 +76,26 @@ func TestWithoutItsLeaseANodeAnswersOnlyReplays(t *testing.T) {
 		if a := earlier.send(t, proxy, ""); !a.replayed() {
 			t.Errorf("a retry got %v", a)
 		}
+	}
+}
+
+func TestARequestWhoseBodyOutlastsTheSettingsIsRefused(t *testing.T) {
+	t.Parallel()
+	var arrived atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Add(1) }), false)
+	q := request{line: "POST /", token: r.root(t).Token, body: "{}", headers: []string{"Expect: 100-continue"}}
+	conn := must.Get(net.Dial("tcp", strings.TrimPrefix(r.proxies[0], "http://")))
+	defer conn.Close()
+	answers := bufio.NewReader(conn)
+	must.Get(io.WriteString(conn, strings.TrimSuffix(q.text(), "}")))
+	// The proxy asks for the body once it has taken the rules.
+	must.Do(t, must.Get(http.ReadResponse(answers, nil)).Body.Close()) //nolint:bodyclose // It is closed.
+	r.set(t, &apiv1.ProxySettings{Upstream: r.upstream.URL + "/v2"})
+	must.Get(io.WriteString(conn, "}"))
+	answer, err := http.ReadResponse(answers, nil)
+	must.Do(t, err)
+	defer answer.Body.Close()
+	if got := answer.Header.Get(reason.Header); got != string(reason.StaleView) || arrived.Load() > 0 {
+		t.Errorf("it got %d %s, and %d requests reached the API", answer.StatusCode, got, arrived.Load())
 	}
 }

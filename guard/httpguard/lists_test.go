@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 // newPayments returns an API that makes one payment for each key, and answers with its number.
@@ -31,24 +34,30 @@ func newPayments() http.HandlerFunc {
 	}
 }
 
+// awaitNotedLists returns once the cluster knows the lists of the nodes' configuration, which have the header.
+func (r *rig) awaitNotedLists(t *testing.T, header string) {
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	localtest.Eventually(t, func() error {
+		shown, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{Service: service})
+		if !strings.Contains(shown.GetSettings().String(), header) {
+			return errors.Join(err, errors.New("the cluster has not noted the lists"))
+		}
+		return nil
+	})
+}
+
 func TestAnEditOfTheHeaderListsInNodeJSONChangesNoKeysMeaning(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, newPayments(), false, func(s *local.Service) {
 		s.Proxy = &config.Proxy{AllowHeaders: []string{"X-Client"}}
 	})
-	root, cluster := r.root(t), localtest.Connect(t, r.File).Cluster(client.Options{})
+	root := r.root(t)
 	pay := func(token string) reply {
 		q := request{line: "POST /", token: token, key: "k", headers: []string{"X-Client: 1"}}
 		return q.send(t, r.proxies[0], "")
 	}
 	first, sibling := pay(root.Token), root.Child("sibling", service)
-	localtest.Eventually(t, func() error {
-		shown, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{Service: service})
-		if !strings.Contains(shown.GetSettings().String(), "X-Client") {
-			return errors.Join(err, errors.New("the cluster has not noted the lists"))
-		}
-		return nil
-	})
+	r.awaitNotedLists(t, "X-Client")
 	r.editNodes(t, `"allowHeaders"`, `"varyingHeaders"`)
 	if retry, repeat := pay(root.Token), pay(sibling); !retry.replayed() || repeat.body != first.body {
 		t.Errorf("after the payment %s, a retry got %v, and a sibling's repeat %v", first.body, retry, repeat)
@@ -117,5 +126,55 @@ func TestARequestWithAnotherHeaderNeverGetsTheFirstReceipt(t *testing.T) {
 				t.Errorf("%s with %s got %v", line, header, a)
 			}
 		}
+	}
+}
+
+func TestAHeaderThatComesToCountLaterChangesNoUpstreamKey(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newPayments(), false, func(s *local.Service) {
+		s.Proxy = &config.Proxy{VaryingHeaders: []string{"X-Till"}}
+	})
+	root := r.root(t)
+	pay := func(token, key, header string, want reason.Reason) reply {
+		t.Helper()
+		return request{line: "POST /", token: token, key: key, headers: []string{header}}.send(t, r.proxies[0], want)
+	}
+	allowed := []string{"X-Client"}
+	r.awaitNotedLists(t, "X-Till")
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: allowed})
+	r.set(t, &apiv1.ProxySettings{VaryingHeaders: []string{"X-Client"}})
+	first := map[string]reply{}
+	for _, header := range []string{"X-Forwarded-Proto: https", "X-Client: 1", "X-Till: 1"} {
+		first[header] = pay(root.Token, header, header, "")
+	}
+
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: append(allowed, "X-Forwarded-Proto")})
+	r.editNodes(t, `"varyingHeaders"`, `"allowHeaders"`)
+	sibling := root.Child("sibling", service)
+	for header, want := range first {
+		a := pay(root.Token, header, header, "")
+		if !a.replayed() || a.header.Get("Rootfence-List-Changes") != "" {
+			t.Errorf("the retry with %s got %v", header, a)
+		}
+		if header == "X-Till: 1" {
+			pay(sibling, header, header, reason.Forbidden)
+		} else if a := pay(sibling, header, header, ""); a.body != want.body {
+			t.Errorf("the repeat with %s made the payment %s, after %s", header, a.body, want.body)
+		}
+		pay(root.Token, "bare "+header, "Accept: */*", "")
+		pay(root.Token, "bare "+header, header, reason.KeyReused)
+	}
+}
+
+func TestARetryOutlastsAChangeOfAHeaderThatTheCredentialSets(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newPayments(), false)
+	q := request{line: "POST /", token: r.root(t).Token, key: "k", headers: []string{"X-Account: " + account}}
+	q.send(t, r.proxies[0], "")
+	other := filepath.Join(t.TempDir(), "headers")
+	must.Do(t, os.WriteFile(other, []byte(strings.Replace(credentials, account, "another-account", 1)), 0o600))
+	r.set(t, &apiv1.ProxySettings{CredentialFile: other})
+	if a := q.send(t, r.proxies[0], ""); !a.replayed() {
+		t.Errorf("the retry got %v", a)
 	}
 }

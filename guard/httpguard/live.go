@@ -166,3 +166,22 @@ func (l *liveRules) withEarlierCredential(r *rules, identity string) *rules {
 	r.byIdentity.Store(identity, made)
 	return made
 }
+
+// checkUnchanged refuses a request whose body has outlasted the settings that it arrived under.
+func (l *liveRules) checkUnchanged(r *rules) error {
+	if !l.config.Current() {
+		return errStale
+	}
+	byOperator := func(s *apiv1.ProxySettings) *apiv1.ProxySettings {
+		own := &apiv1.ProxySettings{}
+		proto.Merge(own, s)
+		own.FormerHeaders, own.ConfiguredHeaders = nil, nil
+		return own
+	}
+	if now := l.settings(); now != l.last.Load().settings || l.last.Load().rules != r {
+		if !proto.Equal(byOperator(now), byOperator(r.settings)) {
+			return errChanged
+		}
+	}
+	return nil
+}

@@ -2,6 +2,7 @@ package httpguard
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // The owner's lists say which headers a key stands for, and they can change while a key is in use.
@@ -49,72 +51,103 @@ func (c Config) headerRules(from origin, credential *outbound.Credential) (*head
 type digests struct {
 	// present is what it is admitted with.
 	present []byte
-	// earlier are what it would have been admitted with before, newest first.
-	earlier []earlierDigest
 	// lasting is what its upstream key is made from. No change of the lists changes it, or a repeat would act twice.
 	lasting []byte
 	// withoutHeaders takes the place of lasting for a guard.RootScope.
 	withoutHeaders []byte
+	// ofBytes is that too, but for a multipart body, of which it has the boundary.
+	ofBytes []byte
 }
 
-type earlierDigest struct {
-	digest []byte
-	// ofOldVersion says that version 1 or 2 made it so, and not an earlier list.
-	ofOldVersion bool
+// with returns the digest with those of the request's headers that count.
+func (d digests) with(header http.Header, counts func(name string) bool) []byte {
+	if meaningful := pick(header, counts); meaningful != nil {
+		return digestWithHeaders(d.withoutHeaders, meaningful)
+	}
+	return d.withoutHeaders
 }
 
 // digests takes those of the request's line with its body, and with its parts if it has any.
 func (h *headerRules) digests(header http.Header, ofBytes, ofParts []byte) digests {
-	d := digests{withoutHeaders: ofBytes}
+	d := digests{withoutHeaders: ofBytes, ofBytes: ofBytes}
 	if ofParts != nil {
 		d.withoutHeaders = ofParts
 	}
-	with := func(counts func(name string) bool) []byte {
-		if meaningful := pick(header, counts); meaningful != nil {
-			return digestWithHeaders(d.withoutHeaders, meaningful)
-		}
-		return d.withoutHeaders
-	}
-	add := func(digest []byte, ofOldVersion bool) {
-		isKnown := func(e earlierDigest) bool { return bytes.Equal(e.digest, digest) }
-		if !bytes.Equal(digest, d.present) && !slices.ContainsFunc(d.earlier, isKnown) {
-			d.earlier = append(d.earlier, earlierDigest{digest, ofOldVersion})
-		}
-	}
 	// A header that is refused may have been allowed. Without it, the request would pass for one that never had it.
-	d.present = with(func(name string) bool { return h.changesMeaning(name) || h.isRefused(header, name) })
-	if d.lasting = d.present; len(h.former) > 0 {
-		d.lasting = with(h.isInUpstreamKey)
-	}
-	for _, then := range slices.Backward(h.former) {
-		// Lists that refused the request made no row for it. Those that overlook more could find another request's.
-		misleads := func(name string) bool {
-			return then.isRefused(header, name) || h.changesMeaning(name) && !then.changesMeaning(name)
-		}
-		if pick(header, misleads) == nil {
-			add(with(then.changesMeaning), false)
-		}
-	}
-	add(d.withoutHeaders, true)
-	add(ofBytes, true)
+	d.present = d.with(header, func(name string) bool { return h.changesMeaning(name) || h.isRefused(header, name) })
+	d.lasting = d.with(header, func(name string) bool { return h.firstWith(name).changesMeaning(name) })
 	return d
 }
 
-// isInUpstreamKey is true of a header that changes the meaning now, or did when it first passed.
-func (h *headerRules) isInUpstreamKey(name string) bool {
-	first := slices.IndexFunc(h.former, func(then *headerRules) bool { return then.isListed(name) })
-	return h.changesMeaning(name) || first >= 0 && h.former[first].changesMeaning(name)
+// earlierDigest is one that a request would have been admitted with before.
+type earlierDigest struct {
+	digest []byte
+	// isOfItsTime is set if another request has that digest today. Only a row's answer can then show whose it is.
+	isOfItsTime func(kept []byte) bool
+}
+
+// earlierDigests returns them newest first.
+func (h *headerRules) earlierDigests(header http.Header, d digests) (all []earlierDigest) {
+	add := func(digest []byte, isOfItsTime func([]byte) bool) {
+		at := slices.IndexFunc(all, func(e earlierDigest) bool { return bytes.Equal(e.digest, digest) })
+		switch {
+		case bytes.Equal(digest, d.present):
+		case at < 0:
+			all = append(all, earlierDigest{digest, isOfItsTime})
+		case all[at].isOfItsTime != nil && isOfItsTime != nil:
+			other := all[at].isOfItsTime
+			all[at].isOfItsTime = func(kept []byte) bool { return other(kept) || isOfItsTime(kept) }
+		}
+	}
+	for changes, then := range slices.Backward(h.former) {
+		overlooks := func(name string) bool { return h.changesMeaning(name) && !then.changesMeaning(name) }
+		switch {
+		case pick(header, func(name string) bool { return then.isRefused(header, name) }) != nil:
+		case pick(header, overlooks) == nil:
+			add(d.with(header, then.changesMeaning), nil)
+		default:
+			add(d.with(header, then.changesMeaning), func(kept []byte) bool {
+				a := restore(kept)
+				return a.withheld == nil && a.listChanges == changes
+			})
+		}
+	}
+	add(d.withoutHeaders, isOfOldVersion)
+	add(d.ofBytes, isOfOldVersion)
+	return all
+}
+
+// firstWith returns the first rules under which a request with the header was sent, or else the present ones.
+func (h *headerRules) firstWith(name string) *headerRules {
+	for _, then := range h.former {
+		if then.isListed(name) || leftOut.has(name) {
+			return then
+		}
+	}
+	return h
+}
+
+// checkCounts refuses a header that the owner allowed as a varying one, and has since made count. Upstream keys do not
+// stand for it, so two requests that differ in it could be one effect. `service set` refuses such a change beforehand.
+func (h *headerRules) checkCounts(header http.Header) error {
+	for name := range header {
+		if h.changesMeaning(name) && !changeMeaning.has(name) && h.firstWith(name).varying.has(name) {
+			return reason.Forbidden.Errorf("%s began as a varying header, and cannot be made to count; "+
+				"the service's owner must put it back in varyingHeaders, or add another service", name)
+		}
+	}
+	return nil
 }
 
 func (h *headerRules) isListed(name string) bool {
 	return incidental.has(name) || changeMeaning.has(name) || h.allowedByOwner.has(name)
 }
 
-// isRefused reports a header of the request that forUpstream neither passes nor leaves out.
+// isRefused reports a header of the request that is not allowed, and that forUpstream does not leave out.
 func (h *headerRules) isRefused(header http.Header, name string) bool {
 	if h.isListed(name) || isProxys(name) || httpguts.HeaderValuesContainsToken(header["Connection"], name) {
 		return false
 	}
 	_, err := h.passes(name, header[name])
-	return err != nil
+	return errors.Is(err, errNotAllowed)
 }

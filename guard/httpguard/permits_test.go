@@ -191,7 +191,8 @@ func TestWhatStartsAJob(t *testing.T) {
 		{template, `POST /?body={"id":7,"state":null}`, "open", "done", "committed"},
 		{template, `POST /?body={"state":"queued"}`, "committed", "", "committed"},
 		{template, `GET /?body={"id":7,"state":"queued"}`, "committed", "", "committed"},
-		{template, `POST /?body={"id":8}`, "open", "", "committed"},
+		{template, `POST /?body={"id":8}`, "committed", "", "committed"},
+		{template, `POST /?body={"id":"ada@example.com"}`, "committed", "", "committed"},
 		{"{self}", `POST /?body={"self":"/v1/orders/8"}`, "committed", "", "committed"},
 	} {
 		t.Run(c.line, func(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	keptPrefix = "2 "
 	// Version 3 writes the status with a leading zero, which version 2 reads all the same.
 	newPrefix = keptPrefix + "0"
+	// From version 5, the headers may have this one, which is never an upstream's and reaches no agent.
+	listChangesHeader = "Rootfence-List-Changes"
 )
 
 // isOfOldVersion reports an answer that version 1 or 2 has kept. Those digested no header.
@@ -49,6 +51,9 @@ func (a *answer) kept() []byte {
 	text.WriteString(newPrefix + strconv.Itoa(a.status) + "\r\n")
 	// A buffer takes any write.
 	_ = a.header.WriteSubset(text, leftOut)
+	if a.listChanges != 0 {
+		text.WriteString(listChangesHeader + ": " + strconv.Itoa(a.listChanges) + "\r\n")
+	}
 	text.WriteString("\r\n")
 	_ = a.trailer.Write(text)
 	text.WriteString("\r\n")
@@ -79,8 +84,11 @@ func restoreVersion2(kept []byte) *answer {
 	if errors.Join(statusErr, headerErr, trailerErr, bodyErr) != nil {
 		return nil
 	}
+	changes := int(number(header.Get(listChangesHeader)))
+	header.Del(listChangesHeader)
 	return &answer{
 		status: int(number(status)), header: http.Header(header), trailer: http.Header(trailer), body: spool.Of(body),
+		listChanges: changes,
 	}
 }
 

@@ -26,6 +26,8 @@ type resolver struct {
 	endpoint *outbound.Upstream
 	// credential is the upstream's, which a found answer may quote.
 	credential *outbound.Credential
+	// listsHaveChanged says that a found answer's request may have been admitted under earlier lists of headers.
+	listsHaveChanged bool
 }
 
 // finding is the endpoint's answer. With "committed" or "refused", the other fields give the answer that was lost.
@@ -55,6 +57,9 @@ func (r *resolver) resolve(
 	if resolution.Outcome == ident.Committed || resolution.Outcome == ident.Refused && found.Status != 0 {
 		lost := answer{
 			status: cmp.Or(found.Status, http.StatusOK), header: http.Header{}, body: spool.Of([]byte(found.Body)),
+		}
+		if r.listsHaveChanged {
+			lost.listChanges = unknownChanges
 		}
 		if found.ContentType != "" {
 			lost.header.Set("Content-Type", found.ContentType)

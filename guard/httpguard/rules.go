@@ -27,7 +27,8 @@ var (
 		"`rootfence service set` again, or withdraw them with --replace")
 	errUnusable = reason.Unavailable.Errorf("this node cannot use the settings that the service's owner has made; " +
 		"its log says why")
-	errStale = reason.StaleView.Errorf("this proxy cannot tell whether its settings have changed; " +
+	errChanged = reason.StaleView.Errorf("the service's settings changed while this request arrived; send it again")
+	errStale   = reason.StaleView.Errorf("this proxy cannot tell whether its settings have changed; " +
 		"try again, or try another node")
 )
 
@@ -164,7 +165,7 @@ func newRules(base Config, from origin) (*rules, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the resolver: %w", err)
 		}
-		r.resolver = &resolver{endpoint, upstream.Credential}
+		r.resolver = &resolver{endpoint, upstream.Credential, len(settings.GetFormerHeaders()) > 0}
 	}
 	return r, nil
 }

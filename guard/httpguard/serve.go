@@ -82,15 +82,17 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 		effect.Key = keyAfterRedirect(effect.Key, x.call.digests.lasting)
 		done, err = x.effects.Do(r.Context(), effect, x.act)
 	}
-	for _, earlier := range x.call.digests.earlier {
+	if !errors.Is(err, reason.KeyReused) {
+		return done, err
+	}
+	for _, earlier := range x.headers.earlierDigests(r.Header, x.call.digests) {
 		if !errors.Is(err, reason.KeyReused) {
 			break
 		}
 		// This only looks for what was admitted before.
 		effect.PayloadDigest, x.call.refusal = earlier.digest, errKeyReused
 		done, err = x.effects.Do(r.Context(), effect, x.act)
-		// Today that digest stands for another request. Only its answer can show that the row is an earlier version's.
-		if earlier.ofOldVersion && done != nil && !isOfOldVersion(done.Receipt.Result) {
+		if earlier.isOfItsTime != nil && done != nil && !earlier.isOfItsTime(done.Receipt.Result) {
 			done, err = nil, errKeyReused
 		}
 	}

@@ -68,6 +68,8 @@ func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Me
 		return true // Every node serves the Cluster API.
 	case *pb.ChangeControl:
 		return true // The control group checks the operator's key in it.
+	case *pb.ConfiguredHeaders:
+		return p.hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.FirstUpstream:
 		return p.hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.Deliver:

@@ -10,16 +10,17 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 // maxFormerHeaders bounds a service's earlier lists of headers, in bytes. Keys never expire, so none is dropped.
-const maxFormerHeaders = 64 << 10
+const maxFormerHeaders = 256 << 10
 
 // LacksHeaders reports lists of a node's configuration that the service's settings do not have yet.
 func LacksHeaders(state *pb.ControlState, configured *pb.ConfiguredHeaders) bool {
-	lists := listsOf(configured)
-	return proto.Size(lists) > 0 && !hasLists(FindSettings(state, configured.Service).GetConfiguredHeaders(), lists)
+	isSame := func(lists *apiv1.ProxySettings) bool { return proto.Equal(lists, listsOf(configured)) }
+	return !slices.ContainsFunc(FindSettings(state, configured.GetService()).GetConfiguredHeaders(), isSame)
 }
 
 func listsOf(configured *pb.ConfiguredHeaders) *apiv1.ProxySettings {
@@ -28,15 +29,9 @@ func listsOf(configured *pb.ConfiguredHeaders) *apiv1.ProxySettings {
 	}
 }
 
-func hasLists(all []*apiv1.ProxySettings, lists *apiv1.ProxySettings) bool {
-	return slices.ContainsFunc(all, func(one *apiv1.ProxySettings) bool { return proto.Equal(one, lists) })
-}
-
 // keepLists adds the lists from before a change to the former ones, by which a proxy knows a retry and makes its keys.
 func keepLists(before, after *apiv1.ProxySettings) {
-	if lists := declared.LastHeaders(before); !hasLists(after.FormerHeaders, lists) {
-		after.FormerHeaders = append(slices.Clone(after.FormerHeaders), lists)
-	}
+	after.FormerHeaders = append(slices.Clone(after.FormerHeaders), declared.LastHeaders(before))
 }
 
 func checkKeptLists(s *apiv1.ProxySettings) error {
@@ -62,11 +57,15 @@ func (d *draft) noteHeaders(configured *pb.ConfiguredHeaders) error {
 }
 
 // changeHeaders follows an operator's change of the settings.
-func changeHeaders(before, after *apiv1.ProxySettings) error {
-	isWithdrawn := func(name string) bool { return !slices.Contains(after.AllowHeaders, name) }
-	// A request with a header that is allowed only now was refused before, so that alone changes no key.
-	if !slices.Equal(before.GetVaryingHeaders(), after.VaryingHeaders) ||
-		slices.ContainsFunc(before.GetAllowHeaders(), isWithdrawn) {
+func (d *draft) changeHeaders(before, after *apiv1.ProxySettings) error {
+	variesOtherwise := !slices.Equal(before.GetVaryingHeaders(), after.VaryingHeaders)
+	if err := d.clusterVersion().Require(topology.FifthVersion, "a change of the varying headers"); err != nil {
+		if variesOtherwise {
+			return err
+		}
+		return nil
+	}
+	if variesOtherwise || !slices.Equal(before.GetAllowHeaders(), after.AllowHeaders) {
 		keepLists(before, after)
 	}
 	var allowedEarlier []string

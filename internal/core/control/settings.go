@@ -58,10 +58,8 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	}
 	after.Former, after.FormerHeaders = before.GetFormer(), before.GetFormerHeaders()
 	after.ConfiguredHeaders = before.GetConfiguredHeaders()
-	if d.clusterVersion() >= topology.FifthVersion {
-		if err := changeHeaders(before, after); err != nil {
-			return nil, err
-		}
+	if err := d.changeHeaders(before, after); err != nil {
+		return nil, err
 	}
 	declaredBefore := declared.Spell(service.Declarations)
 	if after.Upstream != before.GetUpstream() {
@@ -117,17 +115,25 @@ func (d *draft) changeUpstream(
 		Upstream: before.GetUpstream(), Resolver: before.GetResolver(),
 		CredentialFile: before.GetCredentialFile(), Jobs: before.GetJobs(),
 	}}
+	had := find(before.GetFormer(), func(f *apiv1.ProxySettings) bool { return f.Upstream == after.Upstream })
 	for _, former := range before.GetFormer() {
-		if former.Upstream == after.Upstream && !request.Replace {
-			after.Resolver = cmp.Or(given.GetResolver(), former.Resolver)
-			after.CredentialFile = cmp.Or(given.GetCredentialFile(), former.CredentialFile)
-			after.Jobs = cmp.Or(given.GetJobs(), former.Jobs)
-		} else if former.Upstream != after.Upstream && len(after.Former) < declared.MaxFormer {
+		if former != had && len(after.Former) < declared.MaxFormer {
 			after.Former = append(after.Former, former)
 		}
 	}
 	from, to := declared.Place(before.GetUpstream()), declared.Place(after.Upstream)
 	service.Declarations = declared.Move(service.Declarations, from, to)
+	first := FindFirstUpstream(d.ControlState, service.Name)
+	if had == nil && first != "" && declared.Digest(after.Upstream) == first {
+		// What it had is filed under no URL, and stays there for the permits of that time.
+		had = find(after.Former, func(f *apiv1.ProxySettings) bool { return f.Upstream == "" })
+		service.Declarations = declared.WithFirsts(service.Declarations)
+	}
+	if had != nil && !request.Replace {
+		after.Resolver = cmp.Or(given.GetResolver(), had.Resolver)
+		after.CredentialFile = cmp.Or(given.GetCredentialFile(), had.CredentialFile)
+		after.Jobs = cmp.Or(given.GetJobs(), had.Jobs)
+	}
 }
 
 // checkAccepted refuses to have a 202 both end its permit and start a job, which would then land after the certificate.

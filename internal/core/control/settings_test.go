@@ -149,3 +149,35 @@ func TestEachUpstreamKeepsItsOwnCredentialAndJobs(t *testing.T) {
 		t.Errorf("at version 3, where it would inherit everything, a new upstream got %v", err)
 	}
 }
+
+func TestTheFirstUpstreamIsKnownByItsURLToo(t *testing.T) {
+	const first = "https://first.example"
+	state := withProxy(t, topology.FifthVersion)
+	state.FirstUpstreams = []*pb.FirstUpstream{{Service: "crm", Digest: declared.Digest(first)}}
+	(&draft{ControlState: state}).service("crm").Declarations = &apiv1.Declarations{FinalStatuses: []int32{500}}
+	for _, settings := range []*apiv1.ProxySettings{
+		{Jobs: &apiv1.Jobs{Url: "Location", Committed: []string{"done"}}},
+		{Upstream: "https://second.example", CredentialFile: "/second"},
+		{Upstream: first + "/"},
+	} {
+		request := &apiv1.SetServiceRequest{Service: "crm", Settings: settings}
+		change := &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}}
+		var err error
+		if state, _, err = Decide(state, by(operatorKey, change), time.Time{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	all := (&draft{ControlState: state}).service("crm").Declarations
+	got := SpellSettings(FindSettings(state, "crm")) + " " + declared.Spell(declared.At(all, declared.Place(first+"/")))
+	if got != "upstream=https://first.example/ job-url=Location job-committed=done final-status=500" {
+		t.Errorf("back at the first upstream, the service has %s", got)
+	}
+}
+
+func TestTheVaryingHeadersCannotChangeInAnUpgrade(t *testing.T) {
+	request := &apiv1.SetServiceRequest{Service: "crm", Settings: &apiv1.ProxySettings{VaryingHeaders: []string{"A"}}}
+	change := by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
+	if _, _, err := Decide(withProxy(t, topology.FourthVersion), change, time.Time{}); !errors.Is(err, reason.Invalid) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -86,7 +86,7 @@ func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceReque
 	if err := s.checkNotEdited(request.Service, answers); err != nil && trial.Upstream == "" {
 		return err
 	}
-	if err := checkCredentialStays(before, request, answers); err != nil || !changesFile {
+	if err := checkCredentialStays(s.config.Cache.State(), request, answers); err != nil || !changesFile {
 		return err
 	}
 	var nodes []topology.NodeID

@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -79,20 +80,27 @@ func (s *Server) checkNotEdited(service string, answers map[topology.NodeID]*pb.
 
 // checkCredentialStays refuses to send one host's credential to another, unless the operator names it again.
 func checkCredentialStays(
-	before *apiv1.ProxySettings, request *apiv1.SetServiceRequest, answers map[topology.NodeID]*pb.Probe,
+	state *pb.ControlState, request *apiv1.SetServiceRequest, answers map[topology.NodeID]*pb.Probe,
 ) error {
+	before, first := control.FindSettings(state, request.Service), control.FindFirstUpstream(state, request.Service)
 	to := request.Settings.GetUpstream()
-	goesBack := slices.ContainsFunc(before.GetFormer(), func(f *apiv1.ProxySettings) bool { return f.Upstream == to })
-	if to == "" || request.Settings.GetCredentialFile() != "" || goesBack && !request.Replace {
-		return nil
-	}
 	if request.Replace {
 		before = nil
+	}
+	hasHad := func(upstream string) bool {
+		isIt := func(former *apiv1.ProxySettings) bool { return former.Upstream == upstream }
+		return slices.ContainsFunc(before.GetFormer(), isIt)
+	}
+	if to == "" || request.Settings.GetCredentialFile() != "" || hasHad(to) {
+		return nil
 	}
 	for _, answer := range answers {
 		from := answer.GetProxy().GetHost()
 		if from == "" || before.GetCredentialFile() == "" && !answer.Proxy.HasCredentialFile {
 			continue
+		}
+		if hasHad("") && !answer.Proxy.Edited && declared.Digest(to) == first {
+			continue // It gets back the credential that it had.
 		}
 		if before.GetUpstream() != "" {
 			from = hostOf(before.Upstream)

@@ -92,3 +92,14 @@ func Move(d *apiv1.Declarations, from, to string) *apiv1.Declarations {
 	moved.Former = former
 	return moved
 }
+
+// WithFirsts follows a Move to the URL of the upstream that the service began with, and gives it that one's.
+func WithFirsts(moved *apiv1.Declarations) *apiv1.Declarations {
+	first := At(moved, "")
+	if first == nil || Any(moved) {
+		return moved
+	}
+	both := proto.CloneOf(first)
+	both.Upstream, both.Former = moved.Upstream, moved.Former
+	return both
+}
