@@ -72,7 +72,7 @@ If the store has lost generation.json, give the same location: the file is writt
 	command.Flags().StringVar(&dir, "dir", "", "the `DIR` that rootfence init wrote")
 	command.Flags().DurationVar(&after, "after", 0, archiveAfterUsage)
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false,
-		"take an empty place for an archive that is lost, with every root that had left the nodes")
+		"give up the archive's place, which is lost, with every root that only it had; the new one may be empty")
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command

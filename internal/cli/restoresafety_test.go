@@ -128,7 +128,7 @@ func TestAMoveThatIsCorrectedStillFetchesFromWhereTheNodesWrote(t *testing.T) {
 	spec.ArchiveAfter = 100 * time.Millisecond
 	s := startSite(t, spec)
 	s.awaitPoint()
-	for _, place := range []string{"wrong", "right"} {
+	for _, place := range []string{"wrong", "right", "fresh"} {
 		s.copyArchive(place)
 	}
 	s.pay("gone", "payments", 2)
@@ -138,6 +138,14 @@ func TestAMoveThatIsCorrectedStillFetchesFromWhereTheNodesWrote(t *testing.T) {
 		s.exits(status, "archive set "+place+" --after 100ms --dir "+s.spec.Dir, texts...)
 	}
 	set(0, "wrong", "Keep "+s.archive)
+	set(0, "right", "Keep "+s.archive)
+	in := func(name string) string { return filepath.Join(s.d.dir, name) }
+	s.Must(os.Rename(in("right"), in("renamed")))
+	set(0, "renamed", "Keep "+s.archive)
+	s.Must(os.RemoveAll(in("renamed")))
+	set(1, "fresh", "cannot tell", "--accept-loss")
+	set(0, "fresh --accept-loss", "Keep "+s.archive)
+	s.Must(os.Rename(in("fresh"), in("right")))
 	set(0, "right", "Keep "+s.archive)
 	for i, node := range s.Nodes("authority") {
 		s.Each(s.Cluster.Terminate, node)

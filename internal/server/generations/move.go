@@ -70,8 +70,10 @@ func (f folder) lastMove() (*move, error) {
 }
 
 // beginMove sets the place that the nodes must fetch from, and records the move in the folder.
-func (f folder) beginMove(ctx context.Context, plan *config.Plan, setting *config.Archive) (err error) {
-	if setting.MovedFrom, err = placeInUse(ctx, plan); err != nil {
+func (f folder) beginMove(
+	ctx context.Context, plan *config.Plan, setting *config.Archive, acceptLoss bool,
+) (err error) {
+	if setting.MovedFrom, err = f.placeInUse(ctx, plan, acceptLoss); err != nil {
 		return err
 	}
 	last, err := f.lastMove()
@@ -98,27 +100,66 @@ func (f folder) beginMove(ctx context.Context, plan *config.Plan, setting *confi
 }
 
 // placeInUse returns where the nodes write, which is not yet the plan's location if none has been restarted since
-// the last move. It fails if they are in the middle of that. A place that cannot be read may be why they move on.
-func placeInUse(ctx context.Context, plan *config.Plan) (string, error) {
+// the last move. If that location is gone, the folder may be a copy of it, and can then say how far the move was.
+func (f folder) placeInUse(ctx context.Context, plan *config.Plan, acceptLoss bool) (string, error) {
 	old := plan.Description.Archive
-	store, err := objectstore.Open(ctx, old.Location)
-	if err != nil || old.MovedFrom == "" {
-		return old.Location, nil //nolint:nilerr // See above.
+	if old.MovedFrom == "" {
+		return old.Location, nil
 	}
-	f := folder{store, plan.Map.Generation}
-	m, moveErr := f.lastMove()
-	p, pointErr := f.newestPoint()
-	if moveErr != nil || pointErr != nil || m == nil || p == nil {
-		return old.Location, nil //nolint:nilerr // See above.
+	var stage moveStage
+	store, unreadable := objectstore.Open(ctx, old.Location)
+	if unreadable == nil {
+		_, unreadable = newestGeneration(store)
 	}
-	arrivals, err := f.arrivals(m)
-	if err == nil && len(arrivals) == 0 && p.Number == m.Point {
-		return m.From, nil
+	if unreadable == nil {
+		stage, unreadable = folder{store, f.generation}.stageOfMove(old.MovedFrom)
 	}
-	if err := f.checkMove(p); err != nil {
-		return "", fmt.Errorf("finish the move to %s first: %w", old.Location, err)
+	if unreadable == nil && stage == unrecorded {
+		stage = finished // An earlier release made that move.
+	} else if unreadable != nil {
+		stage, _ = f.stageOfMove(old.MovedFrom)
+		// A copy may be older than the nodes' arrival at a place that is only out of reach.
+		if stage != finished && (stage != notBegun || !errors.Is(unreadable, errNoArchive)) {
+			stage = unrecorded
+		}
 	}
-	return old.Location, nil
+	switch {
+	case stage == finished:
+		return old.Location, nil
+	case stage == underWay:
+		return "", fmt.Errorf("finish the move to %s first; `rootfence archive check` says what it lacks", old.Location)
+	case stage == notBegun || acceptLoss:
+		return old.MovedFrom, nil
+	}
+	return "", fmt.Errorf("cannot tell whether the nodes have written to %s (%w); bring that place back or, if it is "+
+		"gone, add --accept-loss, and they will fetch only from %s", old.Location, unreadable, old.MovedFrom)
+}
+
+type moveStage int
+
+const (
+	unrecorded moveStage = iota
+	notBegun
+	underWay
+	finished
+)
+
+func (f folder) stageOfMove(from string) (moveStage, error) {
+	m, err := f.lastMove()
+	if err != nil || m == nil || m.From != from {
+		return unrecorded, err
+	}
+	arrivals, arrivalsErr := f.arrivals(m)
+	p, err := f.newestPoint()
+	switch err = errors.Join(err, arrivalsErr); {
+	case err != nil:
+		return unrecorded, err
+	case len(arrivals) == 0 && (p == nil || p.Number <= m.Point):
+		return notBegun, nil
+	case p != nil && f.checkMove(p) == nil:
+		return finished, nil
+	}
+	return underWay, nil
 }
 
 func (f folder) arrivals(m *move) (map[topology.NodeID]arrival, error) {

@@ -36,7 +36,7 @@ func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *con
 	}
 	if err == nil && old != nil {
 		if setting.MovedFrom = old.MovedFrom; old.Location != setting.Location {
-			err = f.beginMove(ctx, plan, setting)
+			err = f.beginMove(ctx, plan, setting, acceptLoss)
 		}
 	}
 	if err != nil {
