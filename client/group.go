@@ -130,7 +130,7 @@ func firstResponsive(nodes []*node) *node {
 // submit takes a call, and runs its callback exactly once unless it returns an error.
 func (g *group) submit(c *call) error {
 	if name := c.options.Node; name != "" {
-		c.pinned = g.client.routes.Load().byName[name]
+		c.pinned = g.client.routes.Load().named(name)
 		if c.pinned == nil {
 			return reason.Invalid.Errorf("this cluster has no node %.60q; use a name from its map", name)
 		}

@@ -52,6 +52,18 @@ func (r *routes) authorityNodes() []*node {
 	return nodes
 }
 
+// named returns the way to one node, or nil. A given URL at which it has answered goes before the map's, which
+// cannot be corrected while the authority is down.
+func (r *routes) named(name string) *node {
+	listed := r.byName[name]
+	for _, n := range r.unlisted {
+		if listed != nil && r.byID[topology.NodeID(n.id.Load())] == listed && !n.suspect.Load() {
+			return n
+		}
+	}
+	return listed
+}
+
 func (r *routes) shard(slot ident.Slot) *group { return r.groups[r.Shard(slot).ID] }
 
 // seat is what decides a carrier's partition at one service.

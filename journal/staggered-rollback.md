@@ -17,5 +17,4 @@ another has caught up". The mutants `ANY_FRAME_CLEARS`, which is the old code, a
 **Not taken.** My first plan kept the last entry that the clear member had reported, and cleared a replica whose log reached it. But positions are ordered by term,
 so the first entry of a new leader on old disks is later than all that was lost.
 
-**Not covered.** A member that stays up is believed, also if it was cut off and lacks what the others committed before they were rolled back.
-Then no voter has kept all that was committed, which the promises assume. The group's next upload still shows it.
+**Its neighbour** is [a member that stays up, and lags](lagging-member-clears-rollback.md).

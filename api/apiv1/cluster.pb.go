@@ -1636,7 +1636,7 @@ type ArchiveHealth struct {
 	FailingMs uint64 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs,proto3" json:"failing_ms,omitempty"`
 	// The archive has, or is about to have, all that a restore needs.
 	Restorable bool `protobuf:"varint,5,opt,name=restorable,proto3" json:"restorable,omitempty"`
-	// Every member has restarted, and the store has not yet shown that their disks are current. Only cuts go on.
+	// Most members have restarted, and the store has not yet shown that their disks are current. Only cuts go on.
 	Suspect       bool `protobuf:"varint,15,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

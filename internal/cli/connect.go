@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,9 @@ const (
 // clusterFlags says which cluster a command talks to, and as whom.
 type clusterFlags struct {
 	cluster, key string
-	connected    *client.Client
+	// first names a node to connect through, if the cluster file has it and it answers.
+	first     string
+	connected *client.Client
 }
 
 // addClusterFlags gives --cluster and --key to a command and its subcommands.
@@ -65,6 +68,10 @@ func (f *clusterFlags) config() (client.Config, error) {
 		var file *client.ClusterFile
 		if file, err = client.ReadClusterFile(path); err == nil {
 			settings, err = file.Config()
+			isFirst := func(n client.ClusterNode) bool { return f.first != "" && n.Name == f.first }
+			if at := slices.IndexFunc(file.Nodes, isFirst); at >= 0 {
+				settings.URLs = slices.Insert(settings.URLs, 0, file.Nodes[at].URL)
+			}
 		}
 	}
 	settings.Key = strings.TrimSpace(cmp.Or(f.key, os.Getenv(keyVariable), settings.Key))
@@ -107,6 +114,7 @@ func callCluster[Request, Reply any](
 func callNode[Request, Reply any](
 	ctx context.Context, f *clusterFlags, node string, method clusterMethod[Request, Reply], request *Request,
 ) (*Reply, error) {
+	f.first = node // The map may have an address that it has left.
 	c, err := f.connect(ctx)
 	if err != nil {
 		return nil, err

@@ -128,7 +128,7 @@ func newVouchCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command 
 		Long: `Vouch that a node's disk is current, so that it stops waiting for members or the archive.
 
 A node cannot tell its own disk from an old copy, so after a start it waits to hear from
-every other member. If they all restarted, the group also waits to hear from the archive.
+every other member. If most restarted, the group also waits to hear from the archive.
 Vouch only if you know that its disk was not restored, replaced or
 wiped: otherwise the cluster may lose effects that it confirmed, or forget a revoke.
 It holds for this start only, and goes into the audit log.`,
@@ -159,7 +159,7 @@ It holds for this start only, and goes into the audit log.`,
 		},
 	}
 	command.Flags().StringVar(&note, "note", "", "how you know that the disk is current, for the audit log")
-	command.Flags().StringSliceVar(&stopped, "stopped", nil,
+	command.Flags().Var(namesOf(&stopped), "stopped",
 		"a silent `NODE` that has stopped and is not only cut off, if the vouch asks for that")
 	requireFlags(command, "note")
 	return command

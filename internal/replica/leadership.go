@@ -233,7 +233,7 @@ func (l *leadership) LowOnDisk() bool {
 }
 
 func (l *leadership) Suspect() bool   { return !l.r.restart.cleared }
-func (l *leadership) ClearSuspicion() { l.r.restart.cleared = true }
+func (l *leadership) ClearSuspicion() { l.r.restart.clear() }
 
 func (l *leadership) Propose(data []byte, applied func(result any)) {
 	if len(data) == 0 || len(data) > MaxFrame-maxMessageBytes {

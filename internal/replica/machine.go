@@ -81,7 +81,7 @@ type Leader interface {
 	// LowOnDisk reports that a member is short of space or memory, so new work should be
 	// refused to keep room for fences and evidence.
 	LowOnDisk() bool
-	// Suspect reports that every member has restarted, so that all their disks may be old copies. It ends for the
+	// Suspect reports that most members have restarted together, so their disks may be old copies. It ends for the
 	// whole group with ClearSuspicion or an operator's vouch, and stays ended for as long as one member has the log.
 	Suspect() bool
 	// ClearSuspicion says that something outside the group has shown its history to be current.

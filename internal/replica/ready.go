@@ -24,7 +24,7 @@ func (r *replica) onMessage(from topology.NodeID, e envelope, m *raftpb.Message)
 		return
 	}
 	if e.health&healthSuspect == 0 && r.holdsHistoryOf(m) {
-		r.restart.cleared = true
+		r.restart.clear()
 	}
 	deposed := r.state == raft.StateLeader && m.GetTerm() > r.term
 	r.raft.feed(m)

@@ -27,6 +27,8 @@ type restartRule struct {
 	floor           position
 	// cleared ends Leader.Suspect. It is never stored, and spreads with the log (suspicion.go).
 	cleared bool
+	// restarted has the voters that have begun a new run since this replica was last cleared.
+	restarted []topology.NodeID
 }
 
 func newRestartRule(r *replica, run uint64) restartRule {
@@ -49,7 +51,7 @@ func (rule *restartRule) onPoll(from topology.NodeID, g greeting) {
 		return
 	}
 	p := rule.peer(from)
-	rule.greet(p, g)
+	rule.meet(p, g)
 	answer := greeting{run: rule.own, nonce: p.nonce, echo: g.nonce}
 	if g.run == p.run {
 		p.keep(g.farewell)
@@ -84,7 +86,7 @@ func (rule *restartRule) onAnswer(from topology.NodeID, g greeting) {
 	if rule.replica.log == nil {
 		return
 	}
-	switch fresh := rule.greet(p, g); {
+	switch fresh := rule.meet(p, g); {
 	case !fresh:
 	case g.report == nil:
 		rule.poll(p)
@@ -150,7 +152,7 @@ func (rule *restartRule) vouch(stopped []topology.NodeID) {
 	if r.log == nil || r.incomplete() || !spends(stopped, rule.silentWitnesses()) {
 		return
 	}
-	if rule.cleared = true; rule.polling {
+	if rule.clear(); rule.polling {
 		r.logger.Warn("an operator vouched for this disk", "unanswered", rule.awaited())
 		rule.endRound()
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -24,4 +26,25 @@ func (r *replica) holdsHistoryOf(m *raftpb.Message) bool {
 		return r.log.at(r.commit).term == r.term && !r.restart.underFloor(r.log.last())
 	}
 	return false
+}
+
+func (rule *restartRule) clear() { rule.cleared, rule.restarted = true, nil }
+
+// meet is greet. It also makes the replica suspect again once a majority has restarted without it, since it may have
+// been cut off while those committed more, and they may have forgotten that.
+func (rule *restartRule) meet(p *peer, g greeting) (fresh bool) {
+	r, before := rule.replica, p.run
+	fresh = rule.greet(p, g)
+	if p.run == before || !rule.cleared || !slices.Contains(r.members.voters, p.id) {
+		return fresh
+	}
+	if rule.restarted = sortedSet(append(rule.restarted, p.id)); 2*len(rule.restarted) > len(r.members.voters) {
+		// No Role may see suspicion begin, so the leadership ends first.
+		if r.advance(); r.state == raft.StateLeader {
+			r.raft.stepDown()
+			r.advance()
+		}
+		rule.cleared = false
+	}
+	return fresh
 }

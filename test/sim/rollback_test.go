@@ -39,6 +39,7 @@ func TestRollbackScripts(t *testing.T) {
 		{"a shard on an old disk is asked for a certificate", three, oldShardIsAskedForACertificate},
 		{"a partition's machines are rolled back in turn", three, machinesAreRolledBackInTurn},
 		{"the leader is rolled back before another has caught up", three, leaderIsRolledBackLast},
+		{"two are rolled back, and the third has been cut off", three, onlyALaggingMemberStaysUp},
 		{"all restart while the store is down, and an operator vouches", three, allRestartWithoutTheStore},
 		{"members restart in turn while the store is down", three, membersRestartInTurn},
 		{"an idle group is cleared", three, idleGroupIsCleared},
@@ -355,6 +356,28 @@ func leaderIsRolledBackLast(w *world) {
 		w.await(ms/8, timeout, func() bool { return w.statusOf(3).Leader != 0 })
 		w.connect(nodes(1, 2))
 	})
+}
+
+// Node 3 was cut off before the effects that the others forget.
+func onlyALaggingMemberStaysUp(w *world) {
+	carrier, restored := w.begin(), nodes(1, 2)
+	old := w.restartAll(restored, nil)
+	w.useEveryService(carrier)
+	w.sleep(time.Second)
+	w.connect(restored)
+	w.keepPaying(carrier)
+	w.storeIsDown(true)
+	newest := append(w.restartAll(restored, old), w.node(3).clone())
+	// With nobody to lead, there is no second history for the audit to judge.
+	for _, id := range nodes(1, 2, 3) {
+		w.node(id).process.Resign()
+	}
+	w.network.heal()
+	if w.sleep(2 * time.Second); !w.statusOf(3).Suspect {
+		history.Violate(history.P3, "node 3 trusts a log that lacks confirmed effects")
+	}
+	w.restartAll(nodes(1, 2, 3), newest)
+	w.storeIsDown(false)
 }
 
 // For all that it knows, it is on old disks, whose nodes the check of another group is about to stop.

@@ -19,7 +19,7 @@ import (
 // changePatience is how long after its start a leader lets changes wait for the store, before it refuses them.
 const changePatience = 2 * time.Second
 
-var errControlSuspect = reason.Unavailable.Errorf("every member of the control group has restarted, so it waits for " +
+var errControlSuspect = reason.Unavailable.Errorf("most members of the control group have restarted, so it waits for " +
 	"the archive to show that its disks are current; bring the store back, or see `rootfence node vouch --help`")
 
 func needsCurrentKeys(request proto.Message) bool {

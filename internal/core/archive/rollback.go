@@ -14,7 +14,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// After a start in which no member stayed up, every disk of a group may be an old copy. The group is then suspect
+// After most of its members have restarted together, their disks may all be old copies. The group is then suspect
 // (replica.Leader.Suspect) until the store shows that it has no batch which the group lacks, or an operator vouches.
 // Meanwhile it seals nothing, or its numbers would catch up with those that it has lost.
 // model/rollback.pml checks this.
@@ -27,7 +27,7 @@ func (w *Worker) Suspicion() error {
 	if w.config == nil || !w.host.Leader.Suspect() {
 		return nil
 	}
-	return reason.Unavailable.Errorf("every member of %s has restarted, so it waits for the archive to show that its "+
+	return reason.Unavailable.Errorf("most members of %s have restarted, so it waits for the archive to show that its "+
 		"disks are current; try again, or have an operator run `rootfence status`", w.host.Group.Name)
 }
 

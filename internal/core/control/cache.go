@@ -182,7 +182,7 @@ func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err e
 	// Old disks may have brought a revoked key back. Cuts and renewals must go on, and an audit can wait.
 	acting := slices.DeleteFunc(slices.Clone(anyOf), func(role access.Role) bool { return role == access.Auditor })
 	if _, err := c.AuthorizeLastKnown(key, acting...); err != nil {
-		return "", reason.Unavailable.Errorf("every member of the control group has restarted, so it cannot tell " +
+		return "", reason.Unavailable.Errorf("most members of the control group have restarted, so it cannot tell " +
 			"whether the API key was revoked until the archive has shown that its disks are current; try again")
 	}
 	return actor, nil

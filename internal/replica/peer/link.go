@@ -33,6 +33,8 @@ type link struct {
 	// The rest belongs to the goroutine.
 	conn  *outgoing
 	retry time.Duration
+	// asListed has the next dial go to the map's address, where a Move gives another.
+	asListed bool
 }
 
 func (t *Transport) startLink(r route, address string) *link {
@@ -97,10 +99,16 @@ func (l *link) connect(ctx context.Context) bool {
 	}
 	t := l.transport
 	var err error
-	if l.conn, err = t.dial(ctx, l.to, l.address); err == nil {
+	address := l.address
+	if l.asListed {
+		address = t.clusterMap.Load().Node(l.to).GetPeerAddress()
+	}
+	if l.conn, err = t.dial(ctx, l.to, address); err == nil {
 		l.retry = 0
 		return true
 	}
+	// A Move outlives its use in the node's file, and applies again if the node has moved back. So both are tried.
+	l.asListed = !l.asListed
 	if l.retry == 0 && ctx.Err() == nil {
 		t.log.Warn(
 			"cannot reach a peer", "peer", t.clusterMap.Load().Node(l.to).GetName(), "lane", l.lane, "error", err)

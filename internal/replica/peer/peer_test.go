@@ -75,6 +75,16 @@ func TestAddressesFollowTheMap(t *testing.T) {
 	sender.reach(moved, "at the new address")
 }
 
+func TestAMoveDoesNotHideANodeThatHasMovedBack(t *testing.T) {
+	c := newCluster(t)
+	back, stranger := c.start(2), c.start(3)
+	config := c.config(1)
+	config.Moved = []peer.Move{{Node: c.entry(2).Name, From: c.entry(2).PeerAddress, To: c.entry(3).PeerAddress}}
+	sender := serve(t, config, listen(t))
+	sender.reach(stranger, "at its own address")
+	sender.reach(back, "at its first address")
+}
+
 func TestANodeThatIsNewerThanTheMapIsHeard(t *testing.T) {
 	c := newCluster(t)
 	receiver := c.start(1)

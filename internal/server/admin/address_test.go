@@ -92,6 +92,23 @@ func TestTheWholeClusterChangesAddress(t *testing.T) {
 	r.checkLedger("r", map[string]string{"first": first, "second": second})
 }
 
+func TestAVouchReachesANodeThatWasMovedOffline(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	port := r.freePorts()
+	for _, n := range r.File.Nodes {
+		r.must(r.Kill(n.Name))
+	}
+	for i, n := range r.File.Nodes[:2] {
+		r.run(fmt.Sprintf("node set-address %s --port %d --offline", n.Name, port(i)))
+	}
+	for _, n := range r.File.Nodes[:2] {
+		r.serve(n.Name)
+	}
+	for _, n := range r.File.Nodes[:2] {
+		r.await("node vouch --note lost "+n.Name, "no longer waits in control")
+	}
+}
+
 func TestAWrongAddressCannotStopTheAuthority(t *testing.T) {
 	r := newRig(t, colocated(tickets))
 	r.carrier("r", "tickets")

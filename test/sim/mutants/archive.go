@@ -70,6 +70,7 @@ var archiveMutants = []mutant{
 		{shard + "inspect.go", "case r.archivist.Suspicion() != nil:", "case false:"}, suspectProgresses,
 	}},
 	{"SUSPICION_STAYS", []edit{{"internal/replica/ready.go", "e.health&healthSuspect == 0", "false"}}},
+	{"LAGGING_MEMBER_CLEARS", []edit{{"internal/replica/suspicion.go", "\t\trule.cleared = false\n", ""}}},
 	{"ANY_FRAME_CLEARS", []edit{{"internal/replica/runs.go", "\tp.heard, p.heardAt,",
 		"\tr.restart.cleared = r.restart.cleared || e.health&healthSuspect == 0\n\tp.heard, p.heardAt,"}}},
 	{"CLEARED_BEFORE_CATCHING_UP", []edit{{"internal/replica/suspicion.go",
