@@ -21,8 +21,9 @@ fail() {
   exit 1
 }
 
-for model in "$models"/*.pml; do
-  basename "$model"
+check() {
+  model=$1
+  mkdir "$(basename "$model" .pml)" && cd "$_"
   search DESIGN
   grep -q 'errors: 0$' DESIGN.txt || fail DESIGN "the protocol breaks a promise"
   if grep -Eq 'Search not completed|search depth too small|out of memory' DESIGN.txt; then
@@ -38,4 +39,18 @@ for model in "$models"/*.pml; do
     broken=$(grep -m1 -o 'assertion violated.*' "$mutant.txt") || fail "$mutant" "no counterexample"
     echo "ok   $mutant: $broken"
   done
+}
+
+# The models run side by side, and print in order.
+jobs=()
+for model in "$models"/*.pml; do
+  (check "$model") >"$(basename "$model").log" 2>&1 &
+  jobs+=("$!:$(basename "$model")")
 done
+status=0
+for job in "${jobs[@]}"; do
+  wait "${job%%:*}" || status=1
+  echo "${job#*:}"
+  cat "${job#*:}.log"
+done
+exit "$status"

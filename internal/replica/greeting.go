@@ -24,12 +24,16 @@ type report struct {
 	// saved is the index of its checkpoint, and savedMembers the members there.
 	saved        uint64
 	savedMembers []topology.NodeID
+	// clusterVersion is that of its node's map. Release 0.4.0 always says 1, and takes any for "there is a report".
+	clusterVersion topology.Version
 }
 
 func (g greeting) frame(kind frameKind, group topology.GroupID) []byte {
-	b := codec.AppendNumbers(newFrame(kind, group, 0), g.run, g.nonce, g.echo, number(g.report != nil))
-	if a := g.report; a != nil {
-		b = codec.AppendNumbers(b, a.term, a.last.term, a.last.index, a.matched, a.saved)
+	b := codec.AppendNumbers(newFrame(kind, group, 0), g.run, g.nonce, g.echo)
+	if a := g.report; a == nil {
+		b = codec.AppendNumbers(b, 0)
+	} else {
+		b = codec.AppendNumbers(b, uint64(max(a.clusterVersion, 1)), a.term, a.last.term, a.last.index, a.matched, a.saved)
 		b = appendNodes(appendNodes(b, a.members), a.savedMembers)
 	}
 	if f := g.farewell; f != nil {
@@ -41,8 +45,10 @@ func (g greeting) frame(kind frameKind, group topology.GroupID) []byte {
 
 func readGreeting(r *codec.Reader) greeting {
 	g := greeting{run: r.Uvarint(), nonce: r.Uvarint(), echo: r.Uvarint()}
-	if readBool(r) {
+	if version := r.Uvarint(); version != 0 {
 		g.report = &report{
+			clusterVersion: topology.Version(version),
+
 			term:         r.Uvarint(),
 			last:         readPosition(r),
 			matched:      r.Uvarint(),

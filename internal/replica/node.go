@@ -34,6 +34,8 @@ type Node struct {
 	replicas atomic.Pointer[map[topology.GroupID]*replica]
 
 	resigned atomic.Bool
+	// shortReplicas counts those that are short.
+	shortReplicas atomic.Int64
 	// complainedAt is the second of the last complaint about a peer.
 	complainedAt atomic.Int64
 	// lastSpared is when a leader last had an append for a spare follower,
@@ -68,6 +70,12 @@ func Start(config Config) (*Node, error) {
 	n.calls = newCalls(n)
 	n.writer.mailbox = n.shell.Spawn(LogActor, n.writer.step)
 	n.shell.Spawn("calls", n.calls.step)
+	if groups = slices.Compact(slices.Sorted(slices.Values(groups))); len(groups) == 0 {
+		n.claim()
+	}
+	if n.writer.short {
+		n.shortReplicas.Store(int64(len(groups)))
+	}
 	n.place(groups, recovered)
 	return n, nil
 }
@@ -86,7 +94,7 @@ func (n *Node) place(groups []topology.GroupID, recovered map[topology.GroupID][
 	replicas := maps.Clone(*n.replicas.Load())
 	for _, id := range groups {
 		if replicas[id] == nil {
-			replicas[id] = spawnReplica(n, id, recovered[id])
+			replicas[id] = spawnReplica(n, id, recovered[id], recovered != nil && n.writer.short)
 		}
 	}
 	n.replicas.Store(&replicas)

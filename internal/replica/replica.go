@@ -31,6 +31,8 @@ type replica struct {
 	parting atomic.Bool
 
 	absent bool
+	// short says that its log has lost its end, and that it has yet to hear of a whole one (marks.go).
+	short  bool
 	stores stores
 	// recovered is the group's part of the shared log, until the store has opened.
 	recovered []record
@@ -79,8 +81,8 @@ type replica struct {
 	ticks    uint64
 }
 
-func spawnReplica(n *Node, id topology.GroupID, recovered []record) *replica {
-	r := &replica{node: n, id: id, logger: n.config.Log.With("group", id), recovered: recovered}
+func spawnReplica(n *Node, id topology.GroupID, recovered []record, short bool) *replica {
+	r := &replica{node: n, id: id, logger: n.config.Log.With("group", id), recovered: recovered, short: short}
 	r.stores = stores{volume: n.config.Volume, group: id}
 	r.sender.replica, r.receiver.replica = r, r
 	r.restart = newRestartRule(r, 0)

@@ -47,7 +47,7 @@ func (rule *restartRule) onPoll(from topology.NodeID, g greeting) {
 	if r.absent {
 		r.node.answerAbsent(from, r.id, g)
 	}
-	if r.log == nil {
+	if r.log == nil || r.short {
 		return
 	}
 	p := rule.peer(from)
@@ -69,6 +69,8 @@ func (r *replica) reportTo(poller topology.NodeID) *report {
 		members:      r.namedMembers(),
 		saved:        r.saved.index,
 		savedMembers: r.saved.members.all(),
+
+		clusterVersion: r.node.Map().ClusterVersion(),
 	}
 	if !r.votes() {
 		// A learner reports only what is committed.
@@ -90,7 +92,7 @@ func (rule *restartRule) onAnswer(from topology.NodeID, g greeting) {
 	case !fresh:
 	case g.report == nil:
 		rule.poll(p)
-	default:
+	case rule.replica.heed(g.report):
 		p.report, p.returned = g.report, g.farewell
 		if rule.polling && len(rule.awaited()) == 0 {
 			rule.endRound()
@@ -137,7 +139,10 @@ func (rule *restartRule) tick() {
 	}
 	awaited := rule.awaited()
 	if rule.polling && len(awaited) == 0 {
-		rule.endRound()
+		if rule.endRound(); rule.replica.short {
+			rule.beginRound() // All that answered were empty.
+			awaited = rule.awaited()
+		}
 	}
 	awaited = append(awaited, rule.stepFarewell()...)
 	for _, p := range rule.peers {
@@ -160,6 +165,9 @@ func (rule *restartRule) vouch(stopped []topology.NodeID) {
 
 func (rule *restartRule) endRound() {
 	r := rule.replica
+	if r.short || r.halted {
+		return
+	}
 	var term uint64
 	var floor position
 	forgot := false
@@ -193,6 +201,7 @@ func (r *replica) join(heard uint64, forgot bool) {
 		r.logger.Warn("this disk lacks entries that it had acknowledged; catching up from the other members")
 		r.term++
 	}
+	r.node.claim()
 	r.write(r.record(nil), nil, nil)
 	r.startRaft()
 	if r.group().Members[0] == r.node.self {
@@ -206,5 +215,7 @@ func (rule *restartRule) underFloor(last position) bool {
 	return last.less(later(rule.floor, rule.replica.committed))
 }
 
-// incomplete reports that the replica is empty, or lacks an entry that it knows to be committed.
-func (r *replica) incomplete() bool { return r.applied.index == 0 || r.log.last().less(r.committed) }
+// incomplete reports that the replica is empty, short, or lacks an entry that it knows to be committed.
+func (r *replica) incomplete() bool {
+	return r.applied.index == 0 || r.short || r.log.last().less(r.committed)
+}

@@ -72,8 +72,8 @@ type Config struct {
 	Shell  Shell
 	Disk   disk.FS
 	Volume store.Volume
-	// Synced, if set, is told the number of each batch of the log once it is durable, before anyone is answered.
-	Synced func(batch uint64) error
+	// Marks may be nil.
+	Marks Marks
 	// Open has the state machine for each kind of group.
 	Open   map[string]Open
 	Log    *slog.Logger

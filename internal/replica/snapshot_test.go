@@ -64,8 +64,10 @@ func TestASnapshotCarriesValuesLargerThanAFrame(t *testing.T) {
 	}
 }
 
-func TestASnapshotCrossesASlowLinkAboutOnce(t *testing.T) {
-	const storeBytes, bytesPerSecond = 4 << 20, 250 << 10
+const storeBytes = 4 << 20
+
+// emptiedBehindALink has C need a snapshot of storeBytes in chunks of the real size, which wait in the queue.
+func emptiedBehindALink(t *testing.T, queue *[]packet) *world {
 	w := newWorld(t, 1, 3, A, B, C)
 	w.chunkBytes = replica.DefaultTuning().ChunkBytes
 	for _, id := range w.everyone() {
@@ -78,15 +80,37 @@ func TestASnapshotCrossesASlowLinkAboutOnce(t *testing.T) {
 	}
 	w.run(10*time.Second, A, B, C)
 
-	var queue []packet
 	w.carry = func(p packet) []packet {
 		if p.lane != replica.LaneSnapshots || p.to != C {
 			return []packet{p}
 		}
-		queue = append(queue, p)
+		*queue = append(*queue, p)
 		return nil
 	}
 	w.restore(C, w.node(C).emptied(), A, B)
+	return w
+}
+
+func TestChunksGrowOnAFarLink(t *testing.T) {
+	var queue []packet
+	w, chunks := emptiedBehindALink(t, &queue), 0
+	for ; !w.ready(C) && chunks < 10; queue = queue[:0] {
+		w.await("a chunk", func() bool { return len(queue) > 0 || w.ready(C) })
+		w.run(400*time.Millisecond, A, B, C)
+		for _, p := range queue {
+			w.node(C).Receive(p.from, p.frame)
+			chunks++
+		}
+	}
+	if !w.ready(C) {
+		t.Errorf("the snapshot takes over %d chunks", chunks)
+	}
+}
+
+func TestASnapshotCrossesASlowLinkAboutOnce(t *testing.T) {
+	const bytesPerSecond = 250 << 10
+	var queue []packet
+	w := emptiedBehindALink(t, &queue)
 	credit, carried := 0, 0
 	w.await("the snapshot", func() bool {
 		if credit += bytesPerSecond / int(time.Second/pace); len(queue) == 0 {

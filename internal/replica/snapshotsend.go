@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,6 +32,8 @@ type outgoingSnapshot struct {
 	// size is that of the next chunk. timed says that the last one has gone into it.
 	size  int
 	timed bool
+	// roundTrip is the time that the offer took, which a smaller chunk would not save.
+	roundTrip time.Duration
 	// resendAt is when the chunk is sent again. A transfer that was refused ends then.
 	resendAt Instant
 	refused  bool
@@ -38,10 +41,15 @@ type outgoingSnapshot struct {
 
 // noteAnswer fits the next chunk to the time that this one took.
 func (s *outgoingSnapshot) noteAnswer(now Instant) {
-	if s.answered = now; !s.timed && len(s.chunk.pairs) > 0 {
-		factor := min(float64(chunkTime)/float64(max(now-s.sent, 1)), 4)
-		s.size, s.timed = max(int(factor*float64(len(s.chunk.pairs))), leastChunkBytes), true
+	switch took := now - s.sent; {
+	case s.timed:
+	case s.chunk.sequence == 0:
+		s.roundTrip = min(took, firstResend-chunkTime) // A longer time may be that of an offer that was lost.
+	default:
+		factor := min(float64(chunkTime)/float64(max(took-s.roundTrip, 1)), 4)
+		s.size = max(int(factor*float64(len(s.chunk.pairs))), leastChunkBytes)
 	}
+	s.answered, s.timed = now, true
 }
 
 // snapshotCursor cuts a store into chunks.

@@ -25,6 +25,8 @@ type writer struct {
 	mailbox Mailbox
 	log     *wal.Log
 	broken  bool
+	// short says that the log had lost its end at the start.
+	short bool
 
 	queue   []write
 	buffer  []byte
@@ -65,8 +67,10 @@ type span struct {
 func openWriter(n *Node, wanted []topology.GroupID) (*writer, map[topology.GroupID][]record, error) {
 	w := &writer{node: n, groups: map[topology.GroupID]*footprint{}}
 	recovered := map[topology.GroupID][]record{}
+	marks, found := n.config.Marks, false
 	var err error
 	w.log, err = wal.Open(n.config.Disk, n.config.Tuning.SegmentBytes, n.shell.Random, func(batch wal.Batch) error {
+		found = found || marks != nil && batch.Number == marks.Lost()
 		if batch.AfterGap {
 			n.config.Log.Error("the log is damaged; replicas that lost entries will get them from their peers",
 				"segment", batch.Segment)
@@ -80,6 +84,11 @@ func openWriter(n *Node, wanted []topology.GroupID) (*writer, map[topology.Group
 		}
 		return err
 	})
+	if err == nil && marks != nil {
+		if w.short, err = findLostEnd(marks, w.log, found); w.short {
+			n.config.Log.Error("the log has lost its end; each replica waits for a member whose log is whole")
+		}
+	}
 	return w, recovered, err
 }
 
@@ -214,8 +223,8 @@ func (w *writer) append() (err error) {
 	}
 	w.buffer = b
 	w.node.shell.Block(func() {
-		if w.segment, err = w.log.Append(b); err == nil && w.node.config.Synced != nil {
-			err = w.node.config.Synced(w.log.LastBatch())
+		if w.segment, err = w.log.Append(b); err == nil && w.node.config.Marks != nil {
+			err = w.node.config.Marks.Synced(w.log.LastBatch())
 		}
 	})
 	if err != nil {
@@ -238,7 +247,9 @@ func (w *writer) tidy() error {
 			needed = min(needed, f.spans[0].segment)
 		}
 	}
-	w.log.Trim(needed)
+	if w.node.shortReplicas.Load() == 0 { // Until then, a segment that could not be read may be the only copy.
+		w.log.Trim(needed)
+	}
 	free, err := w.node.config.Disk.Free()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,21 +59,50 @@ func TestTheDataOfAnotherClusterIsRefused(t *testing.T) {
 	check(t, c.startWith(func(*apiv1.ClusterMap) {}))
 }
 
-func TestDataThatNamesNoClusterIsTakenOnlyInAnUpgrade(t *testing.T) {
-	c := newCluster(t)
+// unmark stops node 1, and makes its directory one of release 0.4.0. It returns the map that such a node's files have.
+func (c *cluster) unmark() *topology.Map {
 	c.stop(1)
 	for _, path := range append(c.glob(1, "cluster-*"), c.glob(1, "last-batch")...) {
-		check(t, os.Remove(path))
+		check(c.t, os.Remove(path))
 	}
-	err := c.startWith(func(*apiv1.ClusterMap) {})
-	if err == nil || !strings.Contains(err.Error(), "names no cluster") {
-		t.Errorf("in a cluster that has been upgraded: %v", err)
+	before := proto.CloneOf(c.m.Proto)
+	before.ClusterVersion = uint32(topology.FourthVersion)
+	m, err := topology.New(before)
+	check(c.t, err)
+	return m
+}
+
+func TestDataThatNamesNoClusterIsRefusedAfterTheUpgrade(t *testing.T) {
+	c := newCluster(t)
+	before := c.unmark()
+	if _, foreign := errors.AsType[*replica.ForeignError](c.startWith(func(*apiv1.ClusterMap) {})); !foreign {
+		t.Error("a node that knows of the upgrade has started")
 	}
-	check(t, c.startWith(func(m *apiv1.ClusterMap) { m.ClusterVersion = uint32(topology.FourthVersion) }))
-	check(t, c.startWith(func(*apiv1.ClusterMap) {}))
-	if aside := c.glob(1, "stores-*"); len(aside) > 0 {
-		t.Errorf("the upgrade has set %v aside", aside)
+	c.m = before
+	c.start(1)
+	var failure error
+	c.await("the peers' word", func() bool {
+		select {
+		case failure = <-c.hosts[1].Load().Failed():
+		default:
+		}
+		return failure != nil || c.hosts[1].Load().Status()[0].Ready
+	})
+	if _, foreign := errors.AsType[*replica.ForeignError](failure); !foreign || len(c.glob(1, "cluster-*")) > 0 {
+		t.Errorf("a node that does not know of it ended with %v", failure)
 	}
+}
+
+func TestDataThatNamesNoClusterIsClaimedInTheUpgrade(t *testing.T) {
+	c := newCluster(t)
+	c.m = c.unmark()
+	c.stop(2)
+	c.stop(3)
+	for _, id := range c.m.Group(group).Members {
+		c.start(id)
+	}
+	c.awaitReady()
+	c.await("the claim", func() bool { return !c.hosts[1].Load().Unclaimed() && len(c.glob(1, "cluster-*")) == 1 })
 }
 
 const lastValue = "the last confirmed value"
@@ -116,21 +146,54 @@ func (c *cluster) damageLogs(damage func([]byte) []byte, remove string, ids ...t
 	}
 }
 
+// expectStopped has each node write to its log, which must not hide the loss from the next start.
+func (c *cluster) expectStopped() {
+	for _, id := range c.m.Group(group).Members {
+		var s replica.Status
+		c.await("the stores", func() bool {
+			s = c.hosts[id].Load().Status()[0]
+			return s.Role != replica.RoleOpening
+		})
+		if !s.Incomplete || s.Role != replica.RoleWaiting {
+			c.t.Errorf("node %d goes on without a confirmed value: %+v", id, s)
+		}
+		synced := make(chan struct{})
+		c.hosts[id].Load().TryDisk(func() { close(synced) })
+		<-synced
+	}
+}
+
+func (c *cluster) restartAll(between func(topology.NodeID)) {
+	for _, id := range c.m.Group(group).Members {
+		c.stop(id)
+		between(id)
+	}
+	for _, id := range c.m.Group(group).Members {
+		c.start(id)
+	}
+}
+
+func (c *cluster) expectLastValue() {
+	c.awaitReady()
+	if values := c.read(1); !slices.Contains(values, lastValue) {
+		c.t.Errorf("the list is %q", values)
+	}
+	for _, id := range c.m.Group(group).Members {
+		c.await("the end of the loss", func() bool { return len(c.glob(id, "lost-batch-*")) == 0 })
+		if aside := c.glob(id, "stores-*"); len(aside) > 0 {
+			c.t.Errorf("%v was set aside", aside)
+		}
+	}
+}
+
 func TestAGroupStopsIfEveryLogHasLostItsEnd(t *testing.T) {
 	stops := func(damage func([]byte) []byte, remove string) func(*testing.T) {
 		return func(t *testing.T) {
 			c := newCluster(t)
 			c.damageLogs(damage, remove, 1, 2, 3)
-			for _, id := range c.m.Group(group).Members {
-				var s replica.Status
-				c.await("the stores", func() bool {
-					s = c.hosts[id].Load().Status()[0]
-					return s.Role != replica.RoleOpening
-				})
-				if !s.Incomplete || len(c.glob(id, "stores-without-log-*")) != 1 {
-					t.Errorf("node %d goes on without a confirmed value: %+v", id, s)
-				}
-			}
+			c.expectStopped()
+			c.restartAll(func(topology.NodeID) {})
+			c.expectStopped()
 		}
 	}
 	for name, damage := range logDamage {
@@ -139,17 +202,25 @@ func TestAGroupStopsIfEveryLogHasLostItsEnd(t *testing.T) {
 	t.Run("emptied before the upgrade", stops(logDamage["emptied"], "last-batch"))
 }
 
-func TestANodeWhoseLogHasLostItsEndCatchesUp(t *testing.T) {
+func TestAGroupGoesOnIfItsLogsCanBeReadAgain(t *testing.T) {
+	c := newCluster(t)
+	var whole [][]byte
+	c.damageLogs(func(segment []byte) []byte {
+		whole = append(whole, segment)
+		return nil
+	}, "", 1, 2, 3)
+	c.expectStopped()
+	each := len(whole) / 3
+	c.restartAll(func(id topology.NodeID) {
+		for i, path := range c.glob(id, "log/*")[:each] {
+			check(t, os.WriteFile(path, whole[int(id-1)*each+i], 0o600))
+		}
+	})
+	c.expectLastValue()
+}
+
+func TestANodeWhoseLogHasLostItsEndCatchesUpOnItsStores(t *testing.T) {
 	c := newCluster(t)
 	c.damageLogs(logDamage["cut short"], "", 1)
-	c.awaitReady()
-	c.stop(1)
-	c.start(1)
-	c.awaitReady()
-	if aside := c.glob(1, "stores-without-log-*"); len(aside) != 1 {
-		t.Errorf("two starts have set aside %v", aside)
-	}
-	if values := c.read(1); !slices.Contains(values, lastValue) {
-		t.Errorf("the list is %q", values)
-	}
+	c.expectLastValue()
 }

@@ -95,8 +95,8 @@ func Start(config Config) (*Host, error) {
 	}
 	node := replica.Config{
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
-		Synced: data.lastBatch.set,
-		Open:   h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
+		Marks: &data.marks,
+		Open:  h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
 		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}
 	injectIntoNode(&node)

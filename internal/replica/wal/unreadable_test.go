@@ -42,10 +42,10 @@ func threeSegments(t *testing.T) *disk.Memory {
 
 func TestAnUnreadableSegmentIsAGapAndIsNotUsedAgain(t *testing.T) {
 	fs := badSector{threeSegments(t), "second"}
-	if end, err := End(fs); err != nil || end.Unreadable || end.Batch != 3 {
-		t.Errorf("the end is %+v, %v", end, err)
-	}
 	log, read := open(t, fs)
+	if log.EndIsDoubtful() || log.LastBatch() != 3 {
+		t.Errorf("the log ends at %d, in doubt: %t", log.LastBatch(), log.EndIsDoubtful())
+	}
 	if want := []string{"first", "!", "third"}; !slices.Equal(read, want) {
 		t.Errorf("read %q, and not %q", read, want)
 	}
@@ -56,7 +56,7 @@ func TestAnUnreadableSegmentIsAGapAndIsNotUsedAgain(t *testing.T) {
 }
 
 func TestAnUnreadableEndIsNoTornWrite(t *testing.T) {
-	if end, err := End(badSector{threeSegments(t), "third"}); err != nil || !end.Unreadable || end.Batch != 2 {
-		t.Errorf("the end is %+v, %v", end, err)
+	if log, _ := open(t, badSector{threeSegments(t), "third"}); !log.EndIsDoubtful() || log.LastBatch() != 2 {
+		t.Errorf("the log ends at %d, in doubt: %t", log.LastBatch(), log.EndIsDoubtful())
 	}
 }

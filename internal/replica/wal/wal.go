@@ -8,7 +8,7 @@
 // returns what follows, since that may be the only copy. The reader must not
 // take the two sides of a gap for neighbours. A segment that cannot be read is such a gap.
 //
-// Damage to the last batches leaves no gap. Only a record outside the log can tell it from a torn write: see End.
+// Damage to the last batches leaves no gap. Only a record outside the log can tell it from a torn write.
 package wal
 
 import (
@@ -59,48 +59,10 @@ func listSegments(fs disk.FS) (segments []segmentFile, err error) {
 // isBadSector reports how a disk says that it has lost data.
 func isBadSector(err error) bool { return errors.Is(err, syscall.EIO) }
 
-// Ending is what can be seen of a log's end.
-type Ending struct {
-	// Exists is true from Create on, unless the log is lost. Used says that an append has been begun.
-	Exists, Used bool
-	// Batch is the number of the last intact one. Unreadable says that a segment after it cannot be read.
-	Batch      uint64
-	Unreadable bool
-}
-
-// End reads the newest segments, as far back as the last intact batch.
-func End(fs disk.FS) (end Ending, err error) {
+// Exists reports whether there is a log. From Create on there always is, unless it is lost.
+func Exists(fs disk.FS) (bool, error) {
 	segments, err := listSegments(fs)
-	for _, s := range slices.Backward(segments) {
-		end.Exists, end.Used = true, end.Used || s != firstSegment
-		content, err := fs.ReadFile(s.name())
-		if err == nil {
-			err = scan(content, s.salt, func(sequence uint64, _ []byte) error {
-				end.Batch = sequence
-				return nil
-			})
-		}
-		if isBadSector(err) {
-			end.Unreadable = true
-		} else if err != nil {
-			return end, fmt.Errorf("log segment %s: %w", s.name(), err)
-		}
-		if end.Batch != 0 {
-			break
-		}
-	}
-	return end, err
-}
-
-// SetAside adds a suffix to the name of each segment, so that no log is left.
-func SetAside(fs disk.FS, suffix string) error {
-	segments, err := listSegments(fs)
-	for _, s := range slices.Backward(segments) {
-		if err := fs.Rename(s.name(), s.name()+suffix); err != nil {
-			return err
-		}
-	}
-	return err
+	return len(segments) > 0, err
 }
 
 // Create makes an empty log where none exists.
@@ -116,6 +78,7 @@ func Create(fs disk.FS) error {
 type Batch struct {
 	Segment Segment
 	Payload []byte
+	Number  uint64
 	// AfterGap reports that batches before this one are damaged or missing.
 	AfterGap bool
 }
@@ -131,6 +94,7 @@ type Log struct {
 	sequence uint64
 	// unreadable has the segments with bad sectors, whose files are not used again.
 	unreadable []segmentFile
+	doubtful   bool
 
 	file         disk.File
 	offset, size int64
@@ -159,6 +123,8 @@ func Open(fs disk.FS, segmentSize int64, random func() uint64, visit func(Batch)
 			tail = s
 		}
 	}
+	l.doubtful = slices.ContainsFunc(l.unreadable, func(s segmentFile) bool { return s.number > tail.number }) ||
+		l.sequence == 0 && slices.ContainsFunc(l.segments, func(s segmentFile) bool { return s != firstSegment })
 	return l, l.syncTail(tail)
 }
 
@@ -173,7 +139,7 @@ func (l *Log) replay(s segmentFile, visit func(Batch) error) error {
 	return scan(content, s.salt, func(sequence uint64, payload []byte) error {
 		gap := (l.sequence != 0 || len(l.unreadable) > 0) && sequence != l.sequence+1
 		l.sequence = sequence
-		return visit(Batch{s.number, payload, gap})
+		return visit(Batch{s.number, payload, sequence, gap})
 	})
 }
 
@@ -192,6 +158,12 @@ func (l *Log) syncTail(tail segmentFile) error {
 
 // LastBatch returns the number of the last batch that was read or appended.
 func (l *Log) LastBatch() uint64 { return l.sequence }
+
+// EndIsDoubtful reports that Open could not read a segment after the last batch, or found none in a used log.
+func (l *Log) EndIsDoubtful() bool { return l.doubtful }
+
+// SkipPast numbers the next batches far beyond a lost one, so that none can pass for it, or for those just after it.
+func (l *Log) SkipPast(lost uint64) { l.sequence = max(l.sequence, lost+1<<32) }
 
 // AtBoundary reports that the next Append begins a segment. A full one grows on while a chore is under way.
 func (l *Log) AtBoundary() bool { return l.file == nil || l.offset >= l.segmentSize && !l.busy }

@@ -29,6 +29,7 @@ type machineHost struct {
 }
 
 func (h machineHost) Map() *topology.Map     { return h.m.config.Cache.Map() }
+func (machineHost) Unclaimed() bool          { return false }
 func (machineHost) Status() []replica.Status { return nil }
 
 func (h machineHost) TryDisk(synced func()) {

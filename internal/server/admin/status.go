@@ -34,6 +34,9 @@ func (s *Server) status() *apiv1.NodeStatus {
 		Issuer: s.config.Secrets.Issuer, PartitionableServices: s.config.Partitionable,
 		Stopping: s.config.Stopping(),
 	}
+	if s.config.Host.Unclaimed() {
+		status.HighestVersion = min(status.HighestVersion, uint32(topology.FourthVersion))
+	}
 	if status.Archives = s.config.Archives; s.config.DiskDaysLeft != nil {
 		status.DiskDaysLeft = s.config.DiskDaysLeft()
 	}
