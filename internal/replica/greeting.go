@@ -33,7 +33,8 @@ func (g greeting) frame(kind frameKind, group topology.GroupID) []byte {
 	if a := g.report; a == nil {
 		b = codec.AppendNumbers(b, 0)
 	} else {
-		b = codec.AppendNumbers(b, uint64(max(a.clusterVersion, 1)), a.term, a.last.term, a.last.index, a.matched, a.saved)
+		b = codec.AppendNumbers(b, uint64(max(a.clusterVersion, 1)))
+		b = codec.AppendNumbers(b, a.term, a.last.term, a.last.index, a.matched, a.saved)
 		b = appendNodes(appendNodes(b, a.members), a.savedMembers)
 	}
 	if f := g.farewell; f != nil {
