@@ -182,7 +182,8 @@ type Revocation struct {
 	// the acknowledgement stands. Only Revoke and ListRoots say so. The calls about one epoch fail as UNAVAILABLE.
 	Unconfirmed bool `protobuf:"varint,18,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The epoch is archived, and this answer did not wait for the archive. It has the state and the counts, and
-	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke and GetIncident say so.
+	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke and GetIncident say so,
+	// and a list whose archive is lost for good.
 	Brief bool `protobuf:"varint,55,opt,name=brief,proto3" json:"brief,omitempty"`
 	// The epoch's services that let requests without a token through at some time in its life. No revoke stops those.
 	Observed []string `protobuf:"bytes,120,rep,name=observed,proto3" json:"observed,omitempty"`

@@ -55,6 +55,10 @@ If the store has lost generation.json, give the same location: the file is writt
 			if err != nil {
 				return err
 			}
+			var before string
+			if plan.Description.Archive != nil {
+				before = plan.Description.Archive.Location
+			}
 			err = generations.SetArchive(command.Context(), plan, dir, setting, acceptLoss)
 			if err := errors.Join(err, done()); err != nil {
 				return err
@@ -62,7 +66,7 @@ If the store has lost generation.json, give the same location: the file is writt
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Ended roots will leave for the archive after %v.\n"+
 				"Copy each node.json and keys.json in %s to its node, and do a rolling restart.\n",
 				setting.After(), filepath.Dir(config.SettingsPath(dir, "NODE")))
-			if setting.MovedFrom != "" {
+			if setting.MovedFrom != "" && (!acceptLoss || setting.MovedFrom != before) {
 				say(command.OutOrStdout(),
 					"Keep %s until `rootfence archive check` finds the new place sound.", setting.MovedFrom)
 			}

@@ -116,6 +116,9 @@ func writeGaps(w io.Writer, s *generations.Source) {
 			say(w, "%s lacks the rows from before %s of roots that were live.", g.Name, timeText(gap.BeforeMs))
 		}
 	}
+	if s.MovedFrom != "" {
+		say(w, "Keep %s. The archive was moved from there, and that place may have what this one lacks.", s.MovedFrom)
+	}
 	if len(s.Missing) > 0 {
 		say(w, "")
 		say(w, "The archive lacks %d objects. Until they are put back, the certificates and exports that need them",

@@ -15,9 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -241,4 +243,40 @@ func TestAnArchiveOfTheLastReleaseRestores(t *testing.T) {
 		s.trust = s.Cluster.File.TrustFile
 	}
 	s.exits(0, "archive check archive --trust "+s.trust, "is sound", "generations:   3")
+}
+
+func TestARestoreInTheMiddleOfAMoveNamesTheOldPlace(t *testing.T) {
+	s := startSite(t, payments())
+	s.describeNext(paymentsOnly)
+	s.awaitPoint()
+	s.copyArchive("copy")
+	s.exits(0, "archive set copy --dir "+s.spec.Dir)
+	s.lose()
+	s.exits(1, initFromCopy, "nothing was restored", s.archive, "--older-point")
+	s.exits(0, initFromCopy+" --older-point", "Keep "+s.archive)
+}
+
+func TestListsGoOnAfterALossThatWasAccepted(t *testing.T) {
+	spec := payments()
+	spec.ArchiveAfter = 100 * time.Millisecond
+	s := startSite(t, spec)
+	for root, team := range map[string]string{"gone": "billing", "other": "sales", "running": "billing"} {
+		s.exits(0, "root create "+root+" --service payments --label app=pay --label team="+team)
+	}
+	s.Acknowledge("gone", "other")
+	s.Until("both have left", func() bool {
+		request := fleet.Revocation("gone", "other", "running")
+		request.DryRun = true
+		states := must.Get(s.Client.Revoke(s.Ctx, request)).Revocations
+		return len(slices.DeleteFunc(states, (*apiv1.Revocation).GetBrief)) == 1
+	})
+	s.Must(s.Cluster.Stop())
+	s.Must(os.RemoveAll(s.archive))
+	s.exits(0, "archive set archive --after 100ms --accept-loss --dir "+s.spec.Dir)
+	s.start()
+	s.exits(0, "root list", "gone", "other", "running")
+	listed := s.exits(0, "root list --label app=pay --label team=billing", "gone", "running")
+	if strings.Contains(listed, "other") || strings.Contains(listed, "1970") {
+		t.Errorf("the list is:\n%s", listed)
+	}
 }

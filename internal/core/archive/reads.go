@@ -31,6 +31,27 @@ var (
 	errBusy      = reason.Overloaded.Errorf("too many reads of the archive are waiting; slow down and try again")
 )
 
+// errGivenUp is the error of a read whose object is missing, once an operator has accepted the loss of the archive.
+var errGivenUp = reason.Unavailable.Errorf("the answer was in an archive that is lost, and has been given up")
+
+// GivenUpName is that of the object which records such a loss.
+func GivenUpName(generation uint32) string {
+	return GenerationFolder(generation) + "/accepted-loss.json"
+}
+
+// explain returns what the callers of a failed read get.
+func (f Folder) explain(cause error) error {
+	for generation := f.Generation; generation > 0 && errors.Is(cause, ErrMissing); generation-- {
+		if f.has(GivenUpName(generation)) == nil {
+			return errGivenUp
+		}
+	}
+	return unavailable(cause)
+}
+
+// IsGivenUp reports that a read has failed for good.
+func IsGivenUp(err error) bool { return errors.Is(err, errGivenUp) }
+
 func failureText(err error) string {
 	text := err.Error()
 	return strings.ToValidUTF8(text[:min(len(text), maxFailure)], "")
@@ -117,12 +138,14 @@ func (w *Worker) startRead(r *read) {
 	rs.running++
 	var item []byte
 	var err error
-	w.start(readPoll, func() { item, err = r.work(folder) }, func() {
+	w.start(readPoll, func() {
+		if item, err = r.work(folder); err != nil {
+			item, err = nil, folder.explain(err)
+		}
+	}, func() {
 		sharing := rs.byKey[r.key]
 		delete(rs.byKey, r.key)
-		if rs.running--; err != nil {
-			item, err = nil, unavailable(err)
-		} else {
+		if rs.running--; err == nil {
 			rs.remember(r.key, item)
 		}
 		for _, r := range sharing {

@@ -210,7 +210,13 @@ func (a *archivist) completePage(page *pb.RootPage, filter *apiv1.ListRootsReque
 		}
 		root := ident.NewRoot(listed.Root, listed.Epoch)
 		a.read(a.root(root), func(epoch *pb.ArchivedEpoch, err error) {
-			if page.Roots[i] = nil; err == nil && hasLabelsAndIssuer(epoch.Record, filter) {
+			switch page.Roots[i] = nil; {
+			case archive.IsGivenUp(err): // It stays brief, and only the index still knows its labels.
+				wanted := &pb.RootRecord{Labels: filter.GetLabels(), Issuer: filter.GetIssuer()}
+				if err = nil; !a.history.Lacks(root, wanted, a.leader.Version()) {
+					page.Roots[i], listed.CreatedAt = listed, ""
+				}
+			case err == nil && hasLabelsAndIssuer(epoch.Record, filter):
 				page.Roots[i] = epoch.Detail.Root
 			}
 			finish(err)

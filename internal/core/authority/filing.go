@@ -68,7 +68,7 @@ func (r *leadership) readPage(keys func() []string, then func([]ident.Root)) {
 	}, func() { r.readAhead(replica.Background, r.fetchRecords(roots...), func() { then(roots) }) })
 }
 
-// refile waits for an epoch that cannot be read.
+// refile waits for an epoch that cannot be read, unless its loss has been accepted.
 func (r *leadership) refile(roots []ident.Root) {
 	command := &pb.Refile{Progress: &pb.Filing{Done: len(roots) < rootsPerRefiling}}
 	if len(roots) > 0 {
@@ -101,6 +101,8 @@ func (r *leadership) refile(roots []ident.Root) {
 		r.archivist.read(record, func(epoch *pb.ArchivedEpoch, err error) {
 			if err == nil {
 				take(root, epoch.Record)
+			} else if archive.IsGivenUp(err) {
+				err = nil
 			}
 			finish(err)
 		})

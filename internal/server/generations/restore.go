@@ -45,6 +45,8 @@ type Source struct {
 	Gaps *apiv1.Restored
 	// Missing has the objects that the point names and the store lacks. No group needs them to start.
 	Missing []string
+	// MovedFrom is the archive's place before this one, if that may have what this one lacks.
+	MovedFrom string
 	// Pinned says that its keys were checked against a trust file, and PassedOver that the archive has a newer part.
 	Pinned, PassedOver bool
 
@@ -164,8 +166,34 @@ func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*S
 	if err != nil {
 		return nil, err
 	}
-	s.Missing, err = items.missing(s.Point)
-	return s, err
+	if s.Missing, err = items.missing(s.Point); err != nil {
+		return nil, err
+	}
+	return s, f.noteMove(s, r.Older)
+}
+
+// noteMove refuses a place that the nodes had not all reached, since the old one has history that it lacks.
+func (f folder) noteMove(s *Source, older bool) error {
+	m, err := f.lastMove()
+	if m == nil || err != nil {
+		return unlessLoss(err)
+	}
+	unfinished := f.checkMove(s.Point)
+	if unfinished != nil && !older {
+		return fmt.Errorf("the cluster was being moved here from %s, which may have history that this place lacks; "+
+			"restore from there, or add --older-point to take what is here (%w)", m.From, unfinished)
+	}
+	if unfinished != nil || len(s.Missing) > 0 {
+		s.MovedFrom = m.From
+	}
+	return nil
+}
+
+func unlessLoss(err error) error {
+	if archive.IsLoss(err) {
+		return nil
+	}
+	return err
 }
 
 func errOtherTrust(record *Record) error {

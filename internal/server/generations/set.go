@@ -30,7 +30,9 @@ func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *con
 	case old == nil:
 		err = Claim(store, plan, nil)
 	case empty && acceptLoss:
-		err = f.reclaim(plan)
+		if err = f.reclaim(plan); err == nil {
+			err = archive.PutChecked(store, archive.GivenUpName(f.generation), []byte("{}\n"))
+		}
 	default:
 		err = f.requireHistory(plan)
 	}
