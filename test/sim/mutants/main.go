@@ -92,7 +92,9 @@ func (m mutant) try() (caught string, err error) {
 		return "", err
 	}
 	for _, suite := range suites {
-		args := append([]string{"test", "./test/sim", "-overlay", overlay, "-vet=off", "-count=1"}, suite...)
+		// It may have only the cores that other tests leave, so it gets more time than go test gives.
+		args := []string{"test", "./test/sim", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h"}
+		args = append(args, suite...)
 		output, err := exec.Command("go", args...).CombinedOutput()
 		for _, found := range violation.FindAllSubmatch(output, 3) {
 			caught += fmt.Sprintf("\n    %s by %s", found[2], found[1])
