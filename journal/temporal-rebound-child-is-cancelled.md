@@ -5,7 +5,7 @@ A tester of the Temporal interceptors rebound a child that had Temporal's defaul
 **Cause.** Temporal passes a parent's cancellation to its children, and ends them when the parent closes.
 
 **Fix.** The sweeper's cancellation has a reason, and the parent's interceptor does not pass that one on. The sweeper judges each child by its own carrier.
-A workflow that is about to close with children that its close would end asks whether it is revoked, and if so waits for them. That covers a parent that fails with `REVOKED` by itself, and a rebound grandchild.
+A workflow that is about to close with children that its close would end [asks whether it is revoked](temporal-closing-run-drops-signals.md), and if so waits for them. That covers a parent that fails with `REVOKED` by itself, and a rebound grandchild.
 
 Having the sweeper skip such parents would leave them running, and would not help one that fails by itself.
 

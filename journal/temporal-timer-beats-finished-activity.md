@@ -16,7 +16,7 @@ A version marker keeps earlier runs as they were, and the tests replay histories
 | a retryable error, or waiting in the worker | Both spend attempts under a suspension |
 | in Go, returning the first attempt's own future | Its cancellation would name an activity that has closed, on which the SDK panics |
 
-**Cost.** One marker for each run that calls an activity or a child. A worker of 0.4.0 cannot be trusted to replay such a run, so upgrade a task queue's workers together.
+**Cost.** One marker for each run that calls an activity or a child. A worker of 0.4.0 [cannot serve such a run](temporal-rolling-workers-wedge-run.md).
 Go's `internalbindings` and TypeScript's internal interceptors are public, but Temporal does not promise to keep them.
 
 **Test.** The scenario `order of results`, in test/integration/temporal, for both languages.

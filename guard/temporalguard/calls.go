@@ -62,7 +62,7 @@ func (c *workflowCalls) ExecuteActivity(ctx workflow.Context, name string, args 
 	if c.lineage == nil {
 		return c.Next.ExecuteActivity(ctx, name, args...)
 	}
-	l, inOrder := c.nextActivity(ctx, name), keepsOrder(ctx)
+	l, inOrder := c.nextActivity(ctx, name), c.keepsOrder(ctx)
 	result, settable := workflow.NewFuture(ctx)
 	call := activityCall{isSuspended: suspensionTest(inOrder)}
 	env, _ := environmentOf(ctx)
@@ -116,7 +116,7 @@ func (c *workflowCalls) ExecuteLocalActivity(ctx workflow.Context, name string, 
 	if c.lineage == nil || ctx.Value(ownActivityKey{}) != nil {
 		return c.Next.ExecuteLocalActivity(ctx, name, args...)
 	}
-	l, inOrder := c.nextActivity(ctx, name), keepsOrder(ctx)
+	l, inOrder := c.nextActivity(ctx, name), c.keepsOrder(ctx)
 	call := activityCall{isSuspended: suspensionTest(inOrder), run: func(ctx workflow.Context) workflow.Future {
 		l.write(interceptor.WorkflowHeader(ctx))
 		return c.Next.ExecuteLocalActivity(ctx, name, args...)

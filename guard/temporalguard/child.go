@@ -35,7 +35,7 @@ func (c *workflowCalls) ExecuteChildWorkflow(
 	}
 	l, tap := *c.lineage, &childTap{calls: c}
 	switch {
-	case keepsOrder(ctx):
+	case c.keepsOrder(ctx):
 		id, carrier := c.nextChild(ctx)
 		ctx = workflow.WithWorkflowID(ctx, id)
 		tap.hold = func(start func(*lineage, error)) {
@@ -119,16 +119,23 @@ func (t *childTap) RequestCancelChildWorkflow(namespace, workflowID, why string)
 }
 
 // spareChildren keeps a revoked workflow open until its children have ended, since its close would end them too.
-func (c *workflowCalls) spareChildren(ctx workflow.Context) {
+// A live one must close in this workflow task, or it would accept signals that its code will never read.
+func (c *workflowCalls) spareChildren(ctx workflow.Context, end error) {
 	if c.boundChildren == 0 {
 		return
 	}
 	ctx, _ = workflow.NewDisconnectedContext(ctx)
 	env, _ := environmentOf(ctx)
 	revoked := env.GetCancellationReason() == cancelReason
-	if !revoked && keepsOrder(ctx) {
-		ctx := forOwnActivity(ctx)
-		_ = workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceIsRevoked, *c.lineage).Get(ctx, &revoked)
+	if !revoked && !workflow.IsContinueAsNewError(end) && c.keepsOrder(ctx) {
+		ctx := workflow.WithLocalActivityOptions(forOwnActivity(ctx), workflow.LocalActivityOptions{
+			ScheduleToCloseTimeout: workflow.GetInfo(ctx).WorkflowTaskTimeout / 4,
+			RetryPolicy:            &temporal.RetryPolicy{MaximumAttempts: 1},
+		})
+		if workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceIsRevoked, *c.lineage).Get(ctx, &revoked) != nil {
+			failure, ok := errors.AsType[*temporal.ApplicationError](end)
+			revoked = ok && failure.Type() == string(reason.Revoked)
+		}
 	}
 	if revoked {
 		_ = workflow.Await(ctx, func() bool { return c.boundChildren == 0 })

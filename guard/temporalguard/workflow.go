@@ -36,7 +36,7 @@ func (w *workflowRunner) ExecuteWorkflow(ctx workflow.Context, in *interceptor.E
 		w.calls.lineage = new(l.at(workflow.GetInfo(ctx).WorkflowExecution.ID))
 	}
 	result, err := w.Next.ExecuteWorkflow(ctx, in)
-	w.calls.spareChildren(ctx)
+	w.calls.spareChildren(ctx, err)
 	return result, err
 }
 
@@ -49,6 +49,8 @@ type workflowCalls struct {
 	lineage *lineage
 	// These count those of this run. Temporal's own ids can be chosen, and used again.
 	activities, children int
+	// marked says that keepsOrder has made its side effect.
+	marked bool
 	// boundChildren counts the running children that this run's close would end.
 	boundChildren int
 	// recording is the last future of recorded, and recordingTask the length of the history when it was made.
@@ -75,8 +77,15 @@ func (c *workflowCalls) passOn(err error) error {
 
 // keepsOrder reports whether the run has the commands of release 0.5.0, and sees results in the history's order.
 // An earlier run must replay as it ran.
-func keepsOrder(ctx workflow.Context) bool {
-	return workflow.GetVersion(ctx, "rootfence-keeps-order", workflow.DefaultVersion, 1) == 1
+func (c *workflowCalls) keepsOrder(ctx workflow.Context) bool {
+	keeps := workflow.GetVersion(ctx, "rootfence-keeps-order", workflow.DefaultVersion, 1) == 1
+	if keeps && !c.marked {
+		// An earlier release passes over a version's marker, and would add steps that this one cannot replay.
+		// It cannot pass over a side effect, so its task fails, and goes to another worker.
+		c.marked = true
+		workflow.SideEffect(ctx, func(workflow.Context) any { return "this run needs rootfence 0.5.0 or later" })
+	}
+	return keeps
 }
 
 // runID changes at a reset, so what a workflow does again after one has new carriers, and is no replay.

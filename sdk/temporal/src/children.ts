@@ -1,5 +1,12 @@
 // Holds a child's start back until it has its own carrier, and keeps a revoked parent from ending a rebound child.
-import { CancellationScope, condition, scheduleLocalActivity } from "@temporalio/workflow";
+import {
+  ApplicationFailure,
+  CancellationScope,
+  ContinueAsNew,
+  condition,
+  scheduleLocalActivity,
+  workflowInfo,
+} from "@temporalio/workflow";
 import { cancelReason, isRevokedType, type Lineage, spawnChildType, withLineage } from "./lineage.js";
 import type { Command, Job } from "./relay.js";
 import { untilResumed } from "./repeats.js";
@@ -76,13 +83,29 @@ export class ChildRelay {
     if (began && !began.succeeded) this.#bound.delete(began.seq ?? 0);
   }
 
-  /** Keeps a revoked workflow open until its children have ended, since its close would end them too. */
-  async spare(own: Lineage, mayAsk: () => boolean): Promise<void> {
+  /**
+   * Keeps a revoked workflow open until its children have ended, since its close would end them too.
+   * A live one must close in this workflow task, or it would accept signals after its code has returned.
+   */
+  async spare(own: Lineage, end: unknown, mayAsk: () => boolean): Promise<void> {
     if (this.#bound.size === 0) return;
     await CancellationScope.nonCancellable(async () => {
-      if (this.#swept || (mayAsk() && (await scheduleLocalActivity(isRevokedType, [own], ownOptions)))) {
+      if (this.#swept || (!(end instanceof ContinueAsNew) && mayAsk() && (await isRevoked(own, end)))) {
         await condition(() => this.#bound.size === 0);
       }
     });
   }
+}
+
+/** Asks once. With no answer it goes by how the workflow has ended. */
+function isRevoked(own: Lineage, end: unknown): Promise<unknown> {
+  const options = {
+    scheduleToCloseTimeout: Math.ceil(workflowInfo().taskTimeoutMs / 4),
+    retry: { maximumAttempts: 1 },
+  };
+  return scheduleLocalActivity(isRevokedType, [own], options).catch(() => {
+    let cause = end;
+    while (cause instanceof Error && !(cause instanceof ApplicationFailure)) cause = cause.cause;
+    return cause instanceof ApplicationFailure && cause.type === "REVOKED";
+  });
 }

@@ -79,7 +79,11 @@ export function interceptors(): WorkflowInterceptors {
       {
         execute(input, next) {
           const own = ownLineage();
-          return own ? next(input).finally(() => children.spare(own, keepsOrder)) : next(input);
+          if (!own) return next(input);
+          return next(input).then(
+            (result) => children.spare(own, undefined, keepsOrder).then(() => result),
+            (error) => children.spare(own, error, keepsOrder).then(() => Promise.reject(error)),
+          );
         },
       },
     ],

@@ -53,6 +53,7 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 		running.Go(func() { r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) })
 	}
 	running.Wait()
+	r.Run("outage", func(t *testing.T) { closeInAnOutage(r.in(t)) })
 	r.Run("load", func(t *testing.T) { load(r.in(t)) })
 	r.Run("replay", func(t *testing.T) { r.in(t).replayAll(language) })
 }
@@ -270,6 +271,7 @@ func goClient(r *rig) {
 		must.Get(r.temporal.SignalWithStartWorkflow(ctx, "again", "go", nil, options, "agent", []step{sleep}))
 	}
 	keyedCodec(r)
+	earlierWorkerStopsAtTheMark(r)
 
 	_, err = r.temporal.ExecuteActivity(ctx, temporalclient.StartActivityOptions{
 		ID: "alone", TaskQueue: r.queue, StartToCloseTimeout: time.Minute,

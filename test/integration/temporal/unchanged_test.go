@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	commonpb "go.temporal.io/api/common/v1"
@@ -16,6 +18,7 @@ import (
 	temporalclient "go.temporal.io/sdk/client"
 	"go.temporal.io/sdk/converter"
 	"go.temporal.io/sdk/interceptor"
+	"go.temporal.io/sdk/log"
 	"go.temporal.io/sdk/worker"
 	"go.temporal.io/sdk/workflow"
 
@@ -161,6 +164,25 @@ func reboundBoundChild(r *rig) {
 	r.wantCancelled("sleeps")
 }
 
+// closeInAnOutage ends workflows that have running children, while the authority cannot say whether they are revoked.
+// One that stayed open would accept signals, and never read them.
+func closeInAnOutage(r *rig) {
+	helper := func(id string) step { return step{Do: "start", ID: id, Steps: []step{sleep}} }
+	runs := []temporalclient.WorkflowRun{
+		r.run("outage", "returns", helper("first helper"), signal),
+		r.run("outage", "continues", helper("second helper"), signal, asNew),
+	}
+	for _, run := range runs {
+		r.untilEvent(run.GetID(), enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED)
+	}
+	r.Each(r.Cluster.Pause, r.Nodes("authority")...)
+	defer r.Each(r.Cluster.Resume, r.Nodes("authority")...)
+	for _, run := range runs {
+		r.signal(run.GetID())
+		r.wantResults(run)
+	}
+}
+
 func copiedHeader(r *rig) {
 	r.run("copied", "victim", once, sleep)
 	started := r.history("victim", "").Events[0].GetWorkflowExecutionStartedEventAttributes()
@@ -215,6 +237,22 @@ func keyedCodec(r *rig) {
 	defer w.Stop()
 	r.wantResults(must.Get(temporal.ExecuteWorkflow(temporalguard.WithParent(r.Ctx, r.createRoot("keyed"), "tickets"),
 		temporalclient.StartWorkflowOptions{TaskQueue: "keyed"}, greetTwice)), "hello", "hello")
+}
+
+// earlierWorkerStopsAtTheMark replays a Go run with no fence, which gives an activity the commands of release 0.4.0.
+// Such a worker must fail its task. If it went on, the run would have steps that no later release can replay.
+func earlierWorkerStopsAtTheMark(r *rig) {
+	r.wantResults(r.run("marked", "marked", step{Do: "idle"}), "idle")
+	replayer := worker.NewWorkflowReplayer()
+	replayer.RegisterWorkflowWithOptions(func(ctx workflow.Context, _ []step) (results []string, err error) {
+		err = workflow.ExecuteActivity(workflow.WithStartToCloseTimeout(ctx, time.Hour), "act").Get(ctx, &results)
+		return results, err
+	}, workflow.RegisterOptions{Name: "agent"})
+	quiet := log.NewStructuredLogger(slog.New(slog.DiscardHandler))
+	err := replayer.ReplayWorkflowHistory(quiet, r.history("marked", ""))
+	if !strings.Contains(fmt.Sprint(err), "TMPRL1100") {
+		r.Errorf("the replay ended with %v, want a nondeterminism error", err)
+	}
 }
 
 func greet(context.Context) (string, error) { return "hello", nil }
