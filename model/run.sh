@@ -1,56 +1,47 @@
 #!/bin/bash
-# Checks each model exhaustively, and then each of its mutants. It fails unless the
+# Checks each model exhaustively, and each of its mutants. It fails unless the
 # design has no violation and every mutant breaks an assertion. Needs spin and a C compiler.
 set -euo pipefail
 
-models="$(cd "$(dirname "$0")" && pwd)"
-work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
-cd "$work"
-
-# search FLAG leaves the verifier's output in FLAG.txt. Its exit status says nothing of the result.
-search() {
-  spin "-D$1" -a "$model" >/dev/null
-  "${CC:-cc}" -w -O2 -DSAFETY -o pan pan.c
-  ./pan -m1000000 >"$1.txt" 2>&1 || true
-}
-
 fail() {
-  cat "$1.txt"
-  echo "FAIL $1: $2" >&2
+  cat result.txt
+  echo "FAIL $name $flag: $1" >&2
   exit 1
 }
 
+# check MODEL FLAG runs one search. The verifier's exit status says nothing of the result.
 check() {
-  model=$1
-  mkdir "$(basename "$model" .pml)" && cd "$_"
-  search DESIGN
-  grep -q 'errors: 0$' DESIGN.txt || fail DESIGN "the protocol breaks a promise"
-  if grep -Eq 'Search not completed|search depth too small|out of memory' DESIGN.txt; then
-    fail DESIGN "the search was not exhaustive"
+  model=$1 flag=$2 name=$(basename "$1")
+  cd "$(mktemp -d "$work/XXXXXX")"
+  spin "-D$flag" -a "$model" >/dev/null
+  "${CC:-cc}" -w -O2 -DSAFETY -o pan pan.c
+  ./pan -m1000000 >result.txt 2>&1 || true
+  if [ "$flag" != DESIGN ]; then
+    broken=$(grep -m1 -o 'assertion violated.*' result.txt) || fail "no counterexample"
+    echo "ok   $name $flag: $broken"
+    return
   fi
-  echo "ok   DESIGN: no violation in $(awk '/states, stored/ {print $1}' DESIGN.txt) states"
+  grep -q 'errors: 0$' result.txt || fail "the protocol breaks a promise"
+  if grep -Eq 'Search not completed|search depth too small|out of memory' result.txt; then
+    fail "the search was not exhaustive"
+  fi
+  echo "ok   $name DESIGN: no violation in $(awk '/states, stored/ {print $1}' result.txt) states"
+}
 
-  # Every flag that the model tests is a mutant, so a new one cannot be left out.
-  mutants=$(awk '/^#if(n)?def / {print $2}' "$model" | sort -u)
-  [ -n "$mutants" ] || fail DESIGN "the model has no mutants"
-  for mutant in $mutants; do
-    search "$mutant"
-    broken=$(grep -m1 -o 'assertion violated.*' "$mutant.txt") || fail "$mutant" "no counterexample"
-    echo "ok   $mutant: $broken"
+searches() {
+  for model in "$(cd "$(dirname "$0")" && pwd)"/*.pml; do
+    # Every flag that the model tests is a mutant, so a new one cannot be left out.
+    mutants=$(awk '/^#if(n)?def / {print $2}' "$model" | sort -u)
+    [ -n "$mutants" ] || { echo "FAIL $model: the model has no mutants" >&2; exit 1; }
+    for flag in DESIGN $mutants; do
+      printf '%s\0%s\0' "$model" "$flag"
+    done
   done
 }
 
-# The models run side by side, and print in order.
-jobs=()
-for model in "$models"/*.pml; do
-  (check "$model") >"$(basename "$model").log" 2>&1 &
-  jobs+=("$!:$(basename "$model")")
-done
-status=0
-for job in "${jobs[@]}"; do
-  wait "${job%%:*}" || status=1
-  echo "${job#*:}"
-  cat "${job#*:}.log"
-done
-exit "$status"
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+export work
+export -f check fail
+# A search can take a gigabyte, so only half the processors run one.
+searches | xargs -0 -n 2 -P $((($(getconf _NPROCESSORS_ONLN) + 1) / 2)) bash -euo pipefail -c 'check "$@"' -
