@@ -8,6 +8,7 @@ import (
 	"mime"
 	"mime/multipart"
 	"net/http"
+	"regexp"
 	"strings"
 
 	"github.com/rootfence/rootfence/reason"
@@ -40,6 +41,9 @@ func digestParts(line, contentType string, body io.Reader, rules parameterRules)
 	if err != nil {
 		return nil, errBadMultipart(err)
 	}
+	if !hasOneBoundary(contentType) {
+		return nil, errUnreadable("its Content-Type could name two boundaries", `write "boundary=" once`)
+	}
 	sum, content := sha256.New(), sha256.New()
 	fmt.Fprintf(sum, "\n%s\n%s", mediaType, line)
 	buffer := make([]byte, bufferSize)
@@ -67,6 +71,25 @@ func digestParts(line, contentType string, body io.Reader, rules parameterRules)
 		}
 		fmt.Fprintf(sum, "\r\n%x\n", content.Sum(nil))
 	}
+}
+
+var (
+	// beforeBoundary is the text before a parameter's name, outside any quotes.
+	beforeBoundary = regexp.MustCompile(`^(?:[^"]|"[^"\\]*")*;\s*$`)
+	boundaryName   = regexp.MustCompile(`(?i)boundary[*\d\s]*=`)
+)
+
+// hasOneBoundary is false if servers could differ. PHP takes the first "boundary" anywhere, and Rack the last.
+func hasOneBoundary(contentType string) bool {
+	names := boundaryName.FindAllStringIndex(contentType, -1)
+	if len(names) != 1 {
+		return len(names) == 0
+	}
+	at := names[0][0]
+	// PHP looks for the word in lower case first.
+	inLowerCase := strings.Index(contentType, "boundary")
+	return beforeBoundary.MatchString(contentType[:at]) && (inLowerCase < 0 || inLowerCase == at) &&
+		!strings.Contains(strings.ToLower(contentType[:at]), "boundary")
 }
 
 func errBadMultipart(cause error) error {

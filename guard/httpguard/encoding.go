@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/ianaindex"
 
 	"github.com/rootfence/rootfence/reason"
@@ -74,23 +75,29 @@ func needsDecoding(header http.Header) bool {
 }
 
 // searchable returns an answer's content in a form in which a secret is spelled as ASCII.
-func searchable(header http.Header, body io.Reader) (content io.Reader, err error) {
-	if content = body; encodingOf(header) != "" {
-		if content, err = decoded(encodingOf(header), body); err != nil {
-			return nil, err
+func searchable(a *answer) (io.Reader, error) {
+	open := func() (io.Reader, error) {
+		if encoding := encodingOf(a.header); encoding != "" {
+			return decoded(encoding, a.body.Reader())
 		}
+		return a.body.Reader(), nil
 	}
-	name := foreignCharset(header)
-	if name == "" {
-		return content, nil
+	content, err := open()
+	name := foreignCharset(a.header)
+	if err != nil || name == "" {
+		return content, err
 	}
 	known, _ := ianaindex.IANA.Encoding(name)
-	if known == nil || wideCharset.MatchString(name) {
+	switch {
+	case wideCharset.MatchString(name):
 		// Servers disagree about the order of bytes in UTF-16 and UTF-32. In either, ASCII is itself between zeros.
-		// A name that is in no registry is one of those, or a spelling of a charset that extends ASCII.
 		return withoutZeros{content}, nil
+	case known != nil:
+		return known.NewDecoder().Reader(content), nil
 	}
-	return known.NewDecoder().Reader(content), nil
+	// A charset that cannot be decoded spells letters and digits as ASCII does, as a wide one does, or as EBCDIC does.
+	again, err := open()
+	return io.MultiReader(withoutZeros{content}, charmap.CodePage037.NewDecoder().Reader(again)), err
 }
 
 type withoutZeros struct{ io.Reader }

@@ -293,7 +293,7 @@ func (x *exchange) evict(error) {
 // isCleanDecoded reports whether the body's content is the same when it is masked.
 // With asFarAsItGoes, only the part that can be decoded counts.
 func (h *handler) isCleanDecoded(a *answer, asFarAsItGoes bool) bool {
-	content, err := searchable(a.header, a.body.Reader())
+	content, err := searchable(a)
 	if err != nil {
 		return asFarAsItGoes
 	}

@@ -47,6 +47,8 @@ func TestARequestWithTwoReadingsIsCheckedByBoth(t *testing.T) {
 		{"POST /orders/1", `multipart/form-data; boundary=B; a="/json"`, part("sudo"), reason.Forbidden},
 		{"POST /orders/1", related, `{"sudo":"root"}` + "\r\n" + part("file"), reason.Forbidden},
 		{"POST /orders/1", `text/plain; a="multipart/form-data"; boundary=B`, part("sudo"), reason.Invalid},
+		{"POST /orders/1", "multipart/form-data; xboundary=A; boundary=B", part("file"), reason.Invalid},
+		{"POST /orders/1", `multipart/form-data; x="boundary"; y=A; boundary=B`, part("file"), reason.Invalid},
 		{"POST /orders/1", form, "[_method]=DELETE", reason.Forbidden},
 		{"POST /orders/1", form, strings.Repeat("%5B", 300) + "_method%5D=DELETE", reason.Forbidden},
 		{"POST /orders/1?_method]=DELETE", form, "", reason.Forbidden},
@@ -78,7 +80,8 @@ func TestAnAnswerInAnotherCharsetIsSearchedToo(t *testing.T) {
 		"UTF-16BE": unicode.UTF16(unicode.BigEndian, unicode.UseBOM),
 		"utf-32":   utf32.UTF32(utf32.BigEndian, utf32.UseBOM), "IBM037": charmap.CodePage037,
 		"Shift_JIS": japanese.ShiftJIS, "utf-8-sig": unicode.UTF8BOM,
-		"x-unknown": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
+		"x-unknown": charmap.CodePage1047, "IBM500": charmap.CodePage037,
+		"x-wide": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
 	}
 	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name := r.URL.Query().Get("charset")

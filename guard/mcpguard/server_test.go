@@ -186,7 +186,7 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		_ = helper.Start()
 		return mcpwire.Success(mcpwire.AsObject(o.Result).With(mcpwire.Fields{"pid": helper.Process.Pid}))
 	case o.PID:
-		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid(), "worker": s.worker})
+		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid(), "parent": os.Getppid(), "worker": s.worker})
 	case o.Ask != "":
 		return s.ask(o.Ask, say)
 	case o.Error != nil:

@@ -135,7 +135,8 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	}
 	if errors.Is(err, errUndeclinable) {
 		// It can never end by itself. Nobody knows what it did before it asked.
-		r.server.KillTask(ref, func() { r.ended.Put(attempt.ID, guard.Result{Kind: guard.FinalFailure}) })
+		killed := func() { r.ended.Put(attempt.ID, guard.Result{Kind: guard.FinalFailure}) }
+		r.server.KillTask(ctx, ref, attempt.Carrier, killed)
 	}
 	if err == nil && seen.Kind != guard.Started && ref.Run != "" {
 		// The process may be killed now, and could not be asked again.

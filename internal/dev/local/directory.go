@@ -201,17 +201,34 @@ func (c *Cluster) removeClusterFile() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
-		return err
+		return os.Rename(c.Path, c.Path+".unreadable")
 	}
 	plan, err := config.ReadPlan(c.spec.Dir)
 	if err == nil && file.OperatorKey != "" && file.OperatorKey != plan.Secrets.OperatorKey {
-		plan.Secrets.OperatorKey = file.OperatorKey
-		err = plan.Save(c.spec.Dir)
+		err = c.replaceOperatorKey(plan, file.OperatorKey)
 	}
 	if err != nil {
 		return err
 	}
 	return removeIfPresent(c.Path)
+}
+
+// formerKeysFile has the keys that cluster.json has had before, since a new one may be no operator's.
+const formerKeysFile = "former-keys.json"
+
+func (c *Cluster) replaceOperatorKey(plan *config.Plan, key string) error {
+	var former struct {
+		Keys []string `json:"keys"`
+	}
+	if err := config.ReadJSON(c.path(formerKeysFile), &former); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	former.Keys = append(former.Keys, plan.Secrets.OperatorKey)
+	if err := config.WriteJSON(c.path(formerKeysFile), &former); err != nil {
+		return err
+	}
+	plan.Secrets.OperatorKey = key
+	return plan.Save(c.spec.Dir)
 }
 
 func removeIfPresent(path string) error {

@@ -168,4 +168,8 @@ func TestAnOperatorsNewKeyOutlastsARestart(t *testing.T) {
 	if localtest.Start(t, spec).File.OperatorKey != key.Secret {
 		t.Error("the cluster file has the first key again")
 	}
+	former, err := os.ReadFile(filepath.Join(spec.Dir, "former-keys.json"))
+	if !strings.Contains(string(former), cluster.File.OperatorKey) {
+		t.Errorf("the first key is lost: %v", err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -77,10 +78,8 @@ func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold
 		}
 	}
 	if p.shared {
-		t.mu.Lock()
-		maps.DeleteFunc(p.holds, func(_ ident.Carrier, other *hold) bool { return other == h })
-		t.mu.Unlock()
-		h.safe = p.link.broken() && p.link.process.command.KilledAll() || !p.link.process.command.HasHelpers()
+		// The caller's own permit stays open meanwhile.
+		h.safe = t.outlastShared(p, h)
 	} else {
 		h.safe = t.kill(p)
 	}
@@ -89,11 +88,11 @@ func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold
 
 // outlastHelpers returns when the helpers have ended, by themselves or because of a fence.
 func (t *rootProcesses) outlastHelpers(fenced context.Context, p *rootProcess, h *hold) (over bool) {
-	if p.shared {
-		fenced = context.Background()
-	}
 	select {
 	case <-fenced.Done():
+		if p.shared {
+			return t.outlastShared(p, h)
+		}
 		return t.kill(p)
 	case <-p.life.Done():
 		if p.shared {
@@ -110,7 +109,7 @@ func (t *rootProcesses) outlastHelpers(fenced context.Context, p *rootProcess, h
 // It looks a second time under the lock, so that no call that has left a helper relies on a hold that ends.
 func (t *rootProcesses) endHoldsIfDone(p *rootProcess) {
 	t.mu.Lock()
-	held := len(p.holds) > 0
+	held := len(p.holds)+len(p.fencedHolds) > 0
 	t.mu.Unlock()
 	command := p.link.process.command
 	if !held || command.HasHelpers() {
@@ -121,10 +120,11 @@ func (t *rootProcesses) endHoldsIfDone(p *rootProcess) {
 	if p.link.broken() || command.HasHelpers() {
 		return
 	}
-	for _, h := range p.holds {
+	for _, h := range slices.AppendSeq(p.fencedHolds, maps.Values(p.holds)) {
 		close(h.over)
 	}
 	clear(p.holds)
+	p.fencedHolds = nil
 }
 
 // kill ends the process once its calls and tasks are over, whose outcomes would otherwise be lost.
@@ -151,7 +151,10 @@ func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier
 		}
 	}
 	t.mu.Unlock()
-	if p == nil {
+	left, _ := t.leftHelpers.Get(task.Run)
+	if left || p != nil && p.shared && awaited && p.link.process.command.HasHelpers() {
+		return errHelpersLeft
+	} else if p == nil {
 		return nil
 	}
 	// The hold gives up with this try, since nothing here would tell it of a fence.
@@ -176,13 +179,21 @@ func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier
 }
 
 // KillTask ends a task with its root's process, once the other work there is over, and then calls killed.
-// It does nothing at a URL or a shared process.
-func (s *Server) KillTask(task Task, killed func()) {
+// It does nothing at a URL or a shared process, or for a carrier that lives on under another root.
+func (s *Server) KillTask(ctx context.Context, task Task, carrier ident.Carrier, killed func()) {
 	t := &s.roots
 	t.mu.Lock()
+	p, token := t.withRun(task.Run), ""
+	if p != nil {
+		token = p.tokens[carrier]
+	}
+	t.mu.Unlock()
+	if p == nil || p.shared || token != "" && !s.sink.IsRevoked(ctx, token) {
+		return
+	}
+	t.mu.Lock()
 	defer t.mu.Unlock()
-	p := t.withRun(task.Run)
-	if p == nil || p.shared || !p.tasks[task.ID] {
+	if !p.tasks[task.ID] {
 		return
 	}
 	delete(p.tasks, task.ID)

@@ -44,6 +44,8 @@ type rootProcess struct {
 	// effects counts each carrier's calls under way that hold a revoke, and holds has its permit for helpers.
 	effects map[ident.Carrier]int
 	holds   map[ident.Carrier]*hold
+	// fencedHolds wait for a shared process's helpers, and cover no later call.
+	fencedHolds []*hold
 	// ending means that its helpers have lost their authority. It takes no more calls, and is killed after the last.
 	ending bool
 }
@@ -80,6 +82,8 @@ type rootProcesses struct {
 	lostUpTo recent.Map[uint64]
 	// untold has the carriers that have yet to hear of such a loss.
 	untold recent.Map[bool]
+	// leftHelpers has the runs that have ended with no proof that their helpers have.
+	leftHelpers recent.Map[bool]
 	// sharersTokens has those of the carriers that have begun a task at a shared process.
 	sharersTokens recent.Map[string]
 }
@@ -275,9 +279,7 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 	t.mu.Unlock()
 	defer func() {
 		s.closeLink(p.link)
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		delete(t.running, p.link.run)
+		t.forget(p)
 	}()
 	close(p.ready)
 	for ticks := time.Tick(rootCheckInterval); p.life.Err() == nil; {
@@ -288,6 +290,16 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 			t.dropIfOver(p)
 		}
 	}
+}
+
+// forget waits until a process has ended, and takes it out of those that run.
+func (t *rootProcesses) forget(p *rootProcess) {
+	if !p.link.process.command.KilledAll() {
+		t.leftHelpers.Put(p.link.run, true)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.running, p.link.run)
 }
 
 // dropIfOver ends a process that has no call and no task, once its carriers are revoked or have long been silent.

@@ -6,7 +6,7 @@ import (
 )
 
 // A process that all roots share is never killed for one of them. So a carrier's hold lasts until its helpers have
-// ended by themselves, and a call that leaves some after its root's fence keeps its own permit open.
+// ended by themselves, and a call that ends after its root's fence is answered only then.
 
 // share makes the link's process one whose helpers can be covered, for as long as it runs.
 func (t *rootProcesses) share(l *link) {
@@ -28,10 +28,22 @@ func (t *rootProcesses) share(l *link) {
 				t.endHoldsIfDone(p)
 			}
 		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		delete(t.running, l.run)
+		t.forget(p)
 	}()
+}
+
+// outlastShared waits for the helpers on behalf of a hold that a fence has met. A person may settle its permit,
+// and the carrier may go on under another root, so its later calls need a hold of their own.
+func (t *rootProcesses) outlastShared(p *rootProcess, h *hold) (over bool) {
+	t.mu.Lock()
+	for carrier, other := range p.holds {
+		if other == h {
+			delete(p.holds, carrier)
+			p.fencedHolds = append(p.fencedHolds, h)
+		}
+	}
+	t.mu.Unlock()
+	return t.outlastHelpers(context.Background(), p, h)
 }
 
 // callShared is a call of an agent at that process.

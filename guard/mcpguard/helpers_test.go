@@ -1,0 +1,106 @@
+package mcpguard_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/test/guardtest"
+	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/token"
+)
+
+func TestHelpersAndFences(t *testing.T) {
+	t.Parallel()
+	cluster, setups := startCluster(t), []setup{stdioStateless}
+	forEach(t, cluster, "a fenced call at a shared process keeps its answer", setups, sharedCallAfterAFence)
+	forEach(t, cluster, "a settled hold covers no later helper", setups, sharedHoldIsSettled)
+	forEach(t, cluster, "a rebound carrier's task is not killed", setups, reboundTaskLives)
+	forEach(t, cluster, "a task's supervisor is killed", setups, taskLosesItsSupervisor)
+}
+
+// rebind puts the agent's carrier under another root too, and returns that.
+func (a *agent) rebind() *guardtest.Root {
+	to := a.rig.agent(a.t, a.version).Root
+	must.Get(localtest.Connect(a.t, a.rig.cluster.File).Rebind(a.t.Context(), &apiv1.RebindRequest{
+		Carriers: []string{must.Get(token.Parse(a.Token)).Carrier.String()}, ToRoot: to.Name, ToEpoch: 1,
+	}))
+	return to
+}
+
+func sharedCallAfterAFence(t *testing.T, r *rig) {
+	r.shareProcess(t)
+	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
+	orders := fmt.Sprintf(`{"say":[%s],"waitForFile":%q}`, progress, goOn)
+	late := a.start(t.Context(), "tools/call", toolCall("", orders))
+	<-late.messages
+	helper := helperOf(r.agent(t, r.version))
+	a.RevokeAndBeHeldUp()
+	must.Do(t, os.WriteFile(goOn, nil, 0o600))
+	a.RevokeAndBeHeldUp()
+	a.RevokeAndBeHeldUp()
+	must.Do(t, syscall.Kill(helper, syscall.SIGKILL))
+	answer, _ := late.finish()
+	answer.expect(t, "")
+	a.expectOutcomes("committed", "committed")
+}
+
+func sharedHoldIsSettled(t *testing.T, r *rig) {
+	r.shareProcess(t)
+	a := r.agent(t, r.version)
+	helperOf(a)
+	second := a.rebind()
+	a.RevokeAndBeHeldUp()
+	a.RevokeAndBeHeldUp()
+	must.Get(localtest.Connect(t, r.cluster.File).SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
+		Permit: a.OpenPermits()[0], Outcome: "committed", Note: "that helper is harmless",
+	}))
+	a.Revoke()
+	// The gateway hears of the fence a moment after the sink.
+	localtest.Eventually(t, func() error {
+		if helperOf(a); len(second.OpenPermits()) == 0 {
+			return errors.New("the new helper has no permit")
+		}
+		return nil
+	})
+	second.RevokeAndBeHeldUp()
+}
+
+func reboundTaskLives(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	server := a.pid()
+	r.setTask(t, `"status":"input_required","inputRequests":{"q":{"method":"sampling/createMessage"}}`)
+	a.startTask("")
+	a.rebind()
+	a.RevokeAndBeHeldUp()
+	r.awaitPolls(t)
+	if a.pid() != server {
+		t.Error("the carrier has lost its process")
+	}
+	r.setTask(t, `"status":"completed","result":{}`)
+	a.expectOutcomes("committed", "committed")
+}
+
+func taskLosesItsSupervisor(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	supervisor := int(a.call("", `{"pid":true}`, "").result().Int("parent"))
+	helper := int(a.call("", `{"helper":true,`+r.taskOrders()[1:], "").result().Int("pid"))
+	if helper == 0 || supervisor == 0 {
+		t.Fatal("the server has not named its processes")
+	}
+	t.Cleanup(func() { _ = syscall.Kill(helper, syscall.SIGKILL) })
+	must.Do(t, syscall.Kill(supervisor, syscall.SIGKILL))
+	awaitEnd(t, supervisor)
+	// The server keeps its tasks on disk, so another run of it can say that this one has ended.
+	r.setTask(t, `"status":"completed","result":{}`)
+	for range 10 {
+		a.RevokeAndBeHeldUp()
+	}
+	a.Force()
+}
