@@ -125,6 +125,7 @@ One entry for each design decision: the problem, the options with their figures,
 
 One entry for each bug: who found it, how it showed, its cause, the fix or why there is none, and its test.
 
+- [After an accepted loss, lists of roots failed for good](accepted-loss-breaks-lists.md)
 - [GetActivity counted too few calls of a root that left during the call](activity-of-an-archived-root.md)
 - [An amended effect was offered for amending again](amend-lists-amended.md)
 - [An early amendment left lists stale](amended-before-final.md)
@@ -134,10 +135,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Nodes with users of their own could not share a directory](archive-directory-users.md)
 - [An atomic service ran twice at once for one partition](atomic-apply-overlaps.md)
 - [A restored audit log lacked its first events, and an incident crashed the shard](audit-gap-crashes-restore.md)
+- [One bad bit in a last batch made a node copy everything](bad-last-batch-stops-effects.md)
 - [A key that is the user of Basic authentication was shown](basic-user-key-not-masked.md)
 - [An OAuth token of the type BearerToken failed every request](bearertoken-type-refused.md)
 - [A block revoked newer roots, and called them live](block-calls-revoked-roots-live.md)
 - [A label in the other Unicode form matched nothing](block-unicode-form.md)
+- [A second boundary took an override past the check](boundary-decoy-passes-override.md)
 - [A bundle passed with data in a directory's entry](bundle-hides-data-in-a-directory.md)
 - [A COMMIT that was cancelled before its standby had it was confirmed](cancelled-commit-before-standby.md)
 - [Snapshots filled a disk that was over half full, at every start](catch-up-fills-disk.md)
@@ -145,6 +148,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [The console stopped the wrong agents, or said what was not so](console-untruths.md)
 - [A Host line in the credential file was never sent](credential-host-not-sent.md)
 - [dev deleted the operator's new key](dev-forgets-new-operator-key.md)
+- [dev overwrote its only operator key](dev-loses-operator-key.md)
+- [An answer in an EBCDIC charset showed the credential](ebcdic-answer-shows-credential.md)
 - [A declaration about an edited upstream ended the old one's permits](edited-upstream-declaration-ends-old-permit.md)
 - [An upstream that was edited in node.json inherited another's word](edited-upstream-keeps-resolver.md)
 - [Commit returned a receipt that was not for good](embedded-commit-not-for-good.md)
@@ -157,14 +162,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A failed checkpoint write hung the node, and SIGTERM no longer worked](failed-checkpoint-hangs.md)
 - [A restore that met a full disk blocked every later one](failed-claim-blocks-restore.md)
 - [An old primary's permits starved the resolver](failover-starves-resolver.md)
+- [On a far link, a snapshot's chunks shrank to their least](far-link-snapshots-crawl.md)
 - [A witness that was vouched past kept a farewell, and let an old disk join](farewell-outlives-a-vouch.md)
 - [A new `--final-status` did not end a read that had got that status](final-status-leaves-reads-open.md)
 - [The declared time ended a job that was seen to run](finished-within-ends-running-job.md)
 - [The proxy cut off a read that would have ended by itself](flowing-read-cut-leaves-permit.md)
+- [A foreign disk of release 0.4.0 still joined an upgraded cluster](foreign-disk-joins-upgraded.md)
 - [A node on another cluster's data directory joined, led, and lost confirmed effects](foreign-disk-joins.md)
 - [A gateway that is given another tool server keeps the service's declarations](gateway-upstream-keeps-declarations.md)
 - [Going back to an upstream lost its credential file and its jobs](going-back-loses-credential-file.md)
+- [Going back to a proxy's first upstream gave it the other's credential](going-back-to-first-upstream.md)
 - [In a guard, an upstream's 401 was its key's answer for good](guard-401-is-for-good.md)
+- [A header that was made varying during an upgrade changed keys](header-set-in-upgrade-pays-twice.md)
 - [Changing a header's setting changed what a key stood for](header-setting-breaks-replay.md)
 - [A node never stopped while the archive's directory hung](hung-directory-blocks-stop.md)
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
@@ -172,12 +181,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A restore forgot which keys had used a live root](issuer-lost-in-restore.md)
 - [The query of a job's URL reached the export and the archive](job-query-in-export.md)
 - [A job whose status was still null or absent was `committed`](job-with-no-status-yet.md)
+- [A JWT that is data is still overwritten where a read ends](jwt-data-masked-at-a-read.md)
 - [A key in a header named like an account was shown](key-taken-for-public.md)
 - [A read that started a job was taken for a poll](known-status-path-hides-new-job.md)
 - [Old roots left for the archive before they were indexed](labels-lost-after-upgrade.md)
+- [A member that stayed up, and lagged, let two rolled-back members skip the check](lagging-member-clears-rollback.md)
 - [A later `--no-effects` matched a permit's label, and not its call](later-declaration-matches-label.md)
 - [A new `--no-effects` did not end a call that was under way](later-no-effects-ends-nothing.md)
 - [A leaked token was called stopped while its call could land](leaked-token-exit-0.md)
+- [Allowing a header that was left out changed keys](left-out-header-allowed-pays-twice.md)
 - [A finished run that had left was missing from its incident](left-root-escapes-incident.md)
 - [A limited revoker needed the archive to cut live roots](limited-revoker-needs-archive.md)
 - [A limited revoker could not revoke while the store was down](limited-revoker-needs-store.md)
@@ -199,13 +211,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A tool that threw a parse error after acting was certified as refused](mcp-parse-error-after-acting.md)
 - [A plain result with a task member was taken for a task](mcp-result-with-task-field.md)
 - [A revoke made a task act on a sample that the gateway had made up](mcp-revoke-feeds-task-a-sample.md)
+- [A revoke killed the task of a rebound carrier](mcp-revoke-kills-rebound-carriers-task.md)
 - [A task that waited for a sample held its revoke](mcp-sampling-task-holds-revoke.md)
 - [A carrier with a scope could steer a sibling's task of any tool](mcp-scope-skips-task-calls.md)
+- [Another root's child process cost a fenced call its answer](mcp-shared-call-stranded-by-anothers-child.md)
+- [A hold that a person had settled still covered new helpers](mcp-shared-helper-outlives-second-root.md)
 - [A stdio server's worker acted after the acknowledgement](mcp-startup-helper-acts-after-ack.md)
+- [A task's helper acted after the acknowledgement, once its supervisor was killed](mcp-tasks-helper-outlives-killed-supervisor.md)
 - [A list of tools without a token was refused after observe mode](mcp-tools-list-refused-after-observe.md)
 - [Another task with the same id could settle a permit](mcp-undated-task-settled-by-another.md)
 - [Helpers that the gateway did not wait for](mcp-unseen-helpers.md)
 - [A moved archive was called sound before it had the last packs](move-called-sound-too-early.md)
+- [Moving nodes back after `set-address --offline` stopped every service](moving-back-after-offline-move.md)
 - [A multipart/related upload was read as JSON](multipart-related-taken-for-json.md)
 - [After the newest disks were put back, other nodes ignored the group's leaders](newest-disks-are-ignored.md)
 - [With both declarations, a read's error was its key's answer for good](no-effects-error-keeps-key.md)
@@ -218,9 +235,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A request with one more header got another request's receipt](other-header-gets-first-receipt.md)
 - [A decoy in Content-Type took an override past the check](override-passes-the-check.md)
 - [Page tokens named other issuers' roots](page-token-names-foreign-roots.md)
+- [Pages that disagreed with each other, or with the code](pages-and-code-disagreed.md)
 - [After a panic in `Act`, the declared time never started](panic-never-starts-declared-time.md)
+- [One read error at a start discarded a sound disk](passing-read-error-drops-disk.md)
 - [A pending revoke hid a failure from scripts](pending-hides-exit-1.md)
 - [A pending revoke did not name a carrier that went on](pending-report-names-no-survivor.md)
+- [A plain resource with an id such as an address held its revoke](plain-id-holds-revoke.md)
+- [With a job path, plain writes lost their replays](plain-write-loses-replay.md)
+- [After an upgrade or a key's rotation, a poll held the revoke](poll-after-upgrade-holds-revoke.md)
 - [A 404 ended a job that was still running](presumed-job-ends-on-404.md)
 - [The private part of a reference got into the ledger](private-reference-in-row.md)
 - [An agent could push a valid OAuth token out of the mask](provoked-401s-unmask-a-token.md)
@@ -242,6 +264,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A restart made the cluster forget a missed signal](restart-clears-missed-signal.md)
 - [A node could not start without a credential file that was replaced](restart-needs-replaced-credential-file.md)
 - [A restore dropped allow lists, providers and undelivered events](restore-drops-restrictions-and-events.md)
+- [A restore in the middle of a move called rows lost that the old place had](restore-in-a-move-hides-old-place.md)
 - [A restore printed the old upstream's resolver for the new one](restore-prints-old-resolver.md)
 - [A restore brought back a declaration that had been withdrawn](restore-revives-declaration.md)
 - [`verify` called a restored cluster's own export forged](restored-export-fails-verify.md)
@@ -250,6 +273,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A resume that had worked was reported as REVOKED](resume-revoked-resumed.md)
 - [A key was reported retired while it was still the active one](retire-without-use.md)
 - [A retired signing key stayed in the operator's directory](retired-signing-key-stays-in-directory.md)
+- [An unchanged retry got 422 after two more changes of the settings](retry-422-after-settings.md)
 - [A hundred amendments made a certificate unobtainable](revisions-outgrow-a-frame.md)
 - [Revoking a key on old disks hid the control group's rollback](revoke-hides-control-rollback.md)
 - [A revoked key got profiles from a node that was cut off](revoked-key-profiles-cut-off-node.md)
@@ -289,6 +313,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A very late copy of a Suspend acted again](suspend-repeats-when-very-late.md)
 - [After a suspension, a guard returned an empty result](suspension-empties-guard-result.md)
 - [After a suspension, activities started again with other arguments](temporal-arguments-change-under-suspension.md)
+- [A closing workflow lost signals while the authority was out of reach](temporal-closing-run-drops-signals.md)
 - [A header that was copied from a history worked for any workflow](temporal-copied-header.md)
 - [A Go workflow that started children from coroutines was stuck](temporal-go-child-start-panics.md)
 - [In Go, a codec that is keyed by the activity could not read its result](temporal-keyed-codec.md)
@@ -297,6 +322,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [The sweeper cancelled a rebound child, through its parent](temporal-rebound-child-is-cancelled.md)
 - [A rebound workflow's running activity stops with the first root](temporal-rebound-workflows-running-activity.md)
 - [A new workflow got the carrier of a finished one with the same id](temporal-reused-id-gets-old-carrier.md)
+- [A rolling deployment of Go workers left a run that could not be replayed](temporal-rolling-workers-wedge-run.md)
 - [One silent shard delayed the cancellation of every workflow](temporal-silent-shard-stalls-sweeper.md)
 - [A timer won against an activity that had finished before it](temporal-timer-beats-finished-activity.md)
 - [A TypeScript child started with what its arguments held later](temporal-ts-child-gets-later-arguments.md)
@@ -310,6 +336,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [An answer that the proxy had not kept hid its job](unread-answer-hides-job.md)
 - [A bad sector in the log kept a node from ever starting](unreadable-log-stops-start.md)
 - [In a rolling upgrade from 0.3.0, an old leader cannot follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
+- [A slow upload was admitted by the old settings](upload-outlasts-service-set.md)
 - [An answer in UTF-16 showed the credential](utf16-answer-shows-credential.md)
+- [`node vouch` could not reach a node that was moved with `--offline`](vouch-after-offline-move.md)
 - [Withdrawing a declaration stranded the calls that were under way](withdrawn-declaration-strands-reads.md)
+- [A header that 0.4.0 made varying changed keys when it counted again](withdrawn-varying-header-pays-twice.md)
 - [A secret in XML's wrapped base64 leaked if the answer was split there](xml-wrapped-secret-split.md)
