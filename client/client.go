@@ -147,7 +147,7 @@ func (c *Client) Map() *apiv1.ClusterMap { return c.routes.Load().Proto }
 func (c *Client) Cluster(options Options) apiv1.ClusterClient {
 	r := c.routes.Load()
 	spares := slices.Concat(r.unlisted, r.hosts, r.all)
-	via := &unary{group: r.groups[r.Groups[0].ID], options: options, spares: spares, anyNode: true}
+	via := &unary{group: r.groups[r.Groups[0].ID], options: options, spares: spares, anyNode: true, anyPort: true}
 	return apiv1.NewClusterClient(via)
 }
 

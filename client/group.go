@@ -130,8 +130,7 @@ func firstResponsive(nodes []*node) *node {
 // submit takes a call, and runs its callback exactly once unless it returns an error.
 func (g *group) submit(c *call) error {
 	if name := c.options.Node; name != "" {
-		// Only the Cluster service is the same at each of a node's ports. Another port may be one sink service's own.
-		if r := g.client.routes.Load(); c.unary != nil && c.unary.anyNode {
+		if r := g.client.routes.Load(); c.unary != nil && c.unary.anyPort {
 			c.pinned = r.named(name)
 		} else {
 			c.pinned = r.byName[name]

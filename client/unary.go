@@ -29,6 +29,8 @@ type unary struct {
 	spares []*node
 	// anyNode says that a node answers the call whether or not the group has a leader.
 	anyNode bool
+	// anyPort says that each of a node's ports answers it alike, also one that is a single service's own.
+	anyPort bool
 }
 
 // clusterReads has the calls of the Cluster service that change nothing. One connection makes all of its calls.
