@@ -33,15 +33,19 @@ const (
 type pools struct{ clients, operators *connlimit.Pool }
 
 func newPools(c *config.Node, files fileBudget, memory *memory) pools {
-	bytes := cmp.Or(int64(c.ClientMemoryMiB)<<20, memory.within(defaultClientMemoryMiB<<20, clientsPart))
+	// Under any memory limit, one request fits. A token is in the body, so its caller is anonymous until that is read.
+	share := func(size int64, part int) int64 { return max(memory.within(size, part), rpcserver.LargestRequestBytes) }
+	const defaultBytes = defaultClientMemoryMiB << 20
+	set := int64(c.ClientMemoryMiB) << 20
 	return pools{
 		clients: connlimit.New(connlimit.Limits{
-			Connections: connlimit.WithinOpenFiles(cmp.Or(c.ClientConnections, defaultClientConnections)),
-			KnownBytes:  bytes, AnonymousBytes: bytes / anonymousPart,
+			Connections:     connlimit.WithinOpenFiles(cmp.Or(c.ClientConnections, defaultClientConnections)),
+			KnownBytes:      cmp.Or(set, share(defaultBytes, clientsPart)),
+			AnonymousBytes:  cmp.Or(set/anonymousPart, share(defaultBytes/anonymousPart, clientsPart*anonymousPart)),
 			StartsPerSecond: connlimit.StartsForProcessors(),
 		}),
 		operators: connlimit.New(connlimit.Limits{
-			Connections: files.operators, KnownBytes: memory.within(operatorBytes, operatorsPart),
+			Connections: files.operators, KnownBytes: share(operatorBytes, operatorsPart),
 			AnonymousBytes: operatorAnonymousBytes, AnonymousLife: operatorKeyWait,
 		}),
 	}

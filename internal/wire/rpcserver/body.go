@@ -17,6 +17,8 @@ const (
 	bodyFactor = 2
 	// gzipCost is a decompressor's window and tables.
 	gzipCost = 64 << 10
+	// LargestRequestBytes is what one request can count for, with room for its connection.
+	LargestRequestBytes = bodyFactor*limits.Message + 1<<20
 )
 
 // countBody makes the request's body count as it is read. It also undoes the compression, which the
