@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/sinknode"
@@ -51,7 +52,7 @@ whether it is external cannot be changed.`,
 				if err != nil {
 					return err
 				}
-				m, err := registerService(command, cluster, entry, service.Partitions, nodes)
+				m, err := registerService(command, cluster, plan, entry, service.Partitions, nodes)
 				if err != nil {
 					return err
 				}
@@ -111,8 +112,17 @@ func checkWayOfCommitting(command *cobra.Command, service config.ServiceDescript
 }
 
 func registerService(
-	command *cobra.Command, cluster *clusterFlags, service *apiv1.Service, partitions int, nodes []config.Newcomer,
+	command *cobra.Command, cluster *clusterFlags, plan *config.Plan,
+	service *apiv1.Service, partitions int, nodes []config.Newcomer,
 ) (*apiv1.ClusterMap, error) {
+	var entries []*apiv1.Node
+	for _, n := range nodes {
+		entries = append(entries, n.Entry)
+	}
+	// A node that is added keeps its name for good, so none is added if another would be refused.
+	if err := control.CheckNewNodes(plan.Map, entries); err != nil {
+		return nil, err
+	}
 	request := &apiv1.AddServiceRequest{Service: service, Partitions: uint32(partitions), NewNodes: true}
 	for _, n := range nodes {
 		add := &apiv1.AddNodeRequest{Node: n.Entry}

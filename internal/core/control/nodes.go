@@ -11,6 +11,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -56,6 +57,17 @@ func (d *draft) addNode(n *apiv1.Node) (*apiv1.AuditEvent, error) {
 		&apiv1.Node{Id: lastID + 1, Name: n.Name, Url: n.Url, PeerAddress: n.PeerAddress, Zone: n.Zone},
 	)
 	return &apiv1.AuditEvent{Action: "add-node", Target: n.Name, Detail: n.Url}, nil
+}
+
+// CheckNewNodes returns the error that adding the nodes to that map, one after another, would meet.
+func CheckNewNodes(m *apiv1.ClusterMap, nodes []*apiv1.Node) error {
+	d := draft{ControlState: &pb.ControlState{Map: &apiv1.ClusterMap{Nodes: slices.Clone(m.GetNodes())}}}
+	for _, n := range nodes {
+		if _, err := d.addNode(n); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *draft) setAddress(wanted *apiv1.Node) (*apiv1.AuditEvent, error) {

@@ -125,3 +125,11 @@ func TestAWrongAddressCannotStopTheAuthority(t *testing.T) {
 	r.run("node set-address authority-0 --port " + first)
 	r.awaitHealthy()
 }
+
+func TestAServiceThatIsRefusedForAPortLeavesNoNode(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	first := r.freePorts()(0)
+	r.run(fmt.Sprint("node add spare --like authority-0 --port ", first+2))
+	r.refused(fmt.Sprint("service add notes --handler generic --port ", first), "already uses")
+	r.run(fmt.Sprint("service add notes --handler generic --port ", first+4))
+}
