@@ -186,6 +186,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A read that started a job was taken for a poll](known-status-path-hides-new-job.md)
 - [Old roots left for the archive before they were indexed](labels-lost-after-upgrade.md)
 - [A member that stayed up, and lagged, let two rolled-back members skip the check](lagging-member-clears-rollback.md)
+- [A small memory limit left no room for one large request](large-payload-under-memory-limit.md)
 - [A later `--no-effects` matched a permit's label, and not its call](later-declaration-matches-label.md)
 - [A new `--no-effects` did not end a call that was under way](later-no-effects-ends-nothing.md)
 - [A leaked token was called stopped while its call could land](leaked-token-exit-0.md)
@@ -255,6 +256,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [One late spawn under a large archived root panicked each leader](recall-of-large-epoch-crashes.md)
 - [Receipt ids began again at 1 after a restore](receipt-ids-repeat.md)
 - [A 301, a 302 or a tool's error counts as `committed`, also if nothing happened](redirect-counts-as-committed.md)
+- [A refused `service add` used up the service's name](refused-service-add-burns-name.md)
 - [A leaked key that was removed from the trust file was believed again](removed-key-comes-back.md)
 - [A replaced sink passed requests without a token after `observe off`](removed-proxy-still-observes.md)
 - [A node that was replaced during a move left its packs behind](replaced-node-skips-move.md)
