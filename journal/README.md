@@ -127,6 +127,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 
 - [After an accepted loss, lists of roots failed for good](accepted-loss-breaks-lists.md)
 - [GetActivity counted too few calls of a root that left during the call](activity-of-an-archived-root.md)
+- [Allowing a tenant's header made two tenants' payments one](allowed-tenant-header-merges-payments.md)
 - [An amended effect was offered for amending again](amend-lists-amended.md)
 - [An early amendment left lists stale](amended-before-final.md)
 - [An amendment gave no event](amendment-gets-no-revision.md)
@@ -150,6 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [dev deleted the operator's new key](dev-forgets-new-operator-key.md)
 - [dev overwrote its only operator key](dev-loses-operator-key.md)
 - [An answer in an EBCDIC charset showed the credential](ebcdic-answer-shows-credential.md)
+- [After an edit of the header lists, another request got the first one's receipt](edit-undone-replays-another-request.md)
 - [A declaration about an edited upstream ended the old one's permits](edited-upstream-declaration-ends-old-permit.md)
 - [An upstream that was edited in node.json inherited another's word](edited-upstream-keeps-resolver.md)
 - [Commit returned a receipt that was not for good](embedded-commit-not-for-good.md)
@@ -211,6 +213,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A null progress token got no answer](mcp-null-progress-token-holds-revoke.md)
 - [A tool that threw a parse error after acting was certified as refused](mcp-parse-error-after-acting.md)
 - [A plain result with a task member was taken for a task](mcp-result-with-task-field.md)
+- [A call that met a suspension was not answered after the resume](mcp-resumed-call-hangs-at-shared-process.md)
 - [A revoke made a task act on a sample that the gateway had made up](mcp-revoke-feeds-task-a-sample.md)
 - [A revoke killed the task of a rebound carrier](mcp-revoke-kills-rebound-carriers-task.md)
 - [A task that waited for a sample held its revoke](mcp-sampling-task-holds-revoke.md)
@@ -290,6 +293,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A root's id was read as a token](root-id-read-as-secret.md)
 - [A rotation during an upgrade wrote keys that old nodes could not read](rotate-in-upgrade-stops-old-nodes.md)
 - [A secret that was changed to another tenant's ended permits](rotated-secret-asks-wrong-tenant.md)
+- [A running job was `committed` at one 400](running-job-ends-at-a-400.md)
 - [`safe-to-restart` said yes while another member was stopping](safe-to-restart-beside-stopping-node.md)
 - [`safe-to-restart` said yes although the two remaining members could not reach each other](safe-to-restart-with-broken-link.md)
 - [A scope of every request and every tool covered atomic effects](scope-covers-atomic-effects.md)
@@ -308,6 +312,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Any node could read the whole audit log](sink-reads-the-audit-log.md)
 - [A slow answer with a length had no receipt](slow-answer-has-no-receipt.md)
 - [A node behind a slow link never caught up](slow-link-snapshots.md)
+- [A SOAP request with one boundary was refused](soap-boundary-refused.md)
 - [Disks that were rolled back one machine after another skipped the rollback check](staggered-rollback.md)
 - [A node that missed a change served by the old settings](stale-node-serves-by-old-settings.md)
 - [`safe-to-restart` said yes while a follower's disk was stalled](stalled-disk-safe-to-restart.md)
@@ -320,6 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A Go workflow that started children from coroutines was stuck](temporal-go-child-start-panics.md)
 - [In Go, a codec that is keyed by the activity could not read its result](temporal-keyed-codec.md)
 - [A local activity took another's carrier after a crash](temporal-local-activity-repeats-after-kill.md)
+- [A Go workflow whose converter takes no text was stuck](temporal-mark-needs-a-string-converter.md)
 - [An application's own failure of the type SUSPENDED was run again for ever](temporal-own-suspended-error-loops.md)
 - [The sweeper cancelled a rebound child, through its parent](temporal-rebound-child-is-cancelled.md)
 - [A rebound workflow's running activity stops with the first root](temporal-rebound-workflows-running-activity.md)
@@ -336,7 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [An answer whose charset is in no registry was withheld](unknown-charset-loses-answer.md)
 - [The resolver was asked as another tenant](unmarked-key-asks-wrong-tenant.md)
 - [An answer that the proxy had not kept hid its job](unread-answer-hides-job.md)
-- [A bad sector in the log kept a node from ever starting](unreadable-log-stops-start.md)
+- [A bad sector in the log keeps a node from starting](unreadable-log-stops-start.md)
 - [In a rolling upgrade from 0.3.0, an old leader cannot follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
 - [A slow upload was admitted by the old settings](upload-outlasts-service-set.md)
 - [An answer in UTF-16 showed the credential](utf16-answer-shows-credential.md)

@@ -9,7 +9,7 @@
 - With a path, the job is asked for there at once. A 400, 404 or 422 makes it `committed`, unless the id has a slash.
 - With a whole URL from the answer, asking would only show the same resource again. It is a job only if its status is a boolean, which many APIs leave out while false.
 
-Keeping every such answer open was rejected: each write at an API that has both jobs and plain resources would have needed a person, with no setting to end that.
+[Only that first question counts](running-job-ends-at-a-400.md). Keeping every such answer open was rejected: each write at an API that has both jobs and plain resources would have needed a person, with no setting to end that.
 
 **Cost.** With a path, a plain resource's answer waits for one more request. If its id has a slash, its revoke waits for a person.
 

@@ -5,6 +5,11 @@ After `--allow-headers X-Forwarded-Proto`, a retry got 422 and a sibling paid ag
 
 **Cause.** It is among what [the first fix of the header lists](header-setting-breaks-replay.md) missed.
 
-**Fix.** Such a header never enters the upstream key. Siblings whose requests differ only in it, with one key, are therefore one effect, as they were before.
+**Fixed:** the retry. It gets its first answer.
+
+**Tried and undone:** keeping such a header out of the upstream key for good. That stopped the sibling's second payment, but [made two tenants' payments one](allowed-tenant-header-merges-payments.md).
+
+**Open.** The proxy cannot tell whether a request was ever sent without the header. A fix must apply the new list only to roots that are created after the change, or refuse the change.
+test/cases/proxy/left-out-header-allowed-pays-twice.py shows it.
 
 **Test.** `TestAHeaderThatComesToCountLaterChangesNoUpstreamKey` in guard/httpguard.

@@ -75,7 +75,7 @@ func digestParts(line, contentType string, body io.Reader, rules parameterRules)
 
 var (
 	// beforeBoundary is the text before a parameter's name, outside any quotes.
-	beforeBoundary = regexp.MustCompile(`^(?:[^"]|"[^"\\]*")*;\s*$`)
+	beforeBoundary = regexp.MustCompile(`^(?:[^"]|"(?:[^"\\]|\\.)*")*;\s*$`)
 	boundaryName   = regexp.MustCompile(`(?i)boundary[*\d\s]*=`)
 )
 

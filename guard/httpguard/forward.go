@@ -151,7 +151,7 @@ func endIsProved(response *http.Response, method string) bool {
 // receive reads the whole answer, even one that the agent cannot have, since only its end settles the permit.
 func (x *exchange) receive(response *http.Response) error {
 	a := &answer{status: response.StatusCode, header: response.Header, body: x.newBody(x.relay.r, x.call)}
-	a.listChanges = len(x.settings.GetFormerHeaders())
+	a.listChanges = x.headers.changes
 	x.answer, x.seen = a, x.watch(response)
 	defer x.seen.finish()
 	a.withheld = x.prepareHead(response)

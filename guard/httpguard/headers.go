@@ -82,6 +82,8 @@ type headerRules struct {
 	service    string
 	// former are the rules of the service's earlier lists, oldest first.
 	former []*headerRules
+	// changes is the place that these rules will have among the former ones. An answer records it.
+	changes int
 }
 
 func newHeaderRules(config Config, credential *outbound.Credential) (*headerRules, error) {

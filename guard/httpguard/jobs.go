@@ -25,8 +25,6 @@ const (
 	startedRef = "202 Accepted"
 	// presumedMark ends the private part of a presumed job's reference.
 	presumedMark = "#presumed"
-	// bareMark comes before that for a bare job. An earlier release takes it for a fragment.
-	bareMark = "#bare"
 )
 
 var (
@@ -44,6 +42,7 @@ type job struct {
 	// presumed says that only the answer's fields suggest a job, and it may describe something else that has an id.
 	presumed bool
 	// bare says that the answer had no field for a status either, like that of a plain resource.
+	// It counts only for the first question: a later error says nothing about a job that may be running.
 	bare bool
 }
 
@@ -55,9 +54,6 @@ func (j job) ref(credential *outbound.Credential) string {
 	}
 	if masked := []byte(public); credential.MaskSecrets(masked) != nil || string(masked) != public {
 		public, private = "/", j.path[1:]
-	}
-	if j.bare {
-		private += bareMark
 	}
 	if j.presumed {
 		private += presumedMark
@@ -72,8 +68,7 @@ func (j job) ref(credential *outbound.Credential) string {
 func jobOf(ref string) (j job, ok bool) {
 	public, ok := strings.CutPrefix(externalref.Public(ref), externalref.Job)
 	private, presumed := strings.CutSuffix(externalref.Private(ref), presumedMark)
-	private, bare := strings.CutSuffix(private, bareMark)
-	return job{public + private, presumed, bare}, ok && ref != externalref.UnfollowedJob
+	return job{path: public + private, presumed: presumed}, ok && ref != externalref.UnfollowedJob
 }
 
 func checkJobs(jobs *apiv1.Jobs) error {

@@ -46,12 +46,11 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 		}
 		return result
 	}
-	if started.presumed = !certain; started.presumed {
-		_, hasStatus := x.seen.fields[x.jobs.Field]
-		// If an id has a slash, a 404 may only mean that the API wants it unescaped.
-		started.bare = !hasStatus && x.seen.unread == nil && !strings.Contains(started.path, "%2F")
-	}
-	if err == nil && started.bare && x.isOverAlready(ctx, started) {
+	started.presumed = !certain
+	_, hasStatus := x.seen.fields[x.jobs.Field]
+	// If an id has a slash, a 404 may only mean that the API wants it unescaped.
+	bare := started.presumed && !hasStatus && x.seen.unread == nil && !strings.Contains(started.path, "%2F")
+	if err == nil && bare && x.isOverAlready(ctx, started) {
 		return result
 	}
 	if result.Kind != guard.Started {
@@ -77,6 +76,7 @@ func (x *exchange) isOverAlready(ctx context.Context, j job) bool {
 	defer cancel()
 	header := http.Header{}
 	maps.Copy(header, x.headers.ofQuestions(x.call.header))
+	j.bare = true
 	outcome, _ := x.followJob(ctx, j, header)
 	return outcome == ident.Committed
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"golang.org/x/net/http/httpguts"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
@@ -43,6 +44,14 @@ func (c Config) headerRules(from origin, credential *outbound.Credential) (*head
 			return nil, err
 		}
 		present.former = append(present.former, rules)
+	}
+	// An edit that the cluster has yet to note counts as a change already. One that it has seen before never will.
+	present.changes = len(former)
+	own := &apiv1.ProxySettings{AllowHeaders: c.AllowHeaders, VaryingHeaders: c.VaryingHeaders}
+	if slices.ContainsFunc(from.settings.GetConfiguredHeaders(), func(lists *apiv1.ProxySettings) bool {
+		return proto.Equal(lists, own)
+	}) {
+		present.changes--
 	}
 	return present, nil
 }
@@ -105,7 +114,7 @@ func (h *headerRules) earlierDigests(header http.Header, d digests) (all []earli
 		case pick(header, func(name string) bool { return then.isRefused(header, name) }) != nil:
 		case pick(header, overlooks) == nil:
 			add(d.with(header, then.changesMeaning), nil)
-		default:
+		case changes != h.changes:
 			add(d.with(header, then.changesMeaning), func(kept []byte) bool {
 				a := restore(kept)
 				return a.withheld == nil && a.listChanges == changes
@@ -117,10 +126,10 @@ func (h *headerRules) earlierDigests(header http.Header, d digests) (all []earli
 	return all
 }
 
-// firstWith returns the first rules under which a request with the header was sent, or else the present ones.
+// firstWith returns the first rules under which the header was passed on, or else the present ones.
 func (h *headerRules) firstWith(name string) *headerRules {
 	for _, then := range h.former {
-		if then.isListed(name) || leftOut.has(name) {
+		if then.isListed(name) {
 			return then
 		}
 	}

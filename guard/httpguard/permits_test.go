@@ -223,6 +223,26 @@ func TestWhatStartsAJob(t *testing.T) {
 	}
 }
 
+func TestAJobThatWasSeenRunningIsNotEndedByAnError(t *testing.T) {
+	t.Parallel()
+	var polls atomic.Int32
+	routes := http.NewServeMux()
+	routes.HandleFunc("/", echo)
+	routes.HandleFunc("/v1/jobs/7", func(w http.ResponseWriter, _ *http.Request) {
+		if polls.Add(1) > 1 {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+		fmt.Fprint(w, `{"state": "running"}`)
+	})
+	r := newRig(t, routes, false)
+	r.set(t, &apiv1.ProxySettings{Jobs: &apiv1.Jobs{Url: "/jobs/{id}", Field: "state", Committed: []string{"done"}}})
+	root := r.root(t)
+	request{line: `POST /?body={"id":7}`, token: root.Token}.send(t, r.proxies[0], "")
+	for polls.Load() < 3 && !t.Failed() {
+		root.RevokeAndBeHeldUp()
+	}
+}
+
 func TestS3sAnswers(t *testing.T) {
 	t.Parallel()
 	var zipped bytes.Buffer

@@ -54,6 +54,7 @@ func TestARequestWithTwoReadingsIsCheckedByBoth(t *testing.T) {
 		{"POST /orders/1?_method]=DELETE", form, "", reason.Forbidden},
 		{"POST /orders/1", form, "order[_method]=post", ""},
 		{"POST /orders/1", related, part("file"), ""},
+		{"POST /orders/1", `multipart/related; start-info="a; action=\"urn:pay\""; boundary=B`, part("file"), ""},
 		{"POST /orders/", form, "", reason.Forbidden},
 		{"PUT /files/a%2Fcomments%2F|", form, "", reason.Forbidden},
 		{"PUT /files/a/comments/auth0|a%40b", form, "", ""},

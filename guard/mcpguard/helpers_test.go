@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/must"
 	"github.com/rootfence/rootfence/token"
@@ -19,6 +21,7 @@ func TestHelpersAndFences(t *testing.T) {
 	t.Parallel()
 	cluster, setups := startCluster(t), []setup{stdioStateless}
 	forEach(t, cluster, "a fenced call at a shared process keeps its answer", setups, sharedCallAfterAFence)
+	forEach(t, cluster, "a suspended call at a shared process is answered", setups, sharedCallAfterAResume)
 	forEach(t, cluster, "a settled hold covers no later helper", setups, sharedHoldIsSettled)
 	forEach(t, cluster, "a rebound carrier's task is not killed", setups, reboundTaskLives)
 	forEach(t, cluster, "a task's supervisor is killed", setups, taskLosesItsSupervisor)
@@ -48,6 +51,23 @@ func sharedCallAfterAFence(t *testing.T, r *rig) {
 	answer, _ := late.finish()
 	answer.expect(t, "")
 	a.expectOutcomes("committed", "committed")
+}
+
+func sharedCallAfterAResume(t *testing.T, r *rig) {
+	r.shareProcess(t)
+	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
+	late := a.start(t.Context(), "tools/call", toolCall("", fmt.Sprintf(`{"say":[%s],"waitForFile":%q}`, progress, goOn)))
+	<-late.messages
+	helperOf(r.agent(t, r.version))
+	for range 2 {
+		if err := a.Suspend(time.Second); !errors.Is(err, reason.Pending) {
+			t.Fatalf("with the call under way, Suspend said %v", err)
+		}
+		must.Do(t, os.WriteFile(goOn, nil, 0o600))
+	}
+	a.Resume()
+	answer, _ := late.finish()
+	answer.expect(t, "")
 }
 
 func sharedHoldIsSettled(t *testing.T, r *rig) {

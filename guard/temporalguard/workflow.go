@@ -3,6 +3,7 @@ package temporalguard
 import (
 	"errors"
 
+	"go.temporal.io/sdk/converter"
 	"go.temporal.io/sdk/interceptor"
 	"go.temporal.io/sdk/temporal"
 	"go.temporal.io/sdk/workflow"
@@ -83,7 +84,8 @@ func (c *workflowCalls) keepsOrder(ctx workflow.Context) bool {
 		// An earlier release passes over a version's marker, and would add steps that this one cannot replay.
 		// It cannot pass over a side effect, so its task fails, and goes to another worker.
 		c.marked = true
-		workflow.SideEffect(ctx, func(workflow.Context) any { return "this run needs rootfence 0.5.0 or later" })
+		plain := workflow.WithDataConverter(ctx, converter.GetDefaultDataConverter()) // The caller's may take no text.
+		workflow.SideEffect(plain, func(workflow.Context) any { return "this run needs rootfence 0.5.0 or later" })
 	}
 	return keeps
 }

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/rootfence/rootfence/internal/replica/disk"
 )
@@ -61,8 +60,7 @@ func (l *Log) prepareChore() func() error {
 }
 
 func (l *Log) removeChore() func() error {
-	unfit := len(l.segments) > 0 && l.segments[0].number < l.needed && slices.Contains(l.unreadable, l.segments[0])
-	if !unfit && (len(l.segments) <= spareSegments || l.segments[spareSegments].number >= l.needed) {
+	if len(l.segments) <= spareSegments || l.segments[spareSegments].number >= l.needed {
 		return nil
 	}
 	oldest := l.segments[0]
@@ -78,7 +76,7 @@ func (l *Log) planNext() *nextSegment {
 	l.next = &nextSegment{segmentFile: segmentFile{1, l.random()}}
 	if len(l.segments) > 0 {
 		l.next.number += l.segments[len(l.segments)-1].number
-		if oldest := l.segments[0]; oldest.number < l.needed && !slices.Contains(l.unreadable, oldest) {
+		if oldest := l.segments[0]; oldest.number < l.needed {
 			l.next.recycles, l.segments = oldest.name(), l.segments[1:]
 		}
 	}

@@ -2,8 +2,11 @@ package wal
 
 import (
 	"bytes"
+	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -24,39 +27,20 @@ func (d badSector) ReadFile(name string) ([]byte, error) {
 	return content, err
 }
 
-func (d badSector) Rename(from, to string) error {
-	if _, err := d.ReadFile(from); err != nil {
-		return err
-	}
-	return d.Memory.Rename(from, to)
-}
-
-func threeSegments(t *testing.T) *disk.Memory {
-	fs := disk.NewMemory()
-	for _, payload := range []string{"first", "second", "third"} {
+// Taking the segment for a gap would lose what only this member has, if the error was a passing one.
+func TestAnUnreadableSegmentFailsTheStartAndLosesNothing(t *testing.T) {
+	fs, payloads := disk.NewMemory(), []string{"first", "second", "third"}
+	for _, payload := range payloads {
 		log, _ := open(t, fs)
 		write(t, log, payload)
 	}
-	return fs
-}
-
-func TestAnUnreadableSegmentIsAGapAndIsNotUsedAgain(t *testing.T) {
-	fs := badSector{threeSegments(t), "second"}
-	log, read := open(t, fs)
-	if log.EndIsDoubtful() || log.LastBatch() != 3 {
-		t.Errorf("the log ends at %d, in doubt: %t", log.LastBatch(), log.EndIsDoubtful())
+	for _, payload := range payloads {
+		_, err := Open(badSector{fs, payload}, 1<<20, rand.Uint64, func(Batch) error { return nil })
+		if !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "empty data directory") {
+			t.Errorf("with the %s segment unreadable, Open says %v", payload, err)
+		}
 	}
-	if want := []string{"first", "!", "third"}; !slices.Equal(read, want) {
-		t.Errorf("read %q, and not %q", read, want)
-	}
-	churn(t, log)
-	if _, read := open(t, fs.Memory); slices.Contains(read, "second") {
-		t.Error("the unreadable file has stayed")
-	}
-}
-
-func TestAnUnreadableEndIsNoTornWrite(t *testing.T) {
-	if log, _ := open(t, badSector{threeSegments(t), "third"}); !log.EndIsDoubtful() || log.LastBatch() != 2 {
-		t.Errorf("the log ends at %d, in doubt: %t", log.LastBatch(), log.EndIsDoubtful())
+	if _, read := open(t, fs); !slices.Equal(read, payloads) {
+		t.Errorf("once the error has passed, the log has %q", read)
 	}
 }

@@ -6,7 +6,8 @@
 //
 // A damaged batch leaves a gap in the numbers. Open reports the gap and still
 // returns what follows, since that may be the only copy. The reader must not
-// take the two sides of a gap for neighbours. A segment that cannot be read is such a gap.
+// take the two sides of a gap for neighbours.
+// A segment that cannot be read is no gap, since the error may pass: Open fails.
 //
 // Damage to the last batches leaves no gap. Only a record outside the log can tell it from a torn write.
 package wal
@@ -15,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/rootfence/rootfence/internal/replica/disk"
 )
@@ -56,9 +56,6 @@ func listSegments(fs disk.FS) (segments []segmentFile, err error) {
 	return segments, err
 }
 
-// isBadSector reports how a disk says that it has lost data.
-func isBadSector(err error) bool { return errors.Is(err, syscall.EIO) }
-
 // Exists reports whether there is a log. From Create on there always is, unless it is lost.
 func Exists(fs disk.FS) (bool, error) {
 	segments, err := listSegments(fs)
@@ -92,9 +89,7 @@ type Log struct {
 	segments []segmentFile
 	needed   Segment
 	sequence uint64
-	// unreadable has the segments with bad sectors, whose files are not used again.
-	unreadable []segmentFile
-	doubtful   bool
+	doubtful bool
 
 	file         disk.File
 	offset, size int64
@@ -123,21 +118,18 @@ func Open(fs disk.FS, segmentSize int64, random func() uint64, visit func(Batch)
 			tail = s
 		}
 	}
-	l.doubtful = slices.ContainsFunc(l.unreadable, func(s segmentFile) bool { return s.number > tail.number }) ||
-		l.sequence == 0 && slices.ContainsFunc(l.segments, func(s segmentFile) bool { return s != firstSegment })
+	l.doubtful = l.sequence == 0 && slices.ContainsFunc(l.segments, func(s segmentFile) bool { return s != firstSegment })
 	return l, l.syncTail(tail)
 }
 
 func (l *Log) replay(s segmentFile, visit func(Batch) error) error {
 	content, err := l.fs.ReadFile(s.name())
-	if isBadSector(err) {
-		l.unreadable = append(l.unreadable, s)
-		return nil
-	} else if err != nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("%w; start the node again, and if the error stays while the other nodes are healthy, "+
+			"give it an empty data directory, which it will fill from them", err)
 	}
 	return scan(content, s.salt, func(sequence uint64, payload []byte) error {
-		gap := (l.sequence != 0 || len(l.unreadable) > 0) && sequence != l.sequence+1
+		gap := l.sequence != 0 && sequence != l.sequence+1
 		l.sequence = sequence
 		return visit(Batch{s.number, payload, sequence, gap})
 	})
@@ -159,7 +151,7 @@ func (l *Log) syncTail(tail segmentFile) error {
 // LastBatch returns the number of the last batch that was read or appended.
 func (l *Log) LastBatch() uint64 { return l.sequence }
 
-// EndIsDoubtful reports that Open could not read a segment after the last batch, or found none in a used log.
+// EndIsDoubtful reports that Open found no batch in a used log.
 func (l *Log) EndIsDoubtful() bool { return l.doubtful }
 
 // SkipPast numbers the next batches far beyond a lost one, so that none can pass for it, or for those just after it.

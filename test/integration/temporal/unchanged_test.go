@@ -233,10 +233,14 @@ func keyedCodec(r *rig) {
 	w := worker.New(temporal, "keyed", worker.Options{})
 	w.RegisterActivity(greet)
 	w.RegisterWorkflow(greetTwice)
+	w.RegisterActivity(rest)
+	w.RegisterWorkflow(restWithoutText)
 	r.Must(w.Start())
 	defer w.Stop()
 	r.wantResults(must.Get(temporal.ExecuteWorkflow(temporalguard.WithParent(r.Ctx, r.createRoot("keyed"), "tickets"),
 		temporalclient.StartWorkflowOptions{TaskQueue: "keyed"}, greetTwice)), "hello", "hello")
+	r.wantResults(must.Get(temporal.ExecuteWorkflow(temporalguard.WithParent(r.Ctx, r.createRoot("no-text"), "tickets"),
+		temporalclient.StartWorkflowOptions{TaskQueue: "keyed"}, restWithoutText)), "rested")
 }
 
 // earlierWorkerStopsAtTheMark replays a Go run with no fence, which gives an activity the commands of release 0.4.0.
@@ -263,4 +267,13 @@ func greetTwice(ctx workflow.Context) ([]string, error) {
 	words := make([]string, 2)
 	return words, errors.Join(workflow.ExecuteActivity(ctx, greet).Get(ctx, &words[0]),
 		workflow.ExecuteLocalActivity(ctx, greet).Get(ctx, &words[1]))
+}
+
+func rest(context.Context) error { return nil }
+
+// restWithoutText calls its first activity with a converter that cannot encode a string.
+func restWithoutText(ctx workflow.Context) ([]string, error) {
+	ctx = workflow.WithDataConverter(workflow.WithStartToCloseTimeout(ctx, time.Hour),
+		converter.NewCompositeDataConverter(converter.NewNilPayloadConverter(), converter.NewProtoPayloadConverter()))
+	return []string{"rested"}, workflow.ExecuteActivity(ctx, rest).Get(ctx, nil)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -73,6 +74,15 @@ func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold
 			return
 		}
 		why := reason.Of(err)
+		if why == reason.Suspended && p.shared {
+			// Nothing is killed here, so the call waits for the resume, or for the helpers' end.
+			select {
+			case <-h.over:
+			case <-p.life.Done():
+			case <-time.After(rootCheckInterval):
+				continue
+			}
+		}
 		if why == reason.Suspended || !why.Temporary() && !why.Uncertain() || !pause.For(awaited, rootCheckInterval) {
 			break
 		}
