@@ -146,10 +146,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A COMMIT that was cancelled before its standby had it was confirmed](cancelled-commit-before-standby.md)
 - [Snapshots filled a disk that was over half full, at every start](catch-up-fills-disk.md)
 - [After a node had caught up under a memory limit, the cluster refused all effects](catch-up-holds-memory.md)
+- [A cleanly restarted member waits for a move's target](clean-stop-during-move-waits.md)
 - [The console stopped the wrong agents, or said what was not so](console-untruths.md)
 - [A Host line in the credential file was never sent](credential-host-not-sent.md)
+- [Many clients take a crowded cluster for silent](crowded-cluster-taken-for-silent.md)
 - [dev deleted the operator's new key](dev-forgets-new-operator-key.md)
 - [dev overwrote its only operator key](dev-loses-operator-key.md)
+- [The drill reports its own lateness as a broken promise](drill-blames-late-retries.md)
 - [An answer in an EBCDIC charset showed the credential](ebcdic-answer-shows-credential.md)
 - [After an edit of the header lists, another request got the first one's receipt](edit-undone-replays-another-request.md)
 - [A declaration about an edited upstream ended the old one's permits](edited-upstream-declaration-ends-old-permit.md)
@@ -175,6 +178,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Going back to an upstream lost its credential file and its jobs](going-back-loses-credential-file.md)
 - [Going back to a proxy's first upstream gave it the other's credential](going-back-to-first-upstream.md)
 - [In a guard, an upstream's 401 was its key's answer for good](guard-401-is-for-good.md)
+- [A clean stop ends calls at other nodes as unknown](handover-loses-answers.md)
 - [A header that was made varying during an upgrade changed keys](header-set-in-upgrade-pays-twice.md)
 - [Changing a header's setting changed what a key stood for](header-setting-breaks-replay.md)
 - [A node never stopped while the archive's directory hung](hung-directory-blocks-stop.md)
@@ -212,6 +216,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [The gateway panicked when a task's session was lost](mcp-lost-session-panics.md)
 - [A null progress token got no answer](mcp-null-progress-token-holds-revoke.md)
 - [A tool that threw a parse error after acting was certified as refused](mcp-parse-error-after-acting.md)
+- [A revoke locks a rebound carrier out of a stdio server](mcp-rebound-carrier-locked-out.md)
 - [A plain result with a task member was taken for a task](mcp-result-with-task-field.md)
 - [A call that met a suspension was not answered after the resume](mcp-resumed-call-hangs-at-shared-process.md)
 - [A revoke made a task act on a sample that the gateway had made up](mcp-revoke-feeds-task-a-sample.md)
@@ -230,11 +235,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A multipart/related upload was read as JSON](multipart-related-taken-for-json.md)
 - [After the newest disks were put back, other nodes ignored the group's leaders](newest-disks-are-ignored.md)
 - [With both declarations, a read's error was its key's answer for good](no-effects-error-keeps-key.md)
+- [A crowded cluster does not recover from a peak](no-recovery-after-peak.md)
+- [An S3 client that signs for itself cannot pass in observe mode](observe-breaks-s3-signature.md)
 - [In observe mode an upload was cut off after 30 s](observe-cuts-long-upload.md)
 - [In observe mode an agent could read the proxy's credential](observe-shows-credential.md)
 - [In observe mode, clean answers in another charset were withheld](observe-withholds-clean-answers.md)
 - [A member that stayed on its backup overwrote the newest disks](old-leader-overwrites-newest-disks.md)
 - [An old root was found only by the exact case of an address](old-roots-by-exact-case.md)
+- [One broken link stops live roots](one-broken-link.md)
 - [A restore had no trace of an open permit](open-permit-vanishes.md)
 - [A request with one more header got another request's receipt](other-header-gets-first-receipt.md)
 - [A decoy in Content-Type took an override past the check](override-passes-the-check.md)
@@ -259,9 +267,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [One late spawn under a large archived root panicked each leader](recall-of-large-epoch-crashes.md)
 - [Receipt ids began again at 1 after a restore](receipt-ids-repeat.md)
 - [A 301, a 302 or a tool's error counts as `committed`, also if nothing happened](redirect-counts-as-committed.md)
+- [Following a 303 can give `KEY_REUSED`](redirect-key-reused.md)
 - [A refused `service add` used up the service's name](refused-service-add-burns-name.md)
 - [A leaked key that was removed from the trust file was believed again](removed-key-comes-back.md)
 - [A replaced sink passed requests without a token after `observe off`](removed-proxy-still-observes.md)
+- [Replacing a running sink strands its proxied calls](replace-strands-proxied-calls.md)
 - [A node that was replaced during a move left its packs behind](replaced-node-skips-move.md)
 - [A revoke of exact epochs does not read its request id](request-id-of-exact-epochs.md)
 - [The same revoke again cut newer roots at a shard that had been silent](rerun-cuts-newer-roots.md)
@@ -279,6 +289,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A key was reported retired while it was still the active one](retire-without-use.md)
 - [A retired signing key stayed in the operator's directory](retired-signing-key-stays-in-directory.md)
 - [An unchanged retry got 422 after two more changes of the settings](retry-422-after-settings.md)
+- [A retry after a followed 307 gets `KEY_REUSED`](retry-after-307-gets-422.md)
 - [A hundred amendments made a certificate unobtainable](revisions-outgrow-a-frame.md)
 - [Revoking a key on old disks hid the control group's rollback](revoke-hides-control-rollback.md)
 - [A revoked key got profiles from a node that was cut off](revoked-key-profiles-cut-off-node.md)
@@ -307,6 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A corrected move forgot where the nodes were writing](second-set-forgets-old-place.md)
 - [Only the first token on a line was revoked](second-token-on-a-line.md)
 - [A new service had two replicas of a partition on one machine](service-add-two-replicas-on-one-machine.md)
+- [Revoking many holders of the same carriers stalls other roots](shared-carriers-revoke-stalls-others.md)
 - [A provider's event acted again after the upgrade from version 3](signal-repeats-after-upgrade.md)
 - [A signal that was sent again had no report, or part of one](signal-retry-loses-report.md)
 - [Any node could read the whole audit log](sink-reads-the-audit-log.md)
@@ -316,6 +328,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Disks that were rolled back one machine after another skipped the rollback check](staggered-rollback.md)
 - [A node that missed a change served by the old settings](stale-node-serves-by-old-settings.md)
 - [`safe-to-restart` said yes while a follower's disk was stalled](stalled-disk-safe-to-restart.md)
+- [A node needs more memory to start than to serve](start-exceeds-memory-limit.md)
 - [Fetching a certificate made a suspect shard acknowledge a revoke](suspect-shard-acknowledges.md)
 - [A very late copy of a Suspend acted again](suspend-repeats-when-very-late.md)
 - [After a suspension, a guard returned an empty result](suspension-empties-guard-result.md)
