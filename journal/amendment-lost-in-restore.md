@@ -12,6 +12,9 @@ The revision was owed only in the memory of one node, which forgot it if the roo
 A shard's leader names its final roots with an `unknown` outcome, in turn and for as long as they have one. Its node asks their partitions, and makes the revisions.
 The list follows from the stored records, so it needs no new version, and it finds the roots that earlier releases left stale.
 
+At first the leader's node revised at once, beside the node that was taking the amendments, and `TestOnRealProcesses` counted five revisions where four may be.
+It now waits two seconds, and revises only if nobody else has.
+
 ## Cost
 
 A new leader reads the records of the final roots that are still on its nodes, at about 10,000 a second. Each such root is asked about every 5 s, up to 32 a second for a shard.

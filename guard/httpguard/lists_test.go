@@ -211,4 +211,6 @@ func TestAfterAnEditIsUndoneAnotherRequestGetsNoReceipt(t *testing.T) {
 	q.send(t, r.proxies[0], "")
 	q.headers = []string{"X-Client: 1"}
 	q.send(t, r.proxies[0], reason.KeyReused)
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: []string{"X-Other"}})
+	q.send(t, r.proxies[0], reason.KeyReused)
 }

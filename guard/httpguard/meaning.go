@@ -45,13 +45,21 @@ func (c Config) headerRules(from origin, credential *outbound.Credential) (*head
 		}
 		present.former = append(present.former, rules)
 	}
-	// An edit that the cluster has yet to note counts as a change already. One that it has seen before never will.
+	// An edit that the cluster has yet to note counts as a change already.
 	present.changes = len(former)
 	own := &apiv1.ProxySettings{AllowHeaders: c.AllowHeaders, VaryingHeaders: c.VaryingHeaders}
 	if slices.ContainsFunc(from.settings.GetConfiguredHeaders(), func(lists *apiv1.ProxySettings) bool {
 		return proto.Equal(lists, own)
 	}) {
-		present.changes--
+		// These lists need not be the last that were noted: a rolling edit is under way, or one was undone.
+		present.changes = unknownChanges
+		for i, then := range former {
+			if len(then.ConfiguredHeaders) > 0 && proto.Equal(then.ConfiguredHeaders[0], own) &&
+				slices.Equal(then.AllowHeaders, from.settings.GetAllowHeaders()) &&
+				slices.Equal(then.VaryingHeaders, from.settings.GetVaryingHeaders()) {
+				present.changes = i
+			}
+		}
 	}
 	return present, nil
 }

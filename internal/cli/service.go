@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -119,8 +120,17 @@ func registerService(
 	for _, n := range nodes {
 		entries = append(entries, n.Entry)
 	}
+	c, err := cluster.connect(command.Context())
+	if err != nil {
+		return nil, err
+	}
+	// Only the plan has the peer addresses, and only the cluster knows of every removal.
+	live := slices.DeleteFunc(slices.Clone(plan.Map.GetNodes()), func(planned *apiv1.Node) bool {
+		n, err := control.FindNode(c.Map(), planned.Name)
+		return err != nil || n.Removed
+	})
 	// A node that is added keeps its name for good, so none is added if another would be refused.
-	if err := control.CheckNewNodes(plan.Map, entries); err != nil {
+	if err := control.CheckNewNodes(live, entries); err != nil {
 		return nil, err
 	}
 	request := &apiv1.AddServiceRequest{Service: service, Partitions: uint32(partitions), NewNodes: true}

@@ -59,9 +59,9 @@ func (d *draft) addNode(n *apiv1.Node) (*apiv1.AuditEvent, error) {
 	return &apiv1.AuditEvent{Action: "add-node", Target: n.Name, Detail: n.Url}, nil
 }
 
-// CheckNewNodes returns the error that adding the nodes to that map, one after another, would meet.
-func CheckNewNodes(m *apiv1.ClusterMap, nodes []*apiv1.Node) error {
-	d := draft{ControlState: &pb.ControlState{Map: &apiv1.ClusterMap{Nodes: slices.Clone(m.GetNodes())}}}
+// CheckNewNodes returns the error that adding the nodes to the old ones, one after another, would meet.
+func CheckNewNodes(old, nodes []*apiv1.Node) error {
+	d := draft{ControlState: &pb.ControlState{Map: &apiv1.ClusterMap{Nodes: slices.Clone(old)}}}
 	for _, n := range nodes {
 		if _, err := d.addNode(n); err != nil {
 			return err

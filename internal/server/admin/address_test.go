@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -131,5 +132,8 @@ func TestAServiceThatIsRefusedForAPortLeavesNoNode(t *testing.T) {
 	first := r.freePorts()(0)
 	r.run(fmt.Sprint("node add spare --like authority-0 --port ", first+2))
 	r.refused(fmt.Sprint("service add notes --handler generic --port ", first), "already uses")
-	r.run(fmt.Sprint("service add notes --handler generic --port ", first+4))
+	// The plan does not hear of this removal.
+	_, err := r.client.Cluster(client.Options{}).RemoveNode(r.ctx(), &apiv1.RemoveNodeRequest{Node: "spare"})
+	r.must(err)
+	r.run(fmt.Sprint("service add notes --handler generic --port ", first+2))
 }

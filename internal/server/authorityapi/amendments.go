@@ -4,8 +4,11 @@ import (
 	"context"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -90,13 +93,19 @@ func (a *Server) reviseUnaskedIn(ctx context.Context, shard *topology.Group) err
 	return relay.LeastSettled(relay.Concurrently(len(page.Roots), func(i int) error {
 		epoch := epochOf(ident.Root(page.Roots[i]))
 		// Most have no amendment, and need no manifest.
-		detail, err := relay.Ask(ctx, a.config.Caller, &pb.Inspect{Root: epoch, Evidence: true}, inBackground(shard))
+		inspect := &pb.Inspect{Root: epoch, Evidence: true}
+		detail, err := relay.Ask(ctx, a.config.Caller, inspect, inBackground(shard))
 		if err != nil {
 			return err
 		}
-		if news, _ := a.newAmendments(ctx, detail); len(news) > 0 {
+		if news, _ := a.newAmendments(ctx, detail); len(news) == 0 || !pause.For(ctx, 2*storeSignaturesEvery) {
+			return nil
+		}
+		// The node that took the amendments has had its tick. If it made a revision, it will make the next too.
+		later, err := relay.Ask(ctx, a.config.Caller, inspect, inBackground(shard))
+		if err == nil && proto.Equal(later.Evidence, detail.Evidence) {
 			a.revise(ctx, epoch)
 		}
-		return nil
+		return err
 	}))
 }
