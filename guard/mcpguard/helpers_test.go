@@ -56,7 +56,8 @@ func sharedCallAfterAFence(t *testing.T, r *rig) {
 func sharedCallAfterAResume(t *testing.T, r *rig) {
 	r.shareProcess(t)
 	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
-	late := a.start(t.Context(), "tools/call", toolCall("", fmt.Sprintf(`{"say":[%s],"waitForFile":%q}`, progress, goOn)))
+	orders := fmt.Sprintf(`{"say":[%s],"waitForFile":%q}`, progress, goOn)
+	late := a.start(t.Context(), "tools/call", toolCall("", orders))
 	<-late.messages
 	helperOf(r.agent(t, r.version))
 	for range 2 {

@@ -118,7 +118,8 @@ func Open(fs disk.FS, segmentSize int64, random func() uint64, visit func(Batch)
 			tail = s
 		}
 	}
-	l.doubtful = l.sequence == 0 && slices.ContainsFunc(l.segments, func(s segmentFile) bool { return s != firstSegment })
+	l.doubtful = l.sequence == 0 &&
+		slices.ContainsFunc(l.segments, func(s segmentFile) bool { return s != firstSegment })
 	return l, l.syncTail(tail)
 }
 

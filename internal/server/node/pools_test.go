@@ -11,7 +11,8 @@ func TestASmallMemoryLimitLeavesRoomForTheLargestRequest(t *testing.T) {
 	usage := newPools(&config.Node{}, fileBudget{operators: 8}, &memory{limit: 64 << 20}).usage()
 	client, operator := usage["client"].Limits, usage["operator"].Limits
 	for name, bytes := range map[string]int64{
-		"known clients": client.KnownBytes, "anonymous clients": client.AnonymousBytes, "operators": operator.KnownBytes,
+		"known clients": client.KnownBytes, "anonymous clients": client.AnonymousBytes,
+		"operators": operator.KnownBytes,
 	} {
 		// A body counts twice while it is read.
 		if bytes <= 2*limits.Message {
