@@ -45,8 +45,11 @@ mutants:
 setup:
 	for setup in test/integration/*/setup.sh; do bash $$setup || exit 1; done
 
+# These compare the times of two revokes, so they do not share the cores with the other packages' builds.
+TIMED := ^(TestEveryAdapterInEverySituation|TestAnSDKsResultThatHidesIts202|TestTheJudgeFindsPlantedFaults)$$
 integration: setup
-	go test -tags integration -timeout 30m ./test/integration/...
+	go test -tags integration -timeout 30m -run '$(TIMED)' ./test/integration/hostile
+	go test -tags integration -timeout 30m -skip '$(TIMED)' ./test/integration/...
 	go -C test/integration/temporal test -tags integration -timeout 30m ./...
 
 # The known issues' scripts, which are expected to fail.

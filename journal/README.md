@@ -181,6 +181,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A clean stop ends calls at other nodes as unknown](handover-loses-answers.md)
 - [A header that was made varying during an upgrade changed keys](header-set-in-upgrade-pays-twice.md)
 - [Changing a header's setting changed what a key stood for](header-setting-breaks-replay.md)
+- [The hostile table failed on a crowded machine](hostile-table-on-a-crowded-machine.md)
 - [A node never stopped while the archive's directory hung](hung-directory-blocks-stop.md)
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
 - [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
