@@ -13,7 +13,8 @@ A shard's leader names its final roots with an `unknown` outcome, in turn and fo
 The list follows from the stored records, so it needs no new version, and it finds the roots that earlier releases left stale.
 
 At first the leader's node revised at once, beside the node that was taking the amendments, and `TestOnRealProcesses` counted five revisions where four may be.
-It now waits two seconds, and revises only if nobody else has.
+It now waits two seconds, and revises only if nobody else has. The first try at that compared the evidence, which no revision changes.
+A second reader saw it. No test shows the difference, since the run is over within the two seconds.
 
 ## Cost
 

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
@@ -125,12 +125,13 @@ func registerService(
 		return nil, err
 	}
 	// Only the plan has the peer addresses, and only the cluster knows of every removal.
-	live := slices.DeleteFunc(slices.Clone(plan.Map.GetNodes()), func(planned *apiv1.Node) bool {
+	old := proto.CloneOf(plan.Map).GetNodes()
+	for _, planned := range old {
 		n, err := control.FindNode(c.Map(), planned.Name)
-		return err != nil || n.Removed
-	})
+		planned.Removed = err != nil || n.Removed
+	}
 	// A node that is added keeps its name for good, so none is added if another would be refused.
-	if err := control.CheckNewNodes(live, entries); err != nil {
+	if err := control.CheckNewNodes(old, entries); err != nil {
 		return nil, err
 	}
 	request := &apiv1.AddServiceRequest{Service: service, Partitions: uint32(partitions), NewNodes: true}

@@ -4,11 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -103,7 +102,7 @@ func (a *Server) reviseUnaskedIn(ctx context.Context, shard *topology.Group) err
 		}
 		// The node that took the amendments has had its tick. If it made a revision, it will make the next too.
 		later, err := relay.Ask(ctx, a.config.Caller, inspect, inBackground(shard))
-		if err == nil && proto.Equal(later.Evidence, detail.Evidence) {
+		if err == nil && authority.NewestRevision(later) == authority.NewestRevision(detail) {
 			a.revise(ctx, epoch)
 		}
 		return err
