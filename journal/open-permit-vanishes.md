@@ -19,4 +19,6 @@ Two or three notes for each permit that outlasts a batch, and a walk over the op
 
 ## Tests
 
+With these notes, the mutant `CHANGED_IS_IDLE` survived, since its script's change is an open permit. It now removes the notes too, as below version 5.
+
 `TestARestoreHasARowForEachPermitThatWasOpenAndRepeatsNoID`. The simulator checks that such a row is of an attempt with no other row.

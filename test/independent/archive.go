@@ -142,7 +142,7 @@ type archiveReport struct {
 
 func (s *site) checkArchive(ctx context.Context) (report archiveReport, status int, err error) {
 	command := exec.CommandContext(ctx, s.binary,
-		"archive", "check", s.archive.link, "--trust", s.firstTrust(), "--json")
+		"archive", "check", s.archive.link, "--trust", s.firstTrust(), "--follow-keys", "--json")
 	output, err := command.Output()
 	if json.Unmarshal(output, &report) == nil {
 		err = nil
