@@ -105,6 +105,7 @@ func (g *Guard) Close(ctx context.Context) error {
 	l.mu.Unlock()
 	defer l.end()
 	if len(l.slots) == 0 {
+		l.running.Wait() // They have all finished, but only this orders their work before the caller's.
 		return nil
 	}
 	stop := context.AfterFunc(ctx, l.end)

@@ -147,6 +147,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Snapshots filled a disk that was over half full, at every start](catch-up-fills-disk.md)
 - [After a node had caught up under a memory limit, the cluster refused all effects](catch-up-holds-memory.md)
 - [A cleanly restarted member waits for a move's target](clean-stop-during-move-waits.md)
+- [A guard's Close did not order its settlements before its return](close-without-ordering.md)
 - [The console stopped the wrong agents, or said what was not so](console-untruths.md)
 - [A Host line in the credential file was never sent](credential-host-not-sent.md)
 - [Many clients take a crowded cluster for silent](crowded-cluster-taken-for-silent.md)
