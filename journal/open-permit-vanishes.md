@@ -19,6 +19,6 @@ Two or three notes for each permit that outlasts a batch, and a walk over the op
 
 ## Tests
 
-With these notes, the mutant `CHANGED_IS_IDLE` survived, since its script's change is an open permit. It now removes the notes too, as below version 5.
+With these notes, the mutant `CHANGED_IS_IDLE` survived, since its script's change is an open permit. It now also keeps such a note from counting as news, so it is weaker: its script should run at version 4, with the single edit.
 
 `TestARestoreHasARowForEachPermitThatWasOpenAndRepeatsNoID`. The simulator checks that such a row is of an attempt with no other row.
