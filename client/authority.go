@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"iter"
 	"slices"
 	"strings"
@@ -149,7 +148,7 @@ func (c *Client) Revoke(ctx context.Context, request *apiv1.RevokeRequest) (*api
 	roots := request.GetRoots()
 	fixed := len(roots) > 0 && !slices.ContainsFunc(roots, func(r *apiv1.RootEpoch) bool { return r.GetEpoch() == 0 })
 	if request != nil && request.RequestId == "" && !request.DryRun && !fixed {
-		request.RequestId = rand.Text()
+		request.RequestId = c.idBeside(firstRoot(roots), func(id string) string { return id })
 	}
 	u := c.toShardOf(firstRoot(roots))
 	u.reads, u.wait = request.GetDryRun(), time.Duration(request.GetWaitMs())*time.Millisecond

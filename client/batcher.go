@@ -48,6 +48,7 @@ type batcher struct {
 	ready, awaited chan struct{}
 	// delay is a moving average of how much longer than at best the node takes to answer, and best is that time.
 	delay, best atomic.Int64
+	stream      atomic.Pointer[stream]
 
 	// lanes only grows, by a copy that is made under adding.
 	lanes  atomic.Pointer[[]*lane]
@@ -56,6 +57,7 @@ type batcher struct {
 
 type stream struct {
 	grpc.ClientStream
+	backlog
 	cancel     context.CancelFunc
 	unanswered atomic.Int64
 	broken     atomic.Bool
@@ -116,6 +118,7 @@ func (b *batcher) run() {
 			if s = b.open(); s == nil {
 				continue
 			}
+			b.stream.Store(s)
 		}
 		select {
 		case <-b.awaited:
@@ -136,6 +139,9 @@ func (b *batcher) run() {
 		}
 		if next.calls > 0 {
 			nextAt = b.nextBatch(now, next.calls)
+			if s.send(now, next.calls, b.fastest()) {
+				next.addMarker()
+			}
 			_ = s.SendMsg(raw(next.message())) // a failure ends the stream, and the receiver hears why
 		}
 	}
@@ -222,12 +228,12 @@ func (b *batcher) receive(s *stream) {
 		if b.spawns {
 			var m apiv1.SpawnAnswers
 			if err = s.RecvMsg(&m); err == nil {
-				distribute(b, m.Answers, m.Leaders, &out)
+				distribute(b, s, m.Answers, m.Leaders, &out)
 			}
 		} else {
 			var m apiv1.SinkAnswers
 			if err = s.RecvMsg(&m); err == nil {
-				distribute(b, m.Answers, m.Leaders, &out)
+				distribute(b, s, m.Answers, m.Leaders, &out)
 			}
 		}
 	}
@@ -245,13 +251,21 @@ type streamedAnswer interface {
 }
 
 // distribute gives each lane its answers, which mostly stand together.
-func distribute[A streamedAnswer](b *batcher, answers []A, leaders map[uint32]uint64, out *endings) {
+func distribute[A streamedAnswer](b *batcher, s *stream, answers []A, leaders map[uint32]uint64, out *endings) {
 	now, lanes := b.client.now(), *b.lanes.Load()
 	b.node.hear(now)
 	b.node.answers.Add(int64(len(answers)))
 	for len(answers) > 0 {
+		if answers[0].GetId() == markerID {
+			crowded := answers[0].GetError().GetReason() == string(reason.Overloaded)
+			if took := s.answerMarker(now, b.fastest(), crowded); took > 0 {
+				b.noteAnswer(took)
+			}
+			answers = answers[1:]
+			continue
+		}
 		number, n := answers[0].GetId()>>idBits, 1
-		for n < len(answers) && answers[n].GetId()>>idBits == number {
+		for n < len(answers) && answers[n].GetId()>>idBits == number && answers[n].GetId() != markerID {
 			n++
 		}
 		if number < uint64(len(lanes)) {

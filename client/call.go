@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -52,8 +53,8 @@ type call struct {
 	last      error
 	// rebound has the carriers that the failed attempts of a Rebind have rebound.
 	rebound []string
-	// retryAt is set between attempts.
-	retryAt instant
+	// retryAt is set between attempts, and heldAt while one waits for its node to read earlier calls.
+	retryAt, heldAt instant
 	attempt
 }
 
@@ -141,9 +142,13 @@ func (c *call) verdict(err error) error {
 		return e
 	}
 	switch e.Reason {
-	case reason.Revoked, reason.KeyReused, reason.Pending, reason.Forced, reason.Overruled,
-		reason.OutcomeUnknown, reason.InProgress:
+	case reason.Revoked, reason.Pending, reason.Forced, reason.Overruled, reason.OutcomeUnknown, reason.InProgress:
 		return e
+	case reason.KeyReused:
+		// An earlier attempt at these two has stopped exact epochs if it could not check its request id.
+		if c.method != apiv1.Authority_Revoke_FullMethodName && c.method != apiv1.Authority_Suspend_FullMethodName {
+			return e
+		}
 	}
 	if !c.uncertain {
 		return e

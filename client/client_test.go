@@ -14,7 +14,10 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -272,6 +275,23 @@ func TestARevokeKeepsItsRequestIDUntilAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAReusedIDDoesNotHideThatAnEarlierAttemptMayHaveStoppedRoots(t *testing.T) {
+	for method, afterDoubt := range map[string]reason.Reason{
+		apiv1.Authority_Revoke_FullMethodName:  reason.OutcomeUnknown,
+		apiv1.Authority_Suspend_FullMethodName: reason.OutcomeUnknown,
+		apiv1.Authority_Resume_FullMethodName:  reason.KeyReused,
+	} {
+		c, reused := &call{unary: &unary{}, method: method}, reason.KeyReused.Errorf("used")
+		if err := c.verdict(reused); reason.Of(err) != reason.KeyReused {
+			t.Errorf("a first attempt of %s ends as %v", method, err)
+		}
+		c.note(reason.OutcomeUnknown.Errorf("lost"))
+		if err := c.verdict(reused); reason.Of(err) != afterDoubt || !strings.Contains(err.Error(), "used") {
+			t.Errorf("a second attempt of %s ends as %v", method, err)
+		}
+	}
+}
+
 func TestAListOfPermitsSaysWhenItIsIncomplete(t *testing.T) {
 	_, c := newFakeCluster(t, nil)
 	var got []string
@@ -361,5 +381,39 @@ func BenchmarkCommitFunc(b *testing.B) {
 	}
 	for range cap(window) {
 		window <- struct{}{}
+	}
+}
+
+func TestAMadeUpIDNeedsNoSecondShard(t *testing.T) {
+	shards := []*apiv1.Group{
+		{Id: uint32(topology.Control), Kind: topology.KindControl, Members: []uint64{1}},
+		{Id: 2, Kind: topology.KindAuthority, Members: []uint64{1}, LastSlot: 32767},
+		{Id: 3, Kind: topology.KindAuthority, Members: []uint64{1}, FirstSlot: 32768, LastSlot: 65535},
+	}
+	m, err := topology.New(&apiv1.ClusterMap{Nodes: []*apiv1.Node{{Id: 1, Name: "one"}}, Groups: shards})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Client{}
+	c.routes.Store(&routes{Map: m})
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 40 {
+		roots := []*apiv1.RootEpoch{{Root: "a"}}
+		revoke, suspend := &apiv1.RevokeRequest{Roots: roots}, &apiv1.SuspendRequest{Roots: roots}
+		resume := &apiv1.ResumeRequest{Roots: roots}
+		_, _ = c.Revoke(ended, revoke)
+		_, _ = c.Suspend(ended, suspend)
+		_, _ = c.Resume(ended, resume)
+		for _, id := range []string{
+			revoke.RequestId, revocation.SuspendPin(suspend.RequestId), revocation.ResumePin(resume.RequestId),
+		} {
+			if id == "" || id[0] == '\n' {
+				t.Fatalf("the pin %q has no id", id)
+			}
+			if m.Shard(ident.SlotOf(id)) != m.Shard(ident.SlotOf("a")) {
+				t.Fatalf("another shard keeps %q", id)
+			}
+		}
 	}
 }

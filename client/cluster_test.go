@@ -137,6 +137,8 @@ func (u *table) Act(_ context.Context, a guard.Attempt, payload []byte) (guard.R
 	return guard.Result{Body: payload}, nil
 }
 
+func (*table) Resolves(voidScope string) bool { return voidScope == "" }
+
 func (u *table) Resolve(_ context.Context, a guard.Attempt) (guard.Resolution, error) {
 	outcome, _ := u.LoadOrStore(a.ID, ident.Failed)
 	return guard.Resolution{Outcome: outcome.(ident.Outcome)}, nil
@@ -197,6 +199,25 @@ func TestARemoteGuardHoldsARevokeUntilItsResolverDecides(t *testing.T) {
 		if err != nil || !again.Replayed || again.Receipt.Outcome != "committed" ||
 			string(again.Receipt.Result) != result {
 			t.Errorf("the replay of %s got %v, %v", key, again, err)
+		}
+	}
+}
+
+func TestA202WithNoBodyIsReplayed(t *testing.T) {
+	f := startFleet(t, local.Spec{Colocate: true, Partitions: 1}, "crm")
+	g := f.Guard("crm")
+	defer g.Close(f.ctx)
+	accepts := guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+		return guard.Result{Status: 202}, nil
+	})
+	for _, replayed := range []bool{false, true} {
+		done, err := g.Do(f.ctx, guard.Effect{Token: f.token, Key: "k"}, accepts)
+		for reason.Of(err).Temporary() && f.ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+			done, err = g.Do(f.ctx, guard.Effect{Token: f.token, Key: "k"}, accepts)
+		}
+		if err != nil || done.Replayed != replayed || done.Receipt.Outcome != "open" || len(done.Receipt.Result) > 0 {
+			t.Fatalf("got %v, %v; want an open receipt with replayed %t", done, err, replayed)
 		}
 	}
 }

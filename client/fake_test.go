@@ -69,6 +69,12 @@ func (n *fakeNode) Rebind(context.Context, *apiv1.RebindRequest) (*apiv1.RebindR
 	return &apiv1.RebindResponse{}, n.onRebind()
 }
 
+// RebindBatch makes the first rebind, and has no room for the second.
+func (n *fakeNode) RebindBatch(context.Context, *apiv1.RebindBatchRequest) (*apiv1.RebindBatchResponse, error) {
+	answers := []*apiv1.RebindAnswer{{}, {Error: reason.ToProto(reason.Overloaded.Errorf("no room"))}}
+	return &apiv1.RebindBatchResponse{Answers: answers}, n.onRebind()
+}
+
 var errSwallow = fmt.Errorf("no answer")
 
 func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client) {
@@ -168,6 +174,11 @@ func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
 		}
 		out := &apiv1.SinkAnswers{Leaders: n.hints()}
 		receipt := &apiv1.Receipt{Id: n.name(), Root: "run", Epoch: 1, Outcome: "committed"}
+		if last := len(batch.Calls) - 1; batch.Calls[last].Id == markerID {
+			if batch.Calls = batch.Calls[:last]; !n.paused.Load() {
+				out.Answers = append(out.Answers, &apiv1.SinkAnswer{Error: reason.ToProto(reason.Invalid)})
+			}
+		}
 		for _, call := range batch.Calls {
 			if err = errSwallow; n.answers() {
 				if err = nil; n.onCommit != nil {
@@ -207,7 +218,7 @@ func (n *fakeNode) SpawnStream(stream grpc.BidiStreamingServer[apiv1.SpawnBatch,
 		out := &apiv1.SpawnAnswers{}
 		for _, call := range batch.Calls {
 			out.Answers = append(out.Answers, &apiv1.SpawnAnswer{
-				Id: call.Id, Carriers: []*apiv1.SpawnedCarrier{{Token: call.Request.Token}},
+				Id: call.Id, Carriers: []*apiv1.SpawnedCarrier{{Token: call.Request.GetToken()}},
 			})
 		}
 		_ = stream.Send(out)

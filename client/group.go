@@ -222,6 +222,12 @@ func (g *group) dispatch(c *call, now instant) {
 			g.lastUsed.Store(l)
 		}
 	}
+	if l.batcher.holdsBack(c, now) {
+		g.register(c, nil)
+		c.retryAt, c.heldAt = now, cmp.Or(c.heldAt, now)
+		return
+	}
+	c.heldAt = 0
 	l.enqueue(c)
 }
 
@@ -327,6 +333,14 @@ func (g *group) sweepCall(c *call, now instant, out *endings) {
 		why = "the client was closed"
 	case c.ended(now):
 		why = "the call timed out or was canceled"
+	case c.heldAt != 0:
+		// A node that has only stalled will serve it, so it waits.
+		g.dispatch(c, now)
+		if c.heldAt != 0 && c.isHeldTooLong(now) && g.laneTo(g.choose(c)).batcher.crowding(now) > 0 {
+			c.heldAt = 0
+			g.conclude(c, nil, errBehind, now, out)
+		}
+		return
 	case c.retryAt != 0:
 		if now >= c.retryAt && (reason.Of(c.last) != reason.Overloaded || g.retries.take(retryPace, now)) {
 			g.dispatch(c, now)

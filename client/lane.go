@@ -103,6 +103,11 @@ func (b *batch) add(from *lane, c *call) {
 	b.encoded = protowire.AppendBytes(protowire.AppendTag(e, c.field, protowire.BytesType), c.body)
 }
 
+// addMarker adds a call with no field, whose id is therefore markerID.
+func (b *batch) addMarker() {
+	b.encoded = protowire.AppendBytes(protowire.AppendTag(b.encoded, b.field, protowire.BytesType), nil)
+}
+
 func (b *batch) message() []byte {
 	if b.service == "" {
 		return b.encoded
@@ -120,6 +125,9 @@ func match[A streamedAnswer](l *lane, answers []A, leaders map[uint32]uint64, no
 		if c := g.calls.find(a.GetId() % (1 << idBits)); c != nil && c.node == b.node {
 			if i == 0 && (!g.external || c.field != rpc.FieldCommit) {
 				b.noteAnswer(now - c.sentAt)
+			}
+			if c.stream != nil && i == len(answers)-1 {
+				c.stream.read(c.sentAt)
 			}
 			routed = routed || c.pinned == nil && c.sentAt > g.learntAt
 			g.conclude(c, a, reason.FromProto(a.GetError()), now, out)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -35,16 +37,25 @@ func (c *Client) waiter(root string, waitMs uint32) apiv1.AuthorityClient {
 // so suspending the roots again after a resume takes a new request.
 func (c *Client) Suspend(ctx context.Context, request *apiv1.SuspendRequest) (*apiv1.SuspendResponse, error) {
 	if request != nil && request.RequestId == "" {
-		request.RequestId = rand.Text()
+		request.RequestId = c.idBeside(firstRoot(request.Roots), revocation.SuspendPin)
 	}
 	return c.waiter(firstRoot(request.GetRoots()), request.GetWaitMs()).Suspend(ctx, request)
+}
+
+// idBeside draws a request id whose pin the root's own shard keeps, so that no other shard's fault holds up the call.
+func (c *Client) idBeside(root string, pin func(id string) string) string {
+	for r := c.routes.Load(); ; {
+		if id := rand.Text(); r.Shard(ident.SlotOf(pin(id))) == r.Shard(ident.SlotOf(root)) {
+			return id
+		}
+	}
 }
 
 // Resume succeeds once the roots' tokens work again. It sets a RequestId in a request that has neither that nor a
 // suspension's number, so passing the same request again never ends a later suspension.
 func (c *Client) Resume(ctx context.Context, request *apiv1.ResumeRequest) (*apiv1.ResumeResponse, error) {
 	if request != nil && request.RequestId == "" && request.Suspension == 0 {
-		request.RequestId = rand.Text()
+		request.RequestId = c.idBeside(firstRoot(request.Roots), revocation.ResumePin)
 	}
 	return c.waiter(firstRoot(request.GetRoots()), request.GetWaitMs()).Resume(ctx, request)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 
@@ -23,5 +24,19 @@ func TestOnlyAChangeIsUncertainAfterALostAnswer(t *testing.T) {
 	}
 	if _, err := cluster.RevokeKey(t.Context(), &apiv1.RevokeKeyRequest{}); reason.Of(err) != reason.OutcomeUnknown {
 		t.Errorf("a change got %v", err)
+	}
+}
+
+// CreateKey answers with the secret that it was sent.
+func (n *fakeNode) CreateKey(_ context.Context, r *apiv1.CreateKeyRequest) (*apiv1.KeyChange, error) {
+	return &apiv1.KeyChange{Secret: r.Secret}, nil
+}
+
+func TestAKeysSecretIsDrawnBeforeItsFirstAttempt(t *testing.T) {
+	_, c := newFakeCluster(t, func(*fakeNode) {})
+	request := &apiv1.CreateKeyRequest{Name: "ci"}
+	made, err := c.Cluster(Options{}).CreateKey(t.Context(), request)
+	if err != nil || made.Secret == "" || request.Secret != "" {
+		t.Errorf("got %v and %v, and the caller's request is %v", made, err, request)
 	}
 }

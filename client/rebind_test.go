@@ -29,3 +29,26 @@ func TestARebindsErrorListsWhatEveryAttemptHasRebound(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchsAnswersAreTrueOfEveryAttempt(t *testing.T) {
+	for first, want := range map[reason.Reason]reason.Reason{
+		reason.Unavailable: reason.Overloaded, reason.OutcomeUnknown: reason.OutcomeUnknown,
+	} {
+		var attempts atomic.Int64
+		_, c := newFakeCluster(t, func(n *fakeNode) {
+			n.onRebind = func() error {
+				if attempts.Add(1) == 1 {
+					return first.Errorf("the first attempt")
+				}
+				return nil
+			}
+		})
+		reply, err := c.RebindBatch(t.Context(), &apiv1.RebindBatchRequest{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := reply.Answers; got[0].Error != nil || reason.Of(reason.FromProto(got[1].Error)) != want {
+			t.Errorf("after %s it says %v", first, got)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
@@ -42,6 +43,10 @@ var clusterReads = map[string]bool{
 }
 
 func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+	if key, ok := request.(*apiv1.CreateKeyRequest); ok && key.GetSecret() == "" {
+		// A node would draw another for each attempt, and call the name taken by the key that the first has made.
+		request = &apiv1.CreateKeyRequest{Name: key.GetName(), Roles: key.GetRoles(), Secret: access.NewKey()}
+	}
 	body, err := encode(request.(proto.Message), limits.Message)
 	if err != nil {
 		return err
@@ -50,13 +55,22 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 		reader := *u
 		u, reader.reads = &reader, true
 	}
-	answer, err := u.group.await(&call{ctx: ctx, options: u.options, body: body, unary: u, method: method})
+	c := &call{ctx: ctx, options: u.options, body: body, unary: u, method: method}
+	answer, err := u.group.await(c)
 	if err != nil {
 		return err
 	}
 	if err := proto.Unmarshal(answer.([]byte), reply.(proto.Message)); err != nil {
 		return reason.OutcomeUnknown.Errorf(
 			"the node's answer cannot be read (%v); check the versions of client and cluster", err)
+	}
+	// The errors inside this reply must be true of the earlier attempts too.
+	if batch, ok := reply.(*apiv1.RebindBatchResponse); ok {
+		for _, a := range batch.Answers {
+			if a.Error != nil {
+				a.Error = reason.ToProto(c.verdict(reason.FromProto(a.Error)))
+			}
+		}
 	}
 	return nil
 }

@@ -95,13 +95,14 @@ func (c *Client) sweep() (next time.Duration) {
 func (c *Client) probe(n *node, now instant, needed bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	rest := restDelays * n.crowding(now)
 	if n.probing {
-		if now-max(n.probedAt, instant(n.heard.Load())) > silenceLimit+2*n.roundTrip+silentDelays*n.delay() {
+		if now-max(n.probedAt, instant(n.heard.Load())) > silenceLimit+2*n.roundTrip+silentDelays*n.delay()+rest {
 			n.suspect.Store(true)
 		}
 		return
 	}
-	if n.probedAt != 0 && now-n.probedAt < probeInterval {
+	if n.probedAt != 0 && now-n.probedAt < probeInterval+rest {
 		return
 	}
 	n.probes.earn(probePace, int(n.answers.Swap(0)))

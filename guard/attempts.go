@@ -48,5 +48,6 @@ func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 		Operation: permit.Operation, PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope,
 		ExternalRef: permit.ExternalRef, HolderState: permit.HolderState, Awaited: permit.Fenced,
 		Suspended: permit.Suspended, KeyScope: scopeOfHolder(permit.Holder), permit: permit.Permit,
+		holder: permit.Holder,
 	}, err
 }

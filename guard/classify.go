@@ -16,6 +16,7 @@ const (
 	// NotSent means that the request provably never left, or that the upstream has voided the attempt.
 	NotSent Kind = "not_sent"
 	// Done means that the upstream did the request. A 301, 302 or 303 is how many APIs answer once they have.
+	// They turn a write away with a 301 or 302 too, as to a login page, so the outcome of such a one is unknown.
 	Done Kind = "done"
 	// Refusal is another 3xx, a 4xx, or an error by which MCP refuses a request.
 	Refusal Kind = "refusal"
@@ -23,7 +24,7 @@ const (
 	// a 4xx with a header that asks for a retry, and MCP's input_required and lost session.
 	// So are 401 and 407, which are about the service's own credential, and pass once that is mended.
 	SendAgain Kind = "send_again"
-	// FinalFailure is surely the handler's own last word: 501, 505, or the error that a worker returned.
+	// FinalFailure is surely the handler's own last word: 501, 505, or the error that a worker or a tool returned.
 	FinalFailure Kind = "final_failure"
 	// Started means that the upstream has taken the request and works on: 202, or an MCP task.
 	Started Kind = "started"
@@ -127,9 +128,12 @@ func Classify(seen Observation, owner *apiv1.Declarations) Verdict {
 	}
 	declarable := (seen.Kind == Started || seen.Kind == DoubtfulFailure) && declared.CanBeFinal(seen.Status)
 	final := declarable && declared.IsFinal(owner, seen.Status)
+	redirected := seen.Status == http.StatusMovedPermanently || seen.Status == http.StatusFound
 	switch {
 	case seen.Read && owner.GetReadsHaveNoEffects():
 		return ended(ident.Read, declared.Reads)
+	case seen.Kind == Done && !seen.Read && redirected:
+		return ended(ident.Unknown, "")
 	case seen.Kind == Done:
 		return ended(ident.Committed, "")
 	case seen.Kind == FinalFailure:

@@ -27,6 +27,10 @@ func (o *outbox) Resolve(_ context.Context, attempt guard.Attempt) (guard.Resolu
 	return guard.Resolution{Outcome: outcome.(ident.Outcome)}, nil
 }
 
+func (*outbox) VoidScope() string { return "outbox" }
+
+func (o *outbox) Resolves(voidScope string) bool { return voidScope == o.VoidScope() }
+
 func Example() {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
@@ -35,7 +39,8 @@ func Example() {
 	defer g.Close(ctx)
 
 	for range 2 {
-		done, err := g.Do(ctx, guard.Effect{Token: effect.Token, Key: "welcome", Payload: []byte("hello")}, mail)
+		welcome := guard.Effect{Token: effect.Token, Key: "welcome", Payload: []byte("hello")}
+		done, err := g.Do(ctx, welcome, mail)
 		if err != nil {
 			fmt.Println(err)
 			return

@@ -44,6 +44,9 @@ type Guard struct {
 	// hasResolver is set by RunResolver.
 	hasResolver    atomic.Bool
 	warnUnvoidable sync.Once
+	// nodeMark is set by NewInNode and NewEmbedded, and alone by the latter.
+	nodeMark string
+	alone    bool
 }
 
 // New returns a guard on the sink. A nil log means slog.Default. Close it before the process ends.
@@ -73,7 +76,8 @@ type Effect struct {
 	// Voidable says that the service's Resolver can decide the attempt, even while this process is paused.
 	// No resolver touches any other. It is implied if the Upstream is itself a Resolver.
 	Voidable bool
-	// VoidScope tells the Resolver where the attempt can be voided, in at most 1,024 bytes of text.
+	// VoidScope names the place where the attempt can be voided, in at most 1,024 bytes of text.
+	// A Selective resolver knows its own attempts by it.
 	VoidScope string
 	// Read says that the request only reads. That counts only if the service declares that reads have no effects.
 	Read bool

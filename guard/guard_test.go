@@ -330,6 +330,9 @@ func TestCloseReportsASettlementThatNeverArrived(t *testing.T) {
 		if err := g.Close(ctx); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("Close got %v", err)
 		}
+		if g.Close(t.Context()) == nil {
+			t.Error("a second Close says that all was settled")
+		}
 	})
 }
 

@@ -79,7 +79,7 @@ func (g *Guard) newJob(ctx context.Context, effect *Effect, upstream Upstream) (
 	if e.Call != e.Operation {
 		j.call = e.Call // Otherwise it is sent once.
 	}
-	j.holder = g.lock.newHolder(j.act.KeyScope)
+	j.holder = g.newHolder(j.act.KeyScope)
 	j.step.Store(admitting)
 	return j, nil
 }
@@ -112,7 +112,7 @@ func (j *job) admitted(answer *apiv1.SinkAnswer, err error, b *burst) {
 		return
 	}
 	identifyCaller(j.ctx, j.act.Carrier)
-	j.permit, j.act.permit, j.act.ID = answer.Permit, answer.Permit, answer.AttemptId
+	j.permit, j.act.permit, j.act.ID, j.act.holder = answer.Permit, answer.Permit, answer.AttemptId, j.holder
 	j.act.Declarations = declared.At(answer.Declarations, j.act.VoidScope)
 	switch {
 	case answer.Receipt != nil:
@@ -134,7 +134,7 @@ func (j *job) unused(receipt *apiv1.Receipt, b *burst) {
 	default:
 		// Only a new Admit tells why: the carrier is revoked or suspended,
 		// the view is stale, or it runs on under another root.
-		j.holder = j.guard.lock.newHolder(j.act.KeyScope)
+		j.holder = j.guard.newHolder(j.act.KeyScope)
 		j.guard.lanes.reopening.put((*admission)(j))
 	}
 }
@@ -171,6 +171,9 @@ func (j *job) acted(result Result, actErr error) {
 			j.unkept = result.Body
 		}
 		result.Body = nil
+	}
+	if j.seen.Kind == SendAgain {
+		result.Body = result.Remark
 	}
 	j.result = g.fit(result)
 	j.step.Store(settling)

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -22,8 +23,11 @@ type Act struct {
 	job *job
 }
 
-// End takes what Upstream.Act would have returned. It never blocks.
-func (a *Act) End(result Result, err error) { a.job.acted(result, err) }
+// End takes what Upstream.Act would have returned. It never blocks, and does not keep the result's body.
+func (a *Act) End(result Result, err error) {
+	result.Body = bytes.Clone(result.Body)
+	a.job.acted(result, err)
+}
 
 // Finished is what Guard.Do would have returned for one effect of a batch.
 type Finished struct {
@@ -48,8 +52,8 @@ type batch struct {
 	report   func([]Finished)
 }
 
-// Start never blocks, and does not keep the slice. Each effect is reported exactly once, on any goroutine.
-// The report must not block. A receipt may lack its carrier, service, key and payload digest.
+// Start never blocks, and keeps neither the slice nor the payloads. Each effect is reported exactly once,
+// on any goroutine. The report must not block. A receipt may lack its carrier, service, key and payload digest.
 //
 // The acts of calls that have the same context may be started together.
 func (p *Pipeline) Start(ctx context.Context, effects []Effect, report func([]Finished)) {
@@ -62,6 +66,7 @@ func (p *Pipeline) Start(ctx context.Context, effects []Effect, report func([]Fi
 			refused = append(refused, Finished{Index: i, Err: err})
 			continue
 		}
+		j.act.Payload = bytes.Clone(j.act.Payload)
 		j.batch, j.index, admissions = b, i, append(admissions, (*admission)(j))
 		p.guard.heartbeat.add(j)
 	}

@@ -117,3 +117,33 @@ func TestASlowActHoldsUpNoOtherOfItsBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestAPipelinesCallerMayReuseItsBuffers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reused := make(chan struct{})
+		sink := &fakeSink{checksAdmissions: true, around: func(kind string, n int, apply func() error) error {
+			if kind == "settle" && n == 1 {
+				<-reused
+				return errLost
+			}
+			return apply()
+		}}
+		g, upstream := newGuard(struct{ guard.Sink }{sink}), heldUpstream{acts: make(chan *guard.Act, 1)}
+		defer closeGuard(t, g)
+		reported := make(chan guard.Finished, 1)
+		buffer := []byte("first")
+		effects := []guard.Effect{{Token: effect.Token, Key: "k", Payload: buffer}}
+		guard.NewPipeline(g, upstream).Start(t.Context(), effects, func(f []guard.Finished) { reported <- f[0] })
+		copy(buffer, "reply")
+		act := <-upstream.acts
+		if string(act.Payload) != "first" {
+			t.Errorf("the upstream got %q", act.Payload)
+		}
+		act.End(guard.Result{Body: buffer}, nil)
+		copy(buffer, "other")
+		close(reused)
+		if result := (<-reported).Response.GetReceipt().GetResult(); string(result) != "reply" {
+			t.Errorf("the receipt has %q", result)
+		}
+	})
+}

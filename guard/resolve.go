@@ -34,11 +34,15 @@ type Resting interface {
 
 // RunResolver settles the service's due permits until ctx ends: those whose holder has fallen silent, and
 // those that a revoke waits for, if they were admitted as voidable. Every process of a service may run it.
+// A resolver that is not Selective settles only the attempts that it finds.
 //
 // It polls five times a second and at each fence, and gives each permit 5 s. Roots take turns, fenced ones first,
 // with up to 256 permits of one root at once.
 // It repeats at most ten questions a second for one root, and more only as its permits settle.
 func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
+	if _, selective := resolver.(Selective); !selective && g.nodeMark == "" {
+		g.log.Warn(unselectiveWarning)
+	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	listings, done := make(chan []*apiv1.Permit), make(chan resolved, maxResolving)
@@ -80,7 +84,7 @@ func (g *Guard) poll(ctx context.Context, resolver Resolver, listings chan<- []*
 		}
 		failing = err != nil
 		permits = slices.DeleteFunc(permits, func(p *apiv1.Permit) bool {
-			return !p.Voidable || !isFor(resolver, p.VoidScope)
+			return !p.Voidable || !g.isFor(resolver, p.VoidScope, p.Holder)
 		})
 		delay := busyPollInterval
 		if failing {
@@ -129,7 +133,11 @@ func (g *Guard) ResolveNow(ctx context.Context, resolver Resolver, attempt Attem
 		return err
 	}
 	switch found.Outcome {
-	case ident.Committed, ident.Refused, ident.Failed, ident.Unknown:
+	case ident.Committed, ident.Refused:
+	case ident.Failed, ident.Unknown:
+		if !g.canVoid(resolver, attempt) {
+			return errMayBeAnothers
+		}
 	case ident.Open:
 		return errStillAtWork
 	default:

@@ -22,6 +22,11 @@ func (f resolverFunc) Resolve(ctx context.Context, a guard.Attempt) (guard.Resol
 	return f(ctx, a)
 }
 
+func (resolverFunc) Resolves(voidScope string) bool { return voidScope == "" }
+
+// unselective hides that method.
+type unselective struct{ guard.Resolver }
+
 // resolveFor runs the resolver for that long on the fake clock, and returns the ledger.
 func resolveFor(t *testing.T, d time.Duration, sink *fakeSink, resolver resolverFunc) []string {
 	ctx, cancel := context.WithTimeout(t.Context(), d)
@@ -51,6 +56,108 @@ func TestOnlyAClearResolutionSettles(t *testing.T) {
 			t.Errorf("the ledger has %v, want %v", ledger, want)
 		}
 	})
+}
+
+// byKey takes an attempt's key for its outcome.
+var byKey resolverFunc = func(_ context.Context, a guard.Attempt) (guard.Resolution, error) {
+	if a.Key == "unreachable" {
+		return guard.Resolution{Outcome: ident.Failed}, io.EOF
+	}
+	return guard.Resolution{Outcome: ident.ParseOutcome(a.Key)}, nil
+}
+
+var voidsAll resolverFunc = func(context.Context, guard.Attempt) (guard.Resolution, error) {
+	return guard.Resolution{Outcome: ident.Failed}, nil
+}
+
+func runResolver(t *testing.T, g *guard.Guard, resolver guard.Resolver) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	g.RunResolver(ctx, resolver)
+}
+
+func TestOneResolverDoesNotVoidAnothersAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sink := &fakeSink{}
+		for _, key := range []string{"committed", "refused", "failed", "unknown", "open", "unreachable"} {
+			sink.open(key, nil)
+		}
+		expect := func(want ...string) {
+			t.Helper()
+			if ledger := sink.outcomes(); !slices.Equal(ledger, want) {
+				t.Errorf("the ledger has %v, want %v", ledger, want)
+			}
+		}
+		runResolver(t, newGuard(sink), unselective{voidsAll})
+		expect("open", "open", "open", "open", "open", "open")
+		runResolver(t, newGuard(sink), unselective{byKey})
+		expect("committed", "refused", "open", "open", "open", "open")
+		runResolver(t, newGuard(sink), byKey)
+		expect("committed", "refused", "failed", "unknown", "open", "open")
+	})
+}
+
+// mailOnly claims a scope that no attempt of these tests has.
+type mailOnly struct{ guard.Resolver }
+
+func (mailOnly) Resolves(voidScope string) bool { return voidScope == "mail" }
+
+func TestANodesResolverVoidsOnlyTheAttemptsOfNodes(t *testing.T) {
+	quiet := slog.New(slog.DiscardHandler)
+	handler := func(sink guard.Sink) *guard.Guard { return guard.NewInNode(sink, quiet, guard.HeldLock("upgraded")) }
+	embedded := func(alone bool) func(guard.Sink) *guard.Guard {
+		return func(sink guard.Sink) *guard.Guard {
+			return guard.NewEmbedded(sink, quiet, guard.HeldLock("upgraded"), alone)
+		}
+	}
+	for name, test := range map[string]struct {
+		guard    func(guard.Sink) *guard.Guard
+		resolver guard.Resolver
+		voided   []int
+	}{
+		"a handler's":                      {handler, unselective{voidsAll}, []int{0, 1}},
+		"a handler's, with another claim":  {handler, mailOnly{voidsAll}, nil},
+		"an upstream":                      {embedded(true), unselective{voidsAll}, []int{2, 3, 6}},
+		"an upstream with another claim":   {embedded(true), mailOnly{voidsAll}, []int{2, 3, 6}},
+		"an upstream that has a neighbour": {embedded(false), unselective{voidsAll}, []int{2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				sink := &fakeSink{}
+				var want []string
+				for i, g := range []*guard.Guard{
+					guard.NewInNode(sink, quiet, guard.HeldLock("node")), guard.NewInNode(sink, quiet, nil),
+					guard.NewEmbedded(sink, quiet, guard.HeldLock("node"), true),
+					guard.NewEmbedded(sink, quiet, nil, true),
+					newGuard(sink), guard.NewUnderLock(sink, quiet, guard.HeldLock("a program")),
+					// A node of release 0.4.0 had this guard.
+					guard.NewUnderLock(sink, quiet, guard.HeldLock("upgraded")),
+				} {
+					closeGuard(t, g)
+					leaveOpen(t, g, strconv.Itoa(i))
+					sink.change(func() { sink.attempts[i].voidable = true })
+					want = append(want, "open")
+				}
+				for _, i := range test.voided {
+					want[i] = "failed"
+				}
+				g := test.guard(sink)
+				defer closeGuard(t, g)
+				runResolver(t, g, test.resolver)
+				if ledger := sink.outcomes(); !slices.Equal(ledger, want) {
+					t.Errorf("the ledger has %v, want %v", ledger, want)
+				}
+			})
+		})
+	}
+}
+
+// An adapter such as River's makes the Effect itself, so the scope can come only from the upstream.
+func TestTheExampleClaimsAnEffectThatNamesNoScope(t *testing.T) {
+	mail := &outbox{}
+	if scope := (guard.Effect{}).For(mail).VoidScope; !mail.Resolves(scope) {
+		t.Errorf("the outbox does not resolve its own scope %q", scope)
+	}
 }
 
 func TestStuckPermitsDoNotHoldUpOthers(t *testing.T) {

@@ -39,19 +39,42 @@ type Lock struct {
 // HeldLock returns the Lock with this name. Call it once, after taking the lock, and never release that.
 // Two processes that are alive at the same time, paused or not, on any machines, must never use one name.
 func HeldLock(name string) *Lock {
-	const tagBytes = 9
-	sum := sha256.Sum256([]byte(name))
-	tag := base64.RawURLEncoding.EncodeToString(sum[:tagBytes]) + "."
+	tag := HolderPrefix(name)
 	return &Lock{name: tag, process: tag + rand.Text()[:13] + "."}
 }
 
+// HolderPrefix begins the holder of every permit that is opened under the lock with this name.
+func HolderPrefix(lockName string) string {
+	const tagBytes = 9
+	sum := sha256.Sum256([]byte(lockName))
+	return base64.RawURLEncoding.EncodeToString(sum[:tagBytes]) + "."
+}
+
 // newHolder returns a nonce, which names the lock and this process if there is a lock.
-func (l *Lock) newHolder(scope KeyScope) string {
-	if l == nil {
-		return rand.Text() + string(scope) + ident.GuardMark
+func (g *Guard) newHolder(scope KeyScope) string {
+	if l := g.lock; l != nil {
+		var digits [13]byte
+		number := strconv.AppendUint(digits[:0], l.holders.Add(1), 36)
+		return l.process + string(number) + g.nodeMark + string(scope) + ident.GuardMark
 	}
-	var number [13]byte
-	return l.process + string(strconv.AppendUint(number[:0], l.holders.Add(1), 36)) + string(scope) + ident.GuardMark
+	return rand.Text() + g.nodeMark + string(scope) + ident.GuardMark
+}
+
+func (l *Lock) isEarlier(holder string) bool {
+	return strings.HasPrefix(holder, l.name) && !strings.HasPrefix(holder, l.process)
+}
+
+// HasOutlived reports whether the guard's lock proves a listed attempt's holder dead, with all its children.
+func (g *Guard) HasOutlived(attempt Attempt) bool {
+	if g.lock == nil || !g.lock.isEarlier(attempt.holder) {
+		return false
+	}
+	select {
+	case <-g.lock.Wait:
+		return true
+	default:
+		return g.lock.Wait == nil
+	}
 }
 
 // NewUnderLock is New for a process that holds a lock, which may be nil. Until Close, the guard
@@ -98,8 +121,7 @@ func (g *Guard) reportDeadHolders(ctx context.Context) (found int64, complete bo
 	var reports errgroup.Group
 	reports.SetLimit(maxResolving)
 	for _, p := range permits {
-		earlier := strings.HasPrefix(p.Holder, g.lock.name) && !strings.HasPrefix(p.Holder, g.lock.process)
-		if !earlier || p.HolderState == ident.HolderStopped {
+		if !g.lock.isEarlier(p.Holder) || p.HolderState == ident.HolderStopped {
 			continue
 		}
 		reports.Go(func() error {

@@ -2,8 +2,10 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -18,6 +20,8 @@ const maxLeftovers = 1 << 16
 const resultNotKept = "rootfence: this result could not be kept"
 
 var errNoReceipt = reason.OutcomeUnknown.Errorf("the sink answered a settlement without a receipt; check its version")
+
+var errNotTold = errors.New("the sink was not told about every permit, so some may stay open")
 
 // fit returns a result that the sink cannot refuse for its size.
 func (g *Guard) fit(result Result) Result {
@@ -60,6 +64,8 @@ type leftovers struct {
 	mu      sync.Mutex
 	closed  bool
 	running sync.WaitGroup
+	// dropped is set once a call has been given up.
+	dropped atomic.Bool
 }
 
 func newLeftovers() *leftovers {
@@ -80,12 +86,14 @@ func (g *Guard) finishLater(what string, write func(*request)) {
 	defer l.mu.Unlock()
 	if l.closed {
 		<-l.slots
+		l.dropped.Store(true)
 		g.log.Warn("the guard is closed, so it could not " + what)
 		return
 	}
 	l.running.Go(func() {
 		defer func() { <-l.slots }()
 		if err := repeat(l.life, call(l.life), call); transient(err) {
+			l.dropped.Store(true)
 			g.log.Warn("the guard closed before it could "+what, "err", err)
 		}
 	})
@@ -104,14 +112,15 @@ func (g *Guard) Close(ctx context.Context) error {
 	l.closed = true
 	l.mu.Unlock()
 	defer l.end()
-	if len(l.slots) == 0 {
-		l.running.Wait() // They have all finished, but only this orders their work before the caller's.
-		return nil
-	}
+	waits := len(l.slots) > 0
 	stop := context.AfterFunc(ctx, l.end)
 	l.running.Wait()
-	if !stop() {
-		return fmt.Errorf("the sink was not told about every permit, so some may stay open: %w", ctx.Err())
+	if !stop() && waits {
+		l.dropped.Store(true)
+		return fmt.Errorf("%w: %w", errNotTold, ctx.Err())
+	}
+	if l.dropped.Load() {
+		return errNotTold
 	}
 	return nil
 }

@@ -54,6 +54,7 @@ type Attempt struct {
 
 	running *job
 	permit  string
+	holder  string
 }
 
 // Fenced returns a context that ends within about 300 ms of a fence on this attempt's root, while Act runs.
@@ -83,6 +84,8 @@ type Result struct {
 	Kind Kind
 	// Status is the answer's HTTP status or JSON-RPC error code, which the owner may have declared final.
 	Status int
+	// Remark is kept in place of Body if the attempt is not processed, for LastRemark. It is in no export or archive.
+	Remark []byte
 }
 
 // AnswerKind returns Kind. If that is empty it returns the kind of Status, or Done if there is no status.
@@ -114,7 +117,7 @@ type Resolver interface {
 	// Resolve either finds the attempt's effect or voids the attempt, in one
 	// atomic step at the upstream, so that a holder that wakes later is refused
 	// there. "Found" must mean finished: the upstream does no more for the attempt.
-	// It is given only attempts that were admitted as voidable.
+	// It is given only attempts that were admitted as voidable. To void one, it must be Selective.
 	// Several processes may resolve one attempt, and must get one answer.
 	// Any error, marked or not, decides nothing.
 	Resolve(ctx context.Context, attempt Attempt) (Resolution, error)

@@ -13,7 +13,7 @@ Without that record a missing pack still fails the list, since the directory may
 
 ## What stays
 
-The record does not say which packs were lost. So lists treat a later loss alike, and `archive check` names both.
+Lists treat a later loss alike. [`archive check` tells the two apart](check-fails-for-good-after-accepted-loss.md).
 
 ## Tests
 

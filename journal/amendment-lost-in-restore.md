@@ -14,7 +14,7 @@ The list follows from the stored records, so it needs no new version, and it fin
 
 At first the leader's node revised at once, beside the node that was taking the amendments, and `TestOnRealProcesses` counted five revisions where four may be.
 It now waits two seconds, and revises only if nobody else has. The first try at that compared the evidence, which no revision changes.
-A second reader saw it. No test shows the difference, since the run is over within the two seconds.
+A second reader saw it. `TestTheLeaderRevisesUnaskedOnlyIfNoOtherNodeDoes` shows the difference.
 
 ## Cost
 

@@ -5,8 +5,8 @@ The same tester read that any damage to a log's last batches passes for a torn w
 
 **Cause.** A log showed damage only as a gap between two intact batches.
 
-**Fix.** After each sync, and before any answer, the node writes the batch's number into `last-batch`, outside `log/`. If the log ends before that, its replicas are *short* (`internal/replica/marks.go`).
-A short replica answers no poll until a member with a log has answered its own, so a group in which all are short stops. The file `lost-batch-N` keeps that over restarts,
+**Fix.** After each sync, and before any answer, the node writes the batch's number into `last-batch`, outside `log/`. If the log ends before that, its replicas are *short* (`internal/replica/short.go`).
+A short replica answers no poll until [its loss is covered](short-logs-follow-lagging-member.md), so a group in which all are short stops. The file `lost-batch-N` keeps that over restarts,
 until the batch can be read again or every replica has had its answer. With no `last-batch`, as on a disk of 0.4.0, a used log that has no batch is short too.
 
 **Cost.** One more write for each sync, of 16 bytes into the page cache. The log is not trimmed while a replica is short.
@@ -21,4 +21,3 @@ until the batch can be read again or every replica has had its answer. With no `
 | Sync `last-batch` too | Every answer would wait for two syncs |
 
 **Not covered.** If every member loses power, and also its log's last seconds, `last-batch` may have lost as much. That is a rollback of all disks, which only an archive can show.
-If two of three members lose their logs' ends and the third lags, the group goes on from the third's log, although what the two had confirmed is gone.

@@ -24,6 +24,6 @@ as they were before the change. A reused key takes one more admission for each e
 **What the first fix missed,** as its tester found. It took allowing a header for harmless, but one that was left out had passed before. It let a header into the key
 that counted only now. It took changes during an upgrade with no record. And it digested a header that the credential sets, so a new credential broke retries.
 
-**Still open.** A restore does not bring back the earlier lists. [Allowing a header that was left out](left-out-header-allowed-pays-twice.md) still changes upstream keys.
+**Fixed later:** [a restore](restore-forgets-header-lists.md) forgot the earlier lists, and [allowing a header that was left out](left-out-header-allowed-pays-twice.md) changed upstream keys.
 
 **Tests.** All of guard/httpguard/lists_test.go, and `TestTheVaryingHeadersCannotChangeInAnUpgrade` in internal/core/control.

@@ -8,4 +8,4 @@ That reader found no fault in the TypeScript guard, which settles before it answ
 
 **Done.** `make integration` runs the tests that compare times first, by themselves. Their limits, cells and timing are unchanged, but they no longer have the other packages' load beside them.
 
-**Open.** The comparison still goes by the clock, so it can fail on a busy machine. It should go by order: the revoke is acknowledged while the agent still stalls.
+**Open.** The comparison still goes by the clock, so it can fail on a busy machine. Going by order alone would be weaker: the table already checks that the revoke is acknowledged while the agent still stalls, and only the comparison catches a holder that waits for its agent for a few seconds.

@@ -4,15 +4,16 @@
 
 **Cause.** A status that could not be read as text counted as "no job".
 
-**Fix.** A status of `null` or `""` is an unfinished one. An answer with no such field is what every plain resource looks like, so it depends on `--job-url`:
+**The first fix** took `null` and `""` for unfinished. With no field for a status it asked the job's URL at once, and took 400, 404 or 422 for "no job".
+It did not ask if the answer named a whole URL. That was still a guess: a job that was not listed yet was missed, and its revoke acknowledged.
+It also [held ids with escapes](plain-id-holds-revoke.md), [lost replays](plain-write-loses-replay.md) and [ended a running job](running-job-ends-at-a-400.md), until each was mended.
 
-- With a path, the job is asked for there at once. A 400, 404 or 422 makes it `committed`, unless the id has a slash.
-- With a whole URL from the answer, asking would only show the same resource again. It is a job only if its status is a boolean, which many APIs leave out while false.
+**Fix.** The guess is gone. A write's success that has a job's fields and no final status is a job, and only a final status ends it.
+For any length of time, a plain resource and a job that is not listed yet can give the same answers, so only the API's owner can tell them apart.
+`--job-never` names the calls that start no job. It also ends the permits that they have left open, unless those had a 202 or no success.
+A list of the calls that do start jobs was rejected: a path that an agent spelt otherwise would have escaped it.
 
-[Only that first question counts](running-job-ends-at-a-400.md). Keeping every such answer open was rejected: each write at an API that has both jobs and plain resources would have needed a person, with no setting to end that.
+**Cost.** At an API with jobs and plain resources that look alike, revokes wait until the owner has named those calls, which takes cluster version 5.
+Meanwhile their permits are open, and [have little room for answers](plain-write-loses-replay.md).
 
-**Cost.** With a path, a plain resource's answer waits for one more request. If its id has a slash, its revoke waits for a person.
-
-**Still open.** A job with no status field is missed if its URL answers 404 at first, or if it is named by a whole URL and its status is text.
-
-**Test.** `TestWhatStartsAJob` in guard/httpguard.
+**Tests.** `TestOnlyItsFinalStatusEndsAJob` and `TestOnlyItsOwnerCanTellAPlainResourceFromAJob` in guard/httpguard.

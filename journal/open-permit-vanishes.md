@@ -19,6 +19,6 @@ Two or three notes for each permit that outlasts a batch, and a walk over the op
 
 ## Tests
 
-With these notes, the mutant `CHANGED_IS_IDLE` survived, since its script's change is an open permit. It now also keeps such a note from counting as news, so it is weaker: its script should run at version 4, with the single edit.
+With these notes, the mutant `CHANGED_IS_IDLE` survived, since its script's change is an open permit. I first gave it a second edit, which made it weaker. Its script now also runs at version 4, where a permit has no note.
 
 `TestARestoreHasARowForEachPermitThatWasOpenAndRepeatsNoID`. The simulator checks that such a row is of an attempt with no other row.

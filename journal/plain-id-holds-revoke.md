@@ -7,3 +7,5 @@
 **Fix.** Only a slash makes it doubtful, and 400 and 422 count as 404 does. An id with a slash still waits for a person.
 
 **Test.** `TestWhatStartsAJob` in guard/httpguard.
+
+**Later** that first question was removed, since it could [miss a job](job-with-no-status-yet.md). The owner names such calls in `--job-never`.

@@ -7,3 +7,5 @@
 **Fix.** The holder asks the job's URL at once, and settles with its answer if there is no such job. That costs the agent one more round trip.
 
 **Test.** `TestWhatStartsAJob` in guard/httpguard.
+
+**Later** that first question was removed, since it could [miss a job](job-with-no-status-yet.md). The owner names such calls in `--job-never`.

@@ -4,8 +4,8 @@
 
 **Cause.** The 404 was taken for proof that the answer had described a plain resource. It also comes from an id that the API spells otherwise, or a job that is not listed yet.
 
-**Fix.** It decides nothing, unless the answer had [no field for a status at all](job-with-no-status-yet.md).
+**Fix.** It decides nothing, also if the answer had [no field for a status at all](job-with-no-status-yet.md).
 
-**Cost.** A plain resource that has the same fields as a job holds its revoke for a person, until its owner names its status in `--job-committed`.
+**Cost.** A plain resource that has the same fields as a job holds its revoke for a person, until its owner names its call in `--job-never`.
 
 **Test.** `TestOnlyItsFinalStatusEndsAJob` in guard/httpguard.

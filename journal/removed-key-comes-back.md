@@ -9,7 +9,7 @@ Both commands believed every key that the file's keys led to, so that an old fil
 
 ## Fix
 
-They believe only the file's keys, and name those that it lacks. `--follow-keys` is the old behaviour, for an operator who has only an old file and no leak. A restore needs `--trust`, or `--without-trust`.
+They believe only the file's keys, and name those that it lacks. What such a key signed "cannot be verified"; at first it was called damaged. `--follow-keys` is the old behaviour, for an operator who has only an old file and no leak. A restore needs `--trust`, or `--without-trust`.
 
 A list of distrusted keys in the file would make strict verifiers refuse it. Guessing from the keys' numbers fails for a service that was added later.
 

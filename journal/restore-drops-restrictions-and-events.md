@@ -20,11 +20,6 @@ Each event is noted twice for each webhook. A restored cluster is unhealthy unti
 
 `TestARestoreKeepsWhatRestrictsAndNothingThatEndsAPermit` and `TestARestoreHasTheEventsThatAWebhookHadNotAccepted`.
 
-## What stays, and why
+## What stays
 
-A restore lacks the last seconds of confirmed rows, and an old cluster that is cut off from the store runs on beside it. Neither can be mended while effects go on through an outage of the store.
-
-Take a cluster that cannot reach its store, and confirms an effect. The row is then only on its disks, and if those are all lost, no restore can have it.
-That cluster also sees the same whether the store is down or a restore has claimed it. So it must stop in both cases, or in neither.
-
-Each mend is to make every effect wait for the store, or for a lease from it. An outage of one bucket would then stop every service. No such mode was built.
+A restore lacks the last seconds of confirmed rows, and an old cluster that is cut off from the store runs on beside it. [Neither can be mended](old-cluster-runs-on.md) while effects go on through an outage of the store.

@@ -24,6 +24,12 @@ A suspect control group says so when it renews a node's lease, from cluster vers
 Keys that can revoke go on working, with the reads that a revoke needs, and so do issuers' renewals. The group cannot tell whether such a key was revoked, by the argument above.
 It could refuse them all, but then nobody could cut a root after a loss of power while the store is down, and healthy roots would expire. A wrong cut stops work, and lets nothing act.
 
+So the rest cannot be mended while cuts are promised with the store down. In one history every node restarts while the store is down, and a valid key must cut.
+In the other, that key was revoked and the disks were put back. Until the store answers, the nodes see the same bytes in both. Refusing would not even close the hole:
+the way out is a vouch, which takes an operator's key, and old disks bring those back too.
+Refusing only renewals or lists gains nothing either. Nothing acts until the store has answered, and then the rolled-back nodes exit, so a renewal lets nothing act. And a selector's dry run, which a cut needs, lists the same roots.
+test/cases/disks/rollback-with-no-archive.py and test/cases/archive/rolled-back-key-cuts.py show the two parts.
+
 **Cost.** After a restart of the whole control group, auditors get `UNAVAILABLE` until the store has answered or an operator has vouched.
 
 **Tests.** `TestASuspectGroupLetsNoKeyReadThatCannotCut`, and "only the control group is rolled back" in `TestControlRollbackScripts`.

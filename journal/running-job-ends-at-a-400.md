@@ -7,3 +7,5 @@ Found by a tester of the proxy's fixes. A job whose answer had only an id said `
 **Fix.** The rule holds only for the first question. **Cost.** If that one fails or times out, a plain resource holds its revoke for a person.
 
 **Test.** `TestAJobThatWasSeenRunningIsNotEndedByAnError`.
+
+**Later** that first question was removed, since it could [miss a job](job-with-no-status-yet.md). The owner names such calls in `--job-never`.

@@ -10,7 +10,9 @@
 
 **Test.** `TestASignalThatVersion3HasDoneStaysDone`.
 
-The digest has the labels' names, so an event acts again after `provider set` has changed them. That stays: the first time it reached other roots or none, and sending it again is how an operator repairs that.
+That digest has the labels' names, so an event also acted again after `provider set` had changed them. This was first kept, as a way to repair wrong labels, but it revoked later roots.
+Since version 5 an event is also remembered by its subjects as the provider wrote them (`TestARepeatChangesNothingAfterNewLabels`). One that was done before that is known only under its labels.
+At first that digest lacked the provider's name, so a second provider of the same issuer, with other labels, took the event for a repeat. A tester found that (`TestEachProviderOfAnIssuerActsOnAnEvent`).
 
 **The first fix broke rolling upgrades,** as its tester found. It always sent the new field, which a leader of version 4 refuses, so an upgraded node answered signals with 503.
 The field now waits for version 5 (`TestALeaderOfVersion4IsNotAskedAboutAToken`).

@@ -10,4 +10,4 @@
 
 **Test.** `TestASignalThatIsSentAgainIsReportedWhole`.
 
-**A retry after a 503 revokes roots that began since the first try.** That stays. Success promises that every matching root is cut, and only the clocks of different machines could say which to spare. A wrong guess would leave a disabled person's agent running.
+A retry also [revoked later roots](signal-retry-takes-later-roots.md).

@@ -13,7 +13,8 @@ committed an entry of its term and has reached the floor. Nothing changes on the
 
 **Tests.** [model/staggered.pml](../model/staggered.pml), and in `TestRollbackScripts`, "a partition's machines are rolled back in turn" and "the leader is rolled back before
 another has caught up". The mutants `ANY_FRAME_CLEARS`, which is the old code, and `CLEARED_BEFORE_CATCHING_UP` fail them.
-Both mutants also remove the later rule for a lagging member, which alone passes those scripts. So only the model shows that each rule is needed by itself, and the simulator lacks such a script.
+Both survived once the rule for a lagging member had landed, since that makes the first machine suspect again when the other two restart.
+I first had them remove that rule too, which a second reader rightly called weaker. The scripts now also look at the first machine before the others restart.
 
 **Not taken.** My first plan kept the last entry that the clear member had reported, and cleared a replica whose log reached it. But positions are ordered by term,
 so the first entry of a new leader on old disks is later than all that was lost.

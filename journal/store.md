@@ -33,7 +33,7 @@ The last is cheaper, but makes the reads of a revoke half as slow again.
 | test | found | remedy |
 |---|---|---|
 | a power loss at every write | The marker of a new manifest can survive without the manifest, since one sync covers both names. | Sync the directory before creating a marker. |
-| a removed blob file | Pebble panics while reporting it. The same code handles a bad footer, also on a compaction's goroutine. | Count the blob files at opening, and try each before Pebble opens it. |
+| a removed blob file | Pebble panics while reporting it. The same code handles a bad footer, also on a compaction's goroutine. | Look for each live blob file at opening, and try each before Pebble opens it. |
 | an emptied table | The error has no type. | Match its text. The test fails if that changes. |
 | the worst batch in a run | Growing the first large batch is one copy that cannot be preempted. The apply goroutine stalled for 14 to 60 ms. | Copy in pieces: at most 3.7 ms in six runs. |
 
@@ -43,11 +43,9 @@ Here the first is a `ReadError` and the second fails the commit. For the third, 
 ## Limits
 
 Pebble takes damage at the very end of a manifest for a torn write, and opens at an earlier checkpoint. That is a disk that was rolled back,
-which the restart rule must cover anyway. Nothing scrubs old files, so damage is found only when it is read. If a crash has left a spare
-blob file and a live one is lost as well, the count agrees, and reading the lost one stops the process.
+which the restart rule must cover anyway. Nothing scrubs old files, so damage is found only when it is read.
 
 ## Opening on a full disk
 
 `bootstrap` spun for three minutes on a disk that had filled. Pebble's `Open` waits for a first flush, and retries a failed one for ever. Opening now ends at the first failed write.
-The test that fills the disk at each write found one more thing, which is not mended. If a blob file's last write fails, Pebble 2.1 panics on its own goroutine.
-The node then stops with a stack trace in place of its usual message. It would have stopped anyway, and its last checkpoint stands.
+The test that fills the disk at each write also found that [Pebble panics if a blob file's last write fails](blob-files-panic.md).

@@ -4,7 +4,7 @@ A tester of [the fix for rebound children](temporal-rebound-child-is-cancelled.m
 
 **Cause.** That fix asked whether the closing workflow was revoked, and retried for ever. The run stayed open across workflow tasks after its code had returned.
 
-**Fix.** A run that continues as new does not ask. Any other asks once, for a quarter of its task's timeout, so Temporal still fails the close if a signal is new. With no answer, it waits for its children only if it has failed with `REVOKED`.
+**Fix.** A run asks once ([at first](temporal-continuing-parent-ends-rebound-child.md), not one that continues as new), for a quarter of its task's timeout, so Temporal still fails the close if a signal is new. With no answer, it waits for its children only if it has failed with `REVOKED`.
 
 **Cost.** In an outage, a revoked parent that ends in another way before the sweeper reaches it ends its rebound child. A parent that is known to be revoked still stays open, and reads no signals.
 

@@ -18,11 +18,4 @@ Permits of release 0.4.0 have no random part, and are decided as before. Its res
 
 **Tests.** `TestTwoPromotionsToOneTimelineAreTwoServers` and `TestSerializableEffectsDoNotConflictOverAPromotedServersIdentity`, in test/integration/postgres.
 
-## A copy that is started without promotion
-
-Two running copies of one server's files still look like one server, and a void on one does not stop a holder on the other. No rule inside the database can mend that and keep what a restart needs.
-Take a server that crashes, and whose disk starts on another machine. Take another that runs on, cut off from the resolver, while a snapshot of its disk starts on that same machine.
-The new process has the same bytes and the same surroundings in both. A resolver must void in the first case, and must not in the second.
-
-The server's start time in the identity would refuse both. Every crash or restart of the database would then hold the revokes of its open permits for a person.
-And the copy would still take writes, so one of the two would lose confirmed transactions. The guide therefore requires that a copy be promoted or recovered.
+A copy that is started without promotion has [its own entry](running-copy-is-taken-for-the-original.md).

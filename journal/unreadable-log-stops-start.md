@@ -12,7 +12,16 @@ A tester of the fix lost confirmed rows with it in two ways, with no byte damage
 
 Taking bad blocks for zeros would pass for a torn write.
 
-**Now.** The node exits and keeps its files, and the message says to start it again, or else to give it an empty directory.
-An unreadable `control.state` counts as corrupt, and is fetched again. `TestAnUnreadableSegmentFailsTheStartAndLosesNothing` shows the first.
+After that the node exited, and advised an empty directory, even if the error was only a lack of permission.
 
-**Open.** The node does not repair itself: test/cases/disks/unreadable-log-stops-start.py. A fix must keep the file, and wait for every other member.
+**Fix.** A segment that gives `EIO` is passed over, and every replica of the node is [short](short-logs-follow-lagging-member.md). Since nobody knows what the segment had,
+each waits until so many members have answered that the rest are no majority, and until [a leader has been confirmed without it](deposed-leader-covers-unread-segment.md). The file stays [until the node has the entries again](unread-segment-deleted-before-catching-up.md).
+Until then the node tries the file every 5 s, and exits when it can be read, so that its next start has the whole log. Any other error ends the start, with no advice.
+An unreadable `control.state` counts as corrupt, and is fetched again.
+
+**A third loss.** Without the wait for a leader, a tester lost 10 of 11 confirmed rows: one member lagged, one came back on an old disk, and the answers of those two covered a passing error.
+Members that have restarted need this one's answer, so they now wait as if it were down. The cost: after a restart of a whole group, a lasting bad sector on one member needs an empty directory, or after a crash a vouch. `status` [names the node](damaged-disk-not-in-status.md).
+I first asked the node's routes who leads, but they are empty until somebody makes a call. `TestAnUnreadSegmentIsNotCoveredByMembersThatHaveRestarted` fails without the rule.
+The next tester lost the same rows through a leader that was heard before it restarted. So a peer's restart now forgets that a leader was heard (`TestALeaderThatHasRestartedSinceCoversNoUnreadSegment`).
+
+**Tests.** `TestANodeGetsAnUnreadableSegmentFromItsPeers`, `TestAPassingErrorOfReadingLosesNothing`, which plays both of the losses above, and `TestAnUnreadableSegmentIsReportedAndLosesNothing`.

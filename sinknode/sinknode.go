@@ -12,11 +12,13 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/base/logqueue"
+	"github.com/rootfence/rootfence/internal/base/sealednote"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/config"
@@ -49,6 +51,11 @@ type Service struct {
 	Edited func() bool
 	// Peers sends a note to Implementation.Hear on the service's other nodes.
 	Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
+	// Store keeps one note in the node's data directory, encrypted with its keys.
+	Store interface {
+		Load() ([]byte, error)
+		Save(note []byte) error
+	}
 }
 
 // ProxySettings has lists of headers and parameters, and PublicURL. They mean what they do in httpguard.Config.
@@ -115,11 +122,14 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 		Resolvers: map[string]guard.Resolver{},
 	}
 	for _, listed := range c.Services {
-		upstream := newConfiguredUpstream(c.DataDir, listed)
+		upstream, keys := newConfiguredUpstream(c.DataDir, listed), c.Keys.Tokens[listed.Name]
 		s := Service{
 			Name: listed.Name, External: listed.External, Handler: listed.Handler, Upstream: listed.Upstream,
 			Resolver: listed.Resolver, CredentialFile: listed.CredentialFile, Listens: listed.Listen != "",
 			Proxy: listed.Proxy, Edited: func() bool { return upstream.isEdited(cache.Load()) },
+			Store: sealednote.File{
+				Path: filepath.Join(c.DataDir, listed.Name+".masked"), Keys: keys.Keys, Active: keys.Active,
+			},
 			Peers: func(ctx context.Context, note []byte) ([][]byte, bool) {
 				if running := peers.Load(); running != nil {
 					return running.TellPeers(ctx, listed.Name, note)

@@ -881,7 +881,7 @@ type RevokeRequest struct {
 	Roots  []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	Labels map[string]string     `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Issuer string                `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	// Needed unless every root has an epoch, or this is a dry run, and ignored then. Otherwise a retry means the first call's set.
+	// Needed unless every root has an epoch, or this is a dry run. A retry means the first call's set, and other content is KEY_REUSED.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Reason    string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// How long to wait for the acknowledgement. 10,000 when absent, and lowered to 300,000.

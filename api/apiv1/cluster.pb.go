@@ -1017,6 +1017,8 @@ type NodeStatus struct {
 	LowOnDisk bool `protobuf:"varint,9,opt,name=low_on_disk,json=lowOnDisk,proto3" json:"low_on_disk,omitempty"`
 	// It has been told to stop, and lets its calls end.
 	Stopping bool `protobuf:"varint,40,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The requests under way at its proxies, and at its services' other ports.
+	ServiceCalls uint32 `protobuf:"varint,140,opt,name=service_calls,json=serviceCalls,proto3" json:"service_calls,omitempty"`
 	// In Health: its disk did not finish a write when it was tried, and these nodes of its groups did not answer it.
 	DiskStalled bool     `protobuf:"varint,41,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	Unreachable []string `protobuf:"bytes,42,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
@@ -1035,8 +1037,10 @@ type NodeStatus struct {
 	DiskDaysLeft *float64 `protobuf:"fixed64,56,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
 	// The requests without a token that it has let pass since it started, by service.
 	UnfencedRequests map[string]uint64 `protobuf:"bytes,120,rep,name=unfenced_requests,json=unfencedRequests,proto3" json:"unfenced_requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its limit on open files. An earlier release gives none.
+	OpenFilesLimit uint64 `protobuf:"varint,43,opt,name=open_files_limit,json=openFilesLimit,proto3" json:"open_files_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1153,6 +1157,13 @@ func (x *NodeStatus) GetStopping() bool {
 	return false
 }
 
+func (x *NodeStatus) GetServiceCalls() uint32 {
+	if x != nil {
+		return x.ServiceCalls
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
@@ -1221,6 +1232,13 @@ func (x *NodeStatus) GetUnfencedRequests() map[string]uint64 {
 		return x.UnfencedRequests
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetOpenFilesLimit() uint64 {
+	if x != nil {
+		return x.OpenFilesLimit
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -2317,7 +2335,7 @@ func (x *ReplaceNodeRequest) GetDead() bool {
 	return false
 }
 
-// Gives a node new addresses. It keeps its id, its data and its zone.
+// Gives a node new addresses. It keeps its id and its data, and its zone unless another is given.
 type SetAddressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its name and its addresses.
@@ -3244,7 +3262,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x84\a\n" +
+	"\x14GetNodeStatusRequest\"\xd4\a\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -3259,7 +3277,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\bservices\x18\a \x03(\tR\bservices\x12)\n" +
 	"\x10secrets_revision\x18\b \x01(\x04R\x0fsecretsRevision\x12\x1e\n" +
 	"\vlow_on_disk\x18\t \x01(\bR\tlowOnDisk\x12\x1a\n" +
-	"\bstopping\x18( \x01(\bR\bstopping\x12!\n" +
+	"\bstopping\x18( \x01(\bR\bstopping\x12$\n" +
+	"\rservice_calls\x18\x8c\x01 \x01(\rR\fserviceCalls\x12!\n" +
 	"\fdisk_stalled\x18) \x01(\bR\vdiskStalled\x12 \n" +
 	"\vunreachable\x18* \x03(\tR\vunreachable\x12'\n" +
 	"\x0fhighest_version\x18\x14 \x01(\rR\x0ehighestVersion\x12\x1a\n" +
@@ -3269,7 +3288,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x16partitionable_services\x18F \x03(\tR\x15partitionableServices\x12\x1a\n" +
 	"\barchives\x187 \x01(\bR\barchives\x12)\n" +
 	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12[\n" +
-	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x1aC\n" +
+	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x12(\n" +
+	"\x10open_files_limit\x18+ \x01(\x04R\x0eopenFilesLimit\x1aC\n" +
 	"\x15UnfencedRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +

@@ -920,7 +920,7 @@ type SharedCarrier struct {
 	Holders []*Holder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
 	// The one of those under which it can do the most. It is absent if all are revoked.
 	Keeper *Holder `protobuf:"bytes,5,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	// An operator has abandoned one of its permits, under some root, so that call may still land.
+	// An operator has abandoned one of its permits, or a restore has ended one of its holders, so a call may still land.
 	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

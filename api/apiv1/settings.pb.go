@@ -182,9 +182,11 @@ type Jobs struct {
 	// The status's field in the JSON at that URL, such as "status" or "job.state".
 	Field string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
 	// The final statuses, by the outcome that each gives the permit. From version 5, a new upstream inherits none.
-	Committed     []string `protobuf:"bytes,3,rep,name=committed,proto3" json:"committed,omitempty"`
-	Refused       []string `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
-	Unknown       []string `protobuf:"bytes,5,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	Committed []string `protobuf:"bytes,3,rep,name=committed,proto3" json:"committed,omitempty"`
+	Refused   []string `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
+	Unknown   []string `protobuf:"bytes,5,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// From version 5: patterns, such as "POST /orders", of the calls that start no job unless they get a 202.
+	Never         []string `protobuf:"bytes,6,rep,name=never,proto3" json:"never,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (x *Jobs) GetRefused() []string {
 func (x *Jobs) GetUnknown() []string {
 	if x != nil {
 		return x.Unknown
+	}
+	return nil
+}
+
+func (x *Jobs) GetNever() []string {
+	if x != nil {
+		return x.Never
 	}
 	return nil
 }
@@ -390,13 +399,14 @@ const file_rootfence_v1_settings_proto_rawDesc = "" +
 	" \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x06former\x12\x14\n" +
 	"\x05allow\x18\v \x03(\tR\x05allow\x12B\n" +
 	"\x0eformer_headers\x18\f \x03(\v2\x1b.rootfence.v1.ProxySettingsR\rformerHeaders\x12J\n" +
-	"\x12configured_headers\x18\r \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x11configuredHeaders\"\x80\x01\n" +
+	"\x12configured_headers\x18\r \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x11configuredHeaders\"\x96\x01\n" +
 	"\x04Jobs\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\tR\tcommitted\x12\x18\n" +
 	"\arefused\x18\x04 \x03(\tR\arefused\x12\x18\n" +
-	"\aunknown\x18\x05 \x03(\tR\aunknown\"\x80\x01\n" +
+	"\aunknown\x18\x05 \x03(\tR\aunknown\x12\x14\n" +
+	"\x05never\x18\x06 \x03(\tR\x05never\"\x80\x01\n" +
 	"\x11SetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\x12\x18\n" +

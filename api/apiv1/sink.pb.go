@@ -683,17 +683,117 @@ func (x *OpenTokenResponse) GetToken() string {
 	return ""
 }
 
+type NoteToolServerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "@" and 16 hexadecimal digits, which stand for the server.
+	Place         string `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteToolServerRequest) Reset() {
+	*x = NoteToolServerRequest{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteToolServerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteToolServerRequest) ProtoMessage() {}
+
+func (x *NoteToolServerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteToolServerRequest.ProtoReflect.Descriptor instead.
+func (*NoteToolServerRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *NoteToolServerRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+type NoteToolServerResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is the service's first. The void scope of any other's permits must end with "~moved" and its place.
+	First         bool                   `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Declarations  *commonv1.Declarations `protobuf:"bytes,2,opt,name=declarations,proto3" json:"declarations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteToolServerResponse) Reset() {
+	*x = NoteToolServerResponse{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteToolServerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteToolServerResponse) ProtoMessage() {}
+
+func (x *NoteToolServerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteToolServerResponse.ProtoReflect.Descriptor instead.
+func (*NoteToolServerResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NoteToolServerResponse) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+func (x *NoteToolServerResponse) GetDeclarations() *commonv1.Declarations {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
+}
+
 type PassUnfencedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request has been counted already.
-	Again         bool `protobuf:"varint,1,opt,name=again,proto3" json:"again,omitempty"`
+	Again bool `protobuf:"varint,1,opt,name=again,proto3" json:"again,omitempty"`
+	// If set, it is checked against the service's allowed calls, as that of an Admit is.
+	Call          string `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PassUnfencedRequest) Reset() {
 	*x = PassUnfencedRequest{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +805,7 @@ func (x *PassUnfencedRequest) String() string {
 func (*PassUnfencedRequest) ProtoMessage() {}
 
 func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[10]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +818,7 @@ func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedRequest.ProtoReflect.Descriptor instead.
 func (*PassUnfencedRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PassUnfencedRequest) GetAgain() bool {
@@ -728,16 +828,25 @@ func (x *PassUnfencedRequest) GetAgain() bool {
 	return false
 }
 
+func (x *PassUnfencedRequest) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
 type PassUnfencedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          bool                   `protobuf:"varint,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  bool                   `protobuf:"varint,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The service is observed, and allows only some calls. Without pass, this is none of them.
+	Limited       bool `protobuf:"varint,2,opt,name=limited,proto3" json:"limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PassUnfencedResponse) Reset() {
 	*x = PassUnfencedResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +858,7 @@ func (x *PassUnfencedResponse) String() string {
 func (*PassUnfencedResponse) ProtoMessage() {}
 
 func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[11]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,12 +871,19 @@ func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedResponse.ProtoReflect.Descriptor instead.
 func (*PassUnfencedResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PassUnfencedResponse) GetPass() bool {
 	if x != nil {
 		return x.Pass
+	}
+	return false
+}
+
+func (x *PassUnfencedResponse) GetLimited() bool {
+	if x != nil {
+		return x.Limited
 	}
 	return false
 }
@@ -786,7 +902,7 @@ type SinkCall struct {
 
 func (x *SinkCall) Reset() {
 	*x = SinkCall{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +914,7 @@ func (x *SinkCall) String() string {
 func (*SinkCall) ProtoMessage() {}
 
 func (x *SinkCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +927,7 @@ func (x *SinkCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCall.ProtoReflect.Descriptor instead.
 func (*SinkCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SinkCall) GetId() uint64 {
@@ -859,7 +975,7 @@ type SinkBatch struct {
 
 func (x *SinkBatch) Reset() {
 	*x = SinkBatch{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +987,7 @@ func (x *SinkBatch) String() string {
 func (*SinkBatch) ProtoMessage() {}
 
 func (x *SinkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1000,7 @@ func (x *SinkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkBatch.ProtoReflect.Descriptor instead.
 func (*SinkBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SinkBatch) GetService() string {
@@ -919,7 +1035,7 @@ type SinkAnswer struct {
 
 func (x *SinkAnswer) Reset() {
 	*x = SinkAnswer{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1047,7 @@ func (x *SinkAnswer) String() string {
 func (*SinkAnswer) ProtoMessage() {}
 
 func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1060,7 @@ func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswer.ProtoReflect.Descriptor instead.
 func (*SinkAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SinkAnswer) GetId() uint64 {
@@ -1021,7 +1137,7 @@ type SinkAnswers struct {
 
 func (x *SinkAnswers) Reset() {
 	*x = SinkAnswers{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1149,7 @@ func (x *SinkAnswers) String() string {
 func (*SinkAnswers) ProtoMessage() {}
 
 func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1162,7 @@ func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswers.ProtoReflect.Descriptor instead.
 func (*SinkAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SinkAnswers) GetAnswers() []*SinkAnswer {
@@ -1114,11 +1230,18 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x10OpenTokenRequest\x12\x16\n" +
 	"\x06sealed\x18\x01 \x01(\tR\x06sealed\")\n" +
 	"\x11OpenTokenResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"+\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"-\n" +
+	"\x15NoteToolServerRequest\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\"n\n" +
+	"\x16NoteToolServerResponse\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\bR\x05first\x12>\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"?\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
-	"\x05again\x18\x01 \x01(\bR\x05again\"*\n" +
+	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\tR\x04call\"D\n" +
 	"\x14PassUnfencedResponse\x12\x12\n" +
-	"\x04pass\x18\x01 \x01(\bR\x04pass\"\xee\x01\n" +
+	"\x04pass\x18\x01 \x01(\bR\x04pass\x12\x18\n" +
+	"\alimited\x18\x02 \x01(\bR\alimited\"\xee\x01\n" +
 	"\bSinkCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.rootfence.v1.CommitRequestR\x06commit\x120\n" +
@@ -1145,7 +1268,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\aleaders\x18\x02 \x03(\v2&.rootfence.v1.SinkAnswers.LeadersEntryR\aleaders\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xe1\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xbe\x05\n" +
 	"\x04Sink\x12C\n" +
 	"\x06Commit\x12\x1b.rootfence.v1.CommitRequest\x1a\x1c.rootfence.v1.CommitResponse\x12@\n" +
 	"\x05Admit\x12\x1a.rootfence.v1.AdmitRequest\x1a\x1b.rootfence.v1.AdmitResponse\x12R\n" +
@@ -1153,7 +1276,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x06Settle\x12\x1b.rootfence.v1.SettleRequest\x1a\x1c.rootfence.v1.SettleResponse\x12R\n" +
 	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12U\n" +
 	"\fPassUnfenced\x12!.rootfence.v1.PassUnfencedRequest\x1a\".rootfence.v1.PassUnfencedResponse\x12L\n" +
-	"\tOpenToken\x12\x1e.rootfence.v1.OpenTokenRequest\x1a\x1f.rootfence.v1.OpenTokenResponse\x12@\n" +
+	"\tOpenToken\x12\x1e.rootfence.v1.OpenTokenRequest\x1a\x1f.rootfence.v1.OpenTokenResponse\x12[\n" +
+	"\x0eNoteToolServer\x12#.rootfence.v1.NoteToolServerRequest\x1a$.rootfence.v1.NoteToolServerResponse\x12@\n" +
 	"\x06Stream\x12\x17.rootfence.v1.SinkBatch\x1a\x19.rootfence.v1.SinkAnswers(\x010\x01B*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
@@ -1168,7 +1292,7 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_sink_proto_rawDescData
 }
 
-var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
 	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
@@ -1180,55 +1304,60 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*SettleResponse)(nil),               // 7: rootfence.v1.SettleResponse
 	(*OpenTokenRequest)(nil),             // 8: rootfence.v1.OpenTokenRequest
 	(*OpenTokenResponse)(nil),            // 9: rootfence.v1.OpenTokenResponse
-	(*PassUnfencedRequest)(nil),          // 10: rootfence.v1.PassUnfencedRequest
-	(*PassUnfencedResponse)(nil),         // 11: rootfence.v1.PassUnfencedResponse
-	(*SinkCall)(nil),                     // 12: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),                    // 13: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),                   // 14: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),                  // 15: rootfence.v1.SinkAnswers
-	nil,                                  // 16: rootfence.v1.SinkAnswers.LeadersEntry
-	(*commonv1.Receipt)(nil),             // 17: rootfence.v1.Receipt
-	(*commonv1.Declarations)(nil),        // 18: rootfence.v1.Declarations
-	(*commonv1.Error)(nil),               // 19: rootfence.v1.Error
-	(*commonv1.ListPermitsRequest)(nil),  // 20: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil), // 21: rootfence.v1.ListPermitsResponse
+	(*NoteToolServerRequest)(nil),        // 10: rootfence.v1.NoteToolServerRequest
+	(*NoteToolServerResponse)(nil),       // 11: rootfence.v1.NoteToolServerResponse
+	(*PassUnfencedRequest)(nil),          // 12: rootfence.v1.PassUnfencedRequest
+	(*PassUnfencedResponse)(nil),         // 13: rootfence.v1.PassUnfencedResponse
+	(*SinkCall)(nil),                     // 14: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 15: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 16: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 17: rootfence.v1.SinkAnswers
+	nil,                                  // 18: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 19: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 20: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 21: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 22: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 23: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
-	17, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
-	17, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	18, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
-	17, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
-	0,  // 4: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
-	2,  // 5: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
-	4,  // 6: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
-	6,  // 7: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	12, // 8: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	19, // 9: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	17, // 10: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	18, // 11: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	14, // 12: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	16, // 13: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
-	0,  // 14: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
-	2,  // 15: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
-	4,  // 16: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
-	6,  // 17: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	20, // 18: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	10, // 19: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
-	8,  // 20: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
-	13, // 21: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 22: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 23: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 24: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 25: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	21, // 26: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	11, // 27: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
-	9,  // 28: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
-	15, // 29: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
+	19, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
+	20, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	19, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	20, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
+	0,  // 5: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
+	2,  // 6: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
+	4,  // 7: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
+	6,  // 8: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
+	14, // 9: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	21, // 10: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	19, // 11: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	20, // 12: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	16, // 13: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	18, // 14: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	0,  // 15: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
+	2,  // 16: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
+	4,  // 17: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
+	6,  // 18: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
+	22, // 19: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	12, // 20: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	8,  // 21: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
+	10, // 22: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
+	15, // 23: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 24: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 25: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 26: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 27: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	23, // 28: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	13, // 29: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	9,  // 30: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
+	11, // 31: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
+	17, // 32: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_sink_proto_init() }
@@ -1242,7 +1371,7 @@ func file_rootfence_v1_sink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_sink_proto_rawDesc), len(file_rootfence_v1_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,14 +20,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Sink_Commit_FullMethodName       = "/rootfence.v1.Sink/Commit"
-	Sink_Admit_FullMethodName        = "/rootfence.v1.Sink/Admit"
-	Sink_CheckPermit_FullMethodName  = "/rootfence.v1.Sink/CheckPermit"
-	Sink_Settle_FullMethodName       = "/rootfence.v1.Sink/Settle"
-	Sink_ListPermits_FullMethodName  = "/rootfence.v1.Sink/ListPermits"
-	Sink_PassUnfenced_FullMethodName = "/rootfence.v1.Sink/PassUnfenced"
-	Sink_OpenToken_FullMethodName    = "/rootfence.v1.Sink/OpenToken"
-	Sink_Stream_FullMethodName       = "/rootfence.v1.Sink/Stream"
+	Sink_Commit_FullMethodName         = "/rootfence.v1.Sink/Commit"
+	Sink_Admit_FullMethodName          = "/rootfence.v1.Sink/Admit"
+	Sink_CheckPermit_FullMethodName    = "/rootfence.v1.Sink/CheckPermit"
+	Sink_Settle_FullMethodName         = "/rootfence.v1.Sink/Settle"
+	Sink_ListPermits_FullMethodName    = "/rootfence.v1.Sink/ListPermits"
+	Sink_PassUnfenced_FullMethodName   = "/rootfence.v1.Sink/PassUnfenced"
+	Sink_OpenToken_FullMethodName      = "/rootfence.v1.Sink/OpenToken"
+	Sink_NoteToolServer_FullMethodName = "/rootfence.v1.Sink/NoteToolServer"
+	Sink_Stream_FullMethodName         = "/rootfence.v1.Sink/Stream"
 )
 
 // SinkClient is the client API for Sink service.
@@ -49,6 +50,8 @@ type SinkClient interface {
 	PassUnfenced(ctx context.Context, in *PassUnfencedRequest, opts ...grpc.CallOption) (*PassUnfencedResponse, error)
 	// Returns a token that its holder has sealed for this service, so that it could be stored where others read.
 	OpenToken(ctx context.Context, in *OpenTokenRequest, opts ...grpc.CallOption) (*OpenTokenResponse, error)
+	// From version 5. Says which tool server a gateway has started with. New declarations are then about that one.
+	NoteToolServer(ctx context.Context, in *NoteToolServerRequest, opts ...grpc.CallOption) (*NoteToolServerResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error)
 }
@@ -131,6 +134,16 @@ func (c *sinkClient) OpenToken(ctx context.Context, in *OpenTokenRequest, opts .
 	return out, nil
 }
 
+func (c *sinkClient) NoteToolServer(ctx context.Context, in *NoteToolServerRequest, opts ...grpc.CallOption) (*NoteToolServerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NoteToolServerResponse)
+	err := c.cc.Invoke(ctx, Sink_NoteToolServer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *sinkClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Sink_ServiceDesc.Streams[0], Sink_Stream_FullMethodName, cOpts...)
@@ -163,6 +176,8 @@ type SinkServer interface {
 	PassUnfenced(context.Context, *PassUnfencedRequest) (*PassUnfencedResponse, error)
 	// Returns a token that its holder has sealed for this service, so that it could be stored where others read.
 	OpenToken(context.Context, *OpenTokenRequest) (*OpenTokenResponse, error)
+	// From version 5. Says which tool server a gateway has started with. New declarations are then about that one.
+	NoteToolServer(context.Context, *NoteToolServerRequest) (*NoteToolServerResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error
 	mustEmbedUnimplementedSinkServer()
@@ -195,6 +210,9 @@ func (UnimplementedSinkServer) PassUnfenced(context.Context, *PassUnfencedReques
 }
 func (UnimplementedSinkServer) OpenToken(context.Context, *OpenTokenRequest) (*OpenTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenToken not implemented")
+}
+func (UnimplementedSinkServer) NoteToolServer(context.Context, *NoteToolServerRequest) (*NoteToolServerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteToolServer not implemented")
 }
 func (UnimplementedSinkServer) Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
@@ -346,6 +364,24 @@ func _Sink_OpenToken_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sink_NoteToolServer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NoteToolServerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SinkServer).NoteToolServer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sink_NoteToolServer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SinkServer).NoteToolServer(ctx, req.(*NoteToolServerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Sink_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(SinkServer).Stream(&grpc.GenericServerStream[SinkBatch, SinkAnswers]{ServerStream: stream})
 }
@@ -387,6 +423,10 @@ var Sink_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "OpenToken",
 			Handler:    _Sink_OpenToken_Handler,
+		},
+		{
+			MethodName: "NoteToolServer",
+			Handler:    _Sink_NoteToolServer_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

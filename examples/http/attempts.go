@@ -43,6 +43,7 @@ func (a *attempts) finish(id string, ended finding) {
 
 // track runs a request unless its attempt is void. The attempt is "open" until the handler has returned,
 // since "committed" lets a revoke be acknowledged, and no write may follow that.
+// An API that works on after its answer must say "open" until that work has ended too.
 func (a *attempts) track(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		id := r.Header.Get("Rootfence-Attempt")

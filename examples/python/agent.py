@@ -37,8 +37,9 @@ def work(client: Client, order: str) -> None:
 
     with client.guard("billing") as guard:
         # A service runs this for as long as it lives, so that some process settles what a dead one left open.
-        threading.Thread(target=guard.run_resolver, args=(resolve, threading.Event()), daemon=True).start()
-        billed = guard.run(worker.token, order, invoice, bill)
+        resolver = (resolve, threading.Event(), lambda scope: scope == "invoices")
+        threading.Thread(target=guard.run_resolver, args=resolver, daemon=True).start()
+        billed = guard.run(worker.token, order, invoice, bill, void_scope="invoices")
     print("invoice:", billed.result.decode(), "(replayed)" if billed.replayed else "(new)")
 
 

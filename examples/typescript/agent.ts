@@ -29,7 +29,7 @@ const client = new Client(ROOTFENCE_URL, { key: BILLING_KEY });
 const guard = client.guard("billing");
 // A service runs this for as long as it lives, so that some process settles what a dead one left open.
 const stop = new AbortController();
-const resolving = guard.runResolver(resolve, stop.signal);
+const resolving = guard.runResolver(resolve, stop.signal, (scope) => scope === "invoices");
 
 try {
   const [{ token }] = await client.spawn(ROOTFENCE_TOKEN, [{ name: order, services: ["tickets", "billing"] }]);
@@ -37,7 +37,7 @@ try {
   console.log("ticket:", ticket.outcome, ticket.replayed ? "(replayed)" : "(new)");
 
   const invoice = `${order}: 20 EUR`;
-  const billed = await guard.run({ token, key: order, payload: invoice }, async (attempt) => {
+  const billed = await guard.run({ token, key: order, payload: invoice, voidScope: "invoices" }, async (attempt) => {
     if (!(await decide(attempt, invoice))) throw new NotDone("a resolver voided the attempt");
     return { body: invoice };
   });

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/diskreserve"
@@ -89,8 +90,8 @@ func (h *handler) newBody(r *http.Request, c *call) *spool.Body {
 
 // prepare makes the target and the headers for the upstream, or says why the request cannot pass.
 func (h *handler) prepare(r *http.Request, c *call) (err error) {
-	if h.stale {
-		return errStale
+	if err := h.checkInformed(); err != nil {
+		return err
 	}
 	if err := h.parameters.checkQuery(r.URL.RawQuery); err != nil {
 		return err
@@ -115,13 +116,13 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 	}
 	sum := sha256.New()
 	sum.Write([]byte(requestLine(r)))
-	var ofParts []byte
+	var parts partsDigest
 	if r.ContentLength != 0 {
 		buffer := h.buffers.Get().(*[]byte)
 		defer h.buffers.Put(buffer)
 		u := &upload{handler: h, w: w, r: r, call: c, renewAt: spool.Small}
 		var bodyErr error
-		ofParts, bodyErr = u.inspect(io.TeeReader(u, sum), *buffer)
+		parts, bodyErr = u.inspect(io.TeeReader(u, sum), *buffer, h.upstream.Credential)
 		// An error is the upload's own, which it keeps.
 		_, _ = io.CopyBuffer(sum, u, *buffer)
 		if u.stopWatching != nil {
@@ -138,27 +139,27 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 	if c.keyless && c.refusal != nil {
 		return c.refusal
 	}
-	c.digests = h.headers.digests(r.Header, sum.Sum(nil), ofParts)
+	c.digests = h.headers.digests(r.Header, sum.Sum(nil), parts)
 	c.effect.PayloadDigest = c.digests.present
 	return nil
 }
 
 // inspect checks the body as what the upstream will be told that it is. It returns a multipart body's digest.
-func (u *upload) inspect(body io.Reader, buffer []byte) (ofParts []byte, err error) {
+func (u *upload) inspect(body io.Reader, buffer []byte, added *outbound.Credential) (parts partsDigest, err error) {
 	if u.secrets.Signs() && u.r.Method == http.MethodPut {
-		return nil, nil // An object's content has no parameters, whatever its type.
+		return parts, nil // An object's content has no parameters, whatever its type.
 	}
 	header := u.r.Header
 	if u.call.refusal == nil {
 		header = u.call.header
 	}
-	owners, _ := u.upstream.Sets("Content-Type")
+	owners, _ := added.Sets("Content-Type")
 	contentType := cmp.Or(owners, header.Get("Content-Type"))
 	scanner, err := u.parameters.scannerFor(contentType)
 	if err != nil || scanner == nil && !isMultipart(contentType) {
-		return nil, err
+		return parts, err
 	}
-	owners, _ = u.upstream.Sets("Content-Encoding")
+	owners, _ = added.Sets("Content-Encoding")
 	if encoding := cmp.Or(owners, encodingOf(header)); encoding != "" {
 		// A small body can be much work to decode.
 		u.checkToken()
@@ -167,15 +168,16 @@ func (u *upload) inspect(body io.Reader, buffer []byte) (ofParts []byte, err err
 	switch err = cmp.Or(err, checkCharset(contentType)); {
 	case err != nil:
 	case scanner == nil:
-		return digestParts(requestLine(u.r), contentType, body, u.parameters)
+		parts.sum, err = digestParts(requestLine(u.r), contentType, body, u.parameters)
+		return parts, err
 	case isMultipart(contentType):
-		// Its digest stays that of its bytes. Ledgers and upstream keys have that one for such a Content-Type.
-		err = checkBothReadings(contentType, body, scanner, u.parameters)
+		parts.isLate = true
+		parts.sum, err = checkBothReadings(requestLine(u.r), contentType, body, scanner, u.parameters)
 	default:
 		_, err = io.CopyBuffer(scanner, body, buffer)
 	}
 	if _, hasReason := errors.AsType[*reason.Error](err); err != nil && !hasReason {
 		err = errUnreadable("it does not decode to 1 GiB or less", "check its Content-Encoding")
 	}
-	return nil, err
+	return parts, err
 }

@@ -1,17 +1,23 @@
 package httpguard_test
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard/httpguard"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
@@ -213,4 +219,66 @@ func TestRevokesRaceTrafficWhileProxiesFail(t *testing.T) {
 			t.Errorf("%s was answered with %q, and made %d times", order, why, upstream.made(order.(string)))
 		}
 	}
+}
+
+func TestANodeIsNotRemovedDuringItsProxysCalls(t *testing.T) {
+	t.Parallel()
+	upstream, holds := newShop(), newHolds(t)
+	upstream.before = holds.hold
+	r := newRigOn(t, local.Spec{SinksPerService: 4, Partitions: 1}, upstream, false)
+	root, cluster := r.root(t), localtest.Connect(t, r.File).Cluster(client.Options{})
+	release, answer := holds.begin(t.Context(), root, r.proxies[0])
+	localtest.Eventually(t, func() error {
+		moved := &apiv1.Node{Name: r.nodes[0], PeerAddress: r.upstream.Listener.Addr().String(), Url: r.proxies[0]}
+		_, err := cluster.SetAddress(t.Context(), &apiv1.SetAddressRequest{Node: moved})
+		if err == nil {
+			t.Fatal("the node was given another address during a call")
+		} else if !strings.Contains(err.Error(), "calls under way") {
+			return err
+		}
+		return nil
+	})
+	localtest.Eventually(t, func() error {
+		_, err := cluster.ReplaceNode(t.Context(), &apiv1.ReplaceNodeRequest{From: r.nodes[0], To: r.nodes[3]})
+		return err
+	})
+	remove := func() error {
+		_, err := cluster.RemoveNode(t.Context(), &apiv1.RemoveNodeRequest{Node: r.nodes[0]})
+		return err
+	}
+	localtest.Eventually(t, func() error {
+		err := remove()
+		if err == nil {
+			t.Fatal("the node was removed during a call")
+		} else if !strings.Contains(err.Error(), "calls under way") {
+			return err
+		}
+		return nil
+	})
+	order(root, "late").send(t, r.proxies[0], reason.StaleView)
+	at := slices.IndexFunc(r.File.Nodes, func(n client.ClusterNode) bool { return n.Name == r.nodes[0] })
+	ready, err := http.Get(r.File.Nodes[at].URL + "/readyz")
+	must.Do(t, err)
+	defer ready.Body.Close()
+	if ready.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the emptied node's readiness is %s", ready.Status)
+	}
+	// A request that is refused needs no permit, and does not hold up the removal, however long its body takes.
+	slow, err := net.Dial("tcp", strings.TrimPrefix(r.proxies[0], "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer slow.Close()
+	fmt.Fprintf(slow, "POST /orders HTTP/1.1\r\nHost: a\r\nRootfence-Token: %s\r\nIdempotency-Key: slow\r\n"+
+		"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n", root.Token)
+	if line, _ := bufio.NewReader(slow).ReadString('\n'); !strings.Contains(line, " 503 ") {
+		t.Fatalf("the emptied node began a call: %q", line)
+	}
+	release()
+	if a := <-answer; a.outcome() != "committed" {
+		t.Errorf("the call got %v", a)
+	}
+	localtest.Eventually(t, remove)
+	root.Revoke()
+	root.CheckCertified(1)
 }

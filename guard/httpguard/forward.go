@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
 const (
@@ -41,9 +42,13 @@ type exchange struct {
 	relay relay
 	// attempt is the id of the attempt, once there is one.
 	attempt string
+	// remarked is the attempt, if its row is to keep a redirect.
+	remarked *guard.Attempt
 	// answer is set once the upstream has sent a status.
 	answer *answer
 	seen   *sighting
+	// followed says that the request reads where a redirect led, under a key of its own.
+	followed bool
 	// ended says that the answer did not break off.
 	ended bool
 	// fenced ends when a revoke waits for the attempt.
@@ -65,7 +70,7 @@ type exchange struct {
 // act makes the one request of an attempt, and reads the answer to its end.
 func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 	x.attempt, x.fenced = attempt.ID, attempt.Fenced
-	x.grace = graceOf(x.call.effect.Read, attempt.Declarations, x.rules.timeout)
+	x.grace = graceOf(x.call.effect, attempt.Declarations, x.rules.timeout)
 	if x.call.refusal != nil {
 		return guard.Result{}, guard.NotDone(x.call.refusal)
 	}
@@ -106,6 +111,9 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 		return result, nil
 	}
 	result.Body = x.answer.kept()
+	if m, ok := x.moveOf(x.answer); ok && len(m.String()) <= maxMoves {
+		result.Remark, x.remarked = []byte(m.String()), new(attempt)
+	}
 	if result.Kind == guard.Started {
 		result.ExternalRef = cmp.Or(result.ExternalRef, startedRef)
 	}
@@ -151,7 +159,7 @@ func endIsProved(response *http.Response, method string) bool {
 // receive reads the whole answer, even one that the agent cannot have, since only its end settles the permit.
 func (x *exchange) receive(response *http.Response) error {
 	a := &answer{status: response.StatusCode, header: response.Header, body: x.newBody(x.relay.r, x.call)}
-	a.listChanges = x.headers.changes
+	a.listChanges, a.moves = x.headers.changes, x.recentMoves()
 	x.answer, x.seen = a, x.watch(response)
 	defer x.seen.finish()
 	a.withheld = x.prepareHead(response)
@@ -177,7 +185,8 @@ func (x *exchange) receive(response *http.Response) error {
 		return err
 	}
 	a.trailer = response.Trailer
-	a.withheld = prepareForAgent(a.trailer, x.upstream.Credential)
+	removeNotForAgent(a.trailer)
+	a.withheld = maskHeader(a.trailer, x.upstream.Credential)
 	switch {
 	case a.body.Size() == 0:
 	case encoded && !x.isCleanDecoded(a, isObject):
@@ -202,11 +211,9 @@ func (x *exchange) prepareHead(response *http.Response) (err error) {
 	} else if response.ContentLength > MaxBody {
 		return spool.ErrTooLarge
 	}
-	if err := prepareForAgent(a.header, x.upstream.Credential); err != nil {
-		return err
-	}
+	removeNotForAgent(a.header)
 	x.bases.leadToProxy(a.header, x.call.target)
-	return nil
+	return maskHeader(a.header, x.upstream.Credential)
 }
 
 // Write takes the next part of the masked body.
@@ -246,8 +253,9 @@ func (x *exchange) extend() {
 
 // graceOf returns how long an answer may flow on once it is unwanted. Unless a declaration covers it,
 // one that is cut off has no proved end, and holds its revoke for a person.
-func graceOf(isRead bool, owner *apiv1.Declarations, timeout time.Duration) time.Duration {
-	if isRead && (owner.GetReadsHaveNoEffects() || declared.Time(owner) > 0) {
+func graceOf(effect guard.Effect, owner *apiv1.Declarations, timeout time.Duration) time.Duration {
+	endsInTime := declared.Time(owner) > 0 && !externalref.MayStartJob(effect.VoidScope)
+	if effect.Read && (owner.GetReadsHaveNoEffects() || endsInTime) {
 		return readGrace
 	}
 	return max(timeout, DefaultTimeout)

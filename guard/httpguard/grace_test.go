@@ -26,7 +26,7 @@ func TestAnUnwantedReadIsCutOffEarlyOnlyIfThatEndsItsPermit(t *testing.T) {
 				relay: relay{r: httptest.NewRequest(http.MethodGet, "/", nil)}, began: time.Now(),
 				fenced: func() context.Context { return fenced }, timeout: time.AfterFunc(time.Minute, cut),
 			}
-			x.grace = graceOf(true, owner, x.rules.timeout)
+			x.grace = graceOf(x.call.effect, owner, x.rules.timeout)
 			for flows.Err() == nil {
 				_, _ = io.WriteString(x, ".")
 				time.Sleep(time.Second)

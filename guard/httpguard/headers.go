@@ -77,7 +77,10 @@ type headerRules struct {
 	// allowedByOwner includes varying.
 	allowedByOwner, varying names
 	// tenant has those that the owner has allowed by name, of which any may say whose data a request is about.
-	tenant     names
+	tenant names
+	// configured has those that the node's configuration allows. checked has those that it began with, or that are set.
+	configured, checked names
+
 	credential *outbound.Credential
 	service    string
 	// former are the rules of the service's earlier lists, oldest first.
@@ -237,18 +240,17 @@ func (h *headerRules) refuse(unknown []string) error {
 		"or ask the service's owner to add it to allowHeaders%s", strings.Join(unknown, ", "), command)
 }
 
-// prepareForAgent removes what must not reach an agent from an answer's headers, and masks the rest.
-// Its error is that of MaskSecrets.
-func prepareForAgent(header http.Header, credential *outbound.Credential) error {
+// removeNotForAgent removes what must not reach an agent from an answer's headers.
+func removeNotForAgent(header http.Header) {
 	connection := header["Connection"]
 	for name := range header {
 		if ofOneHop.has(name) || notForAgent.has(name) || httpguts.HeaderValuesContainsToken(connection, name) {
 			delete(header, name)
 		}
 	}
-	return maskHeader(header, credential)
 }
 
+// maskHeader comes after leadToProxy, which takes the upstream's path out of links. Its error is that of MaskSecrets.
 func maskHeader(header http.Header, credential *outbound.Credential) error {
 	for _, values := range header {
 		for i, value := range values {

@@ -10,11 +10,15 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // The permit of an answer that starts a job stays open with the path of the job's status as its external reference, so
@@ -22,17 +26,22 @@ import (
 
 const (
 	// startedRef is the reference of a 202 at a service that follows no jobs, if its permit keeps the answer.
-	startedRef = "202 Accepted"
-	// presumedMark ends the private part of a presumed job's reference.
-	presumedMark = "#presumed"
+	startedRef = externalref.Started
+	// presumedMark begins the private part of a presumed job's reference. Release 0.4.0 would end such a job at a 404.
+	// It takes this for a bad escape in the path, and so leaves the job to an upgraded leader.
+	presumedMark = "%presumed"
+	// oldPresumedMark ends the private part in the references of that release.
+	oldPresumedMark = "#presumed"
+	// doneMark comes after the job's query. Release 0.4.0 takes it for a URL's fragment, and drops it.
+	doneMark = "#done"
+	// maxCode is the length of a status that is no word. Batch schedulers give "r" and "R" different meanings.
+	maxCode = 2
 )
 
 var (
 	// jobField is a field of the answer in a job's URL, and jobTemplate all of such a URL.
 	jobField    = regexp.MustCompile(`\{[^{}\s]+\}`)
 	jobTemplate = regexp.MustCompile(`^(\{[^{}\s]+\}|/[^{}\s#]*(\{[^{}\s]+\}[^{}\s#]*)+)$`)
-	// noSuchID are the statuses with which APIs turn away an id that is no job's.
-	noSuchID = []int{http.StatusNotFound, http.StatusBadRequest, http.StatusUnprocessableEntity}
 )
 
 // job is work that the upstream does after its answer.
@@ -41,9 +50,8 @@ type job struct {
 	path string
 	// presumed says that only the answer's fields suggest a job, and it may describe something else that has an id.
 	presumed bool
-	// bare says that the answer had no field for a status either, like that of a plain resource.
-	// It counts only for the first question: a later error says nothing about a job that may be running.
-	bare bool
+	// done says that the answer was a success, which is all there is to it if its call starts no job.
+	done bool
 }
 
 // ref keeps the query, which may hold a key, out of the ledger. So it does with a path that quotes the credential.
@@ -55,8 +63,11 @@ func (j job) ref(credential *outbound.Credential) string {
 	if masked := []byte(public); credential.MaskSecrets(masked) != nil || string(masked) != public {
 		public, private = "/", j.path[1:]
 	}
+	if j.done {
+		private += doneMark
+	}
 	if j.presumed {
-		private += presumedMark
+		private = presumedMark + private
 	}
 	if private == "" {
 		return externalref.Job + public
@@ -67,8 +78,12 @@ func (j job) ref(credential *outbound.Credential) string {
 // jobOf returns the job that a permit waits for, if that can be followed.
 func jobOf(ref string) (j job, ok bool) {
 	public, ok := strings.CutPrefix(externalref.Public(ref), externalref.Job)
-	private, presumed := strings.CutSuffix(externalref.Private(ref), presumedMark)
-	return job{path: public + private, presumed: presumed}, ok && ref != externalref.UnfollowedJob
+	private, presumed := strings.CutPrefix(externalref.Private(ref), presumedMark)
+	if !presumed {
+		private, presumed = strings.CutSuffix(private, oldPresumedMark)
+	}
+	private, done := strings.CutSuffix(private, doneMark)
+	return job{path: public + private, presumed: presumed, done: done}, ok && ref != externalref.UnfollowedJob
 }
 
 func checkJobs(jobs *apiv1.Jobs) error {
@@ -118,15 +133,15 @@ func (r *rules) followJob(ctx context.Context, j job, header http.Header) (ident
 	switch {
 	case err != nil || response.StatusCode == http.StatusAccepted:
 		return ident.Open, err
-	case j.bare && slices.Contains(noSuchID, response.StatusCode):
-		return ident.Committed, nil // Nothing but an id suggested a job, and there is none.
 	case response.StatusCode != http.StatusOK:
-		return ident.Open, fmt.Errorf("the job's URL answered %d, which decides nothing", response.StatusCode)
+		return ident.Open, fmt.Errorf("the job's URL answered %d, which decides nothing%s",
+			response.StatusCode, j.advice())
 	}
-	found, err := readFields(bytes.NewReader(body), encodingOf(response.Header), []string{r.jobs.Field})
-	if _, has := found[r.jobs.Field]; !has && (err != nil || !j.bare) {
-		return ident.Open, fmt.Errorf("the job's URL did not answer with JSON of up to %d bytes that has the field %q",
-			outbound.MaxAnswer, r.jobs.Field)
+	// Whatever kept the status from being read, it is missing.
+	found, _ := readFields(bytes.NewReader(body), encodingOf(response.Header), []string{r.jobs.Field})
+	if _, has := found[r.jobs.Field]; !has {
+		return ident.Open, fmt.Errorf("the job's URL did not answer with JSON of up to %d bytes with the field %q%s",
+			outbound.MaxAnswer, r.jobs.Field, j.advice())
 	}
 	outcome := r.outcomeOf(found)
 	if j.presumed && outcome == ident.Refused {
@@ -135,15 +150,89 @@ func (r *rules) followJob(ctx context.Context, j job, header http.Header) (ident
 	return outcome, nil
 }
 
-// outcomeOf returns the outcome that a job's status stands for, or ident.Open.
-func (r *rules) outcomeOf(found fields) ident.Outcome {
-	switch status := found[r.jobs.Field]; {
-	case slices.Contains(r.jobs.Committed, status):
-		return ident.Committed
-	case slices.Contains(r.jobs.Refused, status):
-		return ident.Refused
-	case slices.Contains(r.jobs.Unknown, status):
-		return ident.Unknown
+func (j job) advice() string {
+	if j.done {
+		return "; if this call starts no job, name it in --job-never"
 	}
-	return ident.Open
+	return ""
+}
+
+// startsNoJob reports a call of which the owner has said that.
+func (r *rules) startsNoJob(call string) bool { return callpattern.Find(r.jobs.Never, call) != "" }
+
+// startedNoJob is that for a permit. An operation of nearly the greatest length may have been shortened.
+func (r *rules) startedNoJob(attempt guard.Attempt) bool {
+	return len(attempt.Operation) <= limits.Operation-utf8.UTFMax && r.startsNoJob(attempt.Operation)
+}
+
+// followFound returns the outcome of an attempt that a resolver calls committed. That may only mean that
+// its handler has returned, so a job that the found answer shows must have ended too.
+func (r *rules) followFound(
+	ctx context.Context, found finding, attempt guard.Attempt, header http.Header,
+) (ident.Outcome, error) {
+	seen, unread := readFields(strings.NewReader(found.Body), "", r.jobFields())
+	path, missing := r.pathIn(seen, r.upstream.URL)
+	method, _, _ := strings.Cut(attempt.Operation, " ")
+	certain := found.Status == http.StatusAccepted || attempt.ExternalRef == externalref.UnfollowedJob
+	presumed := strings.Contains(r.jobs.Url, "{") && (missing == nil || unread != nil) &&
+		!guard.IsReadMethod(method) && !r.startedNoJob(attempt)
+	switch final := r.outcomeOf(seen); {
+	case certain && final != ident.Open:
+		return final, nil
+	case !certain && !presumed, final != ident.Open:
+		return ident.Committed, nil
+	case missing != nil:
+		return ident.Open, fmt.Errorf("the resolver's answer shows a job that cannot be followed: %w", missing)
+	}
+	return r.followJob(ctx, job{path: path, presumed: !certain, done: !certain}, header)
+}
+
+// jobFields returns the names of the status's field and of those in the job's URL.
+func (r *rules) jobFields() []string {
+	names := []string{r.jobs.Field}
+	for _, field := range jobField.FindAllString(r.jobs.Url, -1) {
+		names = append(names, strings.Trim(field, "{}"))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// pathIn returns the path and query of the status of the job that an answer's fields name.
+func (r *rules) pathIn(found fields, request *url.URL) (path string, err error) {
+	where := r.jobs.Url
+	if !strings.Contains(where, "{") {
+		return "", fmt.Errorf("only its %s header could name the job", where)
+	}
+	path = jobField.ReplaceAllStringFunc(where, func(field string) string {
+		value := found[strings.Trim(field, "{}")]
+		if value == "" {
+			err = errors.Join(err, fmt.Errorf("the answer is not JSON with a value in %s", field))
+		}
+		if where[0] == '{' {
+			return r.bases.pathAtProxy(value, request)
+		}
+		// This is right in a path and in a query.
+		return strings.ReplaceAll(url.QueryEscape(value), "+", "%20")
+	})
+	return path, err
+}
+
+// outcomeOf returns the outcome that a job's status stands for, or ident.Open.
+// A word that was not named as it is spelt counts in any case, if that leaves no doubt.
+func (r *rules) outcomeOf(found fields) ident.Outcome {
+	status := found[r.jobs.Field]
+	inAnyCase := func(named string) bool { return len(named) > maxCode && strings.EqualFold(named, status) }
+	var alike []ident.Outcome
+	for outcome, named := range map[ident.Outcome][]string{
+		ident.Committed: r.jobs.Committed, ident.Refused: r.jobs.Refused, ident.Unknown: r.jobs.Unknown,
+	} {
+		if slices.Contains(named, status) {
+			return outcome
+		} else if slices.ContainsFunc(named, inAnyCase) {
+			alike = append(alike, outcome)
+		}
+	}
+	if len(alike) != 1 {
+		return ident.Open
+	}
+	return alike[0]
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -147,6 +148,7 @@ func TestOnlyItsFinalStatusEndsAJob(t *testing.T) {
 		r.runsUntilDone(t, root, &state)
 	}
 	t.Run("not a 404", func(t *testing.T) { check(t, "not listed yet", `body={"id":7,"state":"queued"}`) })
+	t.Run("not a 404 after no status", func(t *testing.T) { check(t, "not listed yet", `body={"id":7}`) })
 	t.Run("not a 404 for an escaped id", func(t *testing.T) { check(t, "not listed yet", `body={"id":"a/7"}`) })
 	t.Run("not a declared time", func(t *testing.T) {
 		r.declare(t, &apiv1.Declarations{FinishedWithinMs: 1})
@@ -155,6 +157,38 @@ func TestOnlyItsFinalStatusEndsAJob(t *testing.T) {
 		check(t, "running", `status=202&body={"id":7}`)
 		unfollowed.RevokeAndBeHeldUp()
 	})
+}
+
+func TestOnlyItsOwnerCanTellAPlainResourceFromAJob(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(echo), false)
+	const located = "header=Location:/v1/orders/7"
+	for where, answer := range map[string]string{
+		"Location": located, "/jobs/{id}": `body={"id":7}`, "{self}": `body={"self":"/v1/orders/7"}`,
+	} {
+		settings := followingJobs(where)
+		r.set(t, settings)
+		write := func(line string) *guardtest.Root {
+			root := r.root(t)
+			if a := (request{line: line + answer, token: root.Token}).send(t, r.proxies[0], ""); a.outcome() != "open" {
+				t.Fatalf("with %s, %s got %v", where, line, a)
+			}
+			return root
+		}
+		plain := write("POST /orders/a?status=201&")
+		// The ledger has only the start of the last one's path, which matches.
+		others := []*guardtest.Root{
+			write("POST /runs?"), write("POST /orders/a?status=202&"),
+			write("POST /orders/" + strings.Repeat("a", 300) + "/runs?"),
+		}
+		plain.RevokeAndBeHeldUp()
+		settings.Jobs.Never = []string{"post /orders/*a"}
+		r.set(t, settings)
+		r.checkLedger(t, plain, "committed")
+		for _, root := range others {
+			root.RevokeAndBeHeldUp()
+		}
+	}
 }
 
 // The API makes a report on demand, at the URL that asks for it.
@@ -177,6 +211,37 @@ func TestAReadThatStartsAJobIsNoPollOfAnEarlierOne(t *testing.T) {
 			t.Fatalf("got %v", a)
 		}
 		r.runsUntilDone(t, root, &state)
+	}
+}
+
+func TestAReadWithAParameterMoreIsNoPoll(t *testing.T) {
+	t.Parallel()
+	var state atomic.Value
+	var firstIsDone atomic.Bool
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if state.Load() == "done" || r.URL.RawQuery == "" && firstIsDone.Load() {
+			fmt.Fprint(w, `{"state": "done"}`)
+			return
+		}
+		if r.URL.Query().Get("to") != "unnamed" {
+			w.Header().Set("Location", r.URL.RequestURI())
+		}
+		w.WriteHeader(http.StatusAccepted)
+	}), false)
+	r.set(t, followingJobs("Location"))
+	for _, second := range []string{"GET /export?to=partner", "GET /export?to=unnamed"} {
+		state.Store("running")
+		firstIsDone.Store(false)
+		root := r.root(t)
+		for _, line := range []string{"GET /export", second} {
+			if a := (request{line: line, token: root.Token}).send(t, r.proxies[0], ""); a.outcome() != "open" {
+				t.Fatalf("%s got %v", line, a)
+			}
+		}
+		firstIsDone.Store(true)
+		root.RevokeAndBeHeldUp()
+		state.Store("done")
+		r.checkLedger(t, root, "committed", "committed")
 	}
 }
 
@@ -229,4 +294,97 @@ func TestAPollWithAnotherCredentialIsFollowedAsTheJobIs(t *testing.T) {
 	request{line: "GET /jobs/7", token: root.Token, key: "poll"}.send(t, r.proxies[1], "")
 	state.Store("done")
 	r.checkLedger(t, root, "committed", "committed")
+}
+
+func TestADeclaredTimeEndsNoRequestThatMayHaveStartedAJob(t *testing.T) {
+	t.Parallel()
+	holds := newHolds(t)
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		holds.hold(r.URL.Path)
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nLocation: /v1/jobs/7\r\nContent-Length: 9\r\n\r\n{")
+	}), false)
+	settings := followingJobs("Location")
+	settings.Jobs.Never, settings.AllowHeaders = []string{"POST /orders"}, []string{"X-Tenant"}
+	r.set(t, settings)
+	r.declare(t, &apiv1.Declarations{FinishedWithinMs: 1})
+	post := func(path, tenant string) *guardtest.Root {
+		root := r.root(t)
+		q := request{line: "POST " + path, token: root.Token, headers: []string{"X-Tenant: " + tenant}}
+		if a := q.sendUntilTaken(t.Context(), r.proxies[0]); a.reason() != reason.OutcomeUnknown {
+			t.Fatalf("got %v", a)
+		}
+		return root
+	}
+	held := []*guardtest.Root{
+		post("/runs", "a"), post("/runs", strings.Repeat("a", 2000)), r.root(t), post("/orders", "a"),
+	}
+	go request{line: "POST /runs/held", token: held[2].Token}.sendUntilTaken(t.Context(), r.proxies[0])
+	<-holds.arrived
+	r.restartProxies(t)
+	// This one shows that the time has run out.
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: settings.AllowHeaders})
+	r.checkLedger(t, post("/orders", "a"), "unknown")
+	for _, root := range held {
+		root.RevokeAndBeHeldUp()
+	}
+}
+
+func TestAnAnswerThatTheResolverFindsStillStartsItsJob(t *testing.T) {
+	t.Parallel()
+	var state, found atomic.Value
+	var asked atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/resolve":
+			asked.Add(1)
+			fmt.Fprint(w, found.Load())
+		case "/v1/jobs/7":
+			fmt.Fprintf(w, `{"state": %q}`, state.Load())
+		default:
+			panic(http.ErrAbortHandler)
+		}
+	}), true)
+	says := func(status int, body string) {
+		found.Store(fmt.Sprintf(`{"outcome": "committed", "status": %d, "body": %q}`, status, body))
+	}
+	lose := func(where string, status int, body string) *guardtest.Root {
+		r.set(t, followingJobs(where))
+		state.Store("running")
+		says(status, body)
+		root := r.root(t)
+		request{line: "POST /runs", token: root.Token, key: "k"}.sendUntilTaken(t.Context(), r.proxies[0])
+		return root
+	}
+	isHeld := func(root *guardtest.Root) {
+		t.Helper()
+		for before := asked.Load(); asked.Load() < before+3; root.RevokeAndBeHeldUp() {
+			if len(root.OpenPermits()) == 0 {
+				t.Fatalf("after %s the permit has ended", found.Load())
+			}
+		}
+	}
+	for _, status := range []int{http.StatusAccepted, http.StatusOK} {
+		root := lose("/jobs/{id}", status, `{"id": 7}`)
+		isHeld(root)
+		r.runsUntilDone(t, root, &state)
+		retry := request{line: "POST /runs", token: root.Token, key: "k"}
+		if a := retry.send(t, r.proxies[1], ""); a.status != status {
+			t.Errorf("the retry got %v", a)
+		}
+	}
+	r.checkLedger(t, lose("/jobs/{id}", http.StatusCreated, "made"), "committed")
+	root := lose("Location", http.StatusAccepted, `{"state": "running"}`)
+	isHeld(root)
+	says(http.StatusAccepted, `{"state": "done"}`)
+	r.checkLedger(t, root, "committed")
+	for status, outcome := range map[string]string{"rejected": "refused", "broken": "unknown"} {
+		root = lose("Location", http.StatusAccepted, `{"state": "running"}`)
+		settings := followingJobs("Location")
+		settings.Jobs.Refused, settings.Jobs.Unknown = []string{"rejected"}, []string{"broken"}
+		r.set(t, settings)
+		says(http.StatusAccepted, `{"state": "`+status+`"}`)
+		r.checkLedger(t, root, outcome)
+	}
 }

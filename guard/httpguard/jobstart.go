@@ -3,14 +3,11 @@ package httpguard
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
@@ -18,13 +15,10 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
-// firstPollTimeout bounds how long an agent's answer waits for isOverAlready.
-const firstPollTimeout = 5 * time.Second
-
 // withJob returns what the answer means, given what the owner has said about jobs.
 // An answer that may start a job, for all that the proxy can see, counts as one that does.
 func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt guard.Attempt) guard.Result {
-	if x.jobs == nil {
+	if x.jobs == nil || result.Kind != guard.Started && x.startsNoJob(x.call.effect.Operation) {
 		return result
 	}
 	certain := result.Kind == guard.Started || x.hasJobHeader()
@@ -46,13 +40,8 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 		}
 		return result
 	}
-	started.presumed = !certain
-	_, hasStatus := x.seen.fields[x.jobs.Field]
-	// If an id has a slash, a 404 may only mean that the API wants it unescaped.
-	bare := started.presumed && !hasStatus && x.seen.unread == nil && !strings.Contains(started.path, "%2F")
-	if err == nil && bare && x.isOverAlready(ctx, started) {
-		return result
-	}
+	alone := guard.Classify(guard.Observation{Kind: result.Kind, Status: result.Status, Read: x.call.effect.Read}, nil)
+	started.presumed, started.done = !certain, alone.Outcome == ident.Committed && x.ended
 	if result.Kind != guard.Started {
 		// What the owner has declared about this status is not about a job.
 		result = guard.Result{Kind: guard.Started}
@@ -70,17 +59,6 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 	return result
 }
 
-// isOverAlready asks about a bare job at once. Most are plain resources, whose answers should settle like any other.
-func (x *exchange) isOverAlready(ctx context.Context, j job) bool {
-	ctx, cancel := context.WithTimeout(ctx, firstPollTimeout)
-	defer cancel()
-	header := http.Header{}
-	maps.Copy(header, x.headers.ofQuestions(x.call.header))
-	j.bare = true
-	outcome, _ := x.followJob(ctx, j, header)
-	return outcome == ident.Committed
-}
-
 // hasJobHeader leaves out a Location that only says where to send the same request.
 func (x *exchange) hasJobHeader() bool {
 	status := x.answer.status
@@ -91,30 +69,25 @@ func (x *exchange) hasJobHeader() bool {
 
 // mayDescribeJob is false only for an answer that is seen to have a final status, or to lack a job's fields.
 // Meilisearch describes one, with 200, when it queues a deletion of tasks.
+// No question can tell a plain resource from a job that is not listed yet, so none is asked.
 func (x *exchange) mayDescribeJob() bool {
 	if !strings.Contains(x.jobs.Url, "{") || x.outcomeOf(x.seen.fields) != ident.Open {
 		return false
 	}
-	if x.seen.unread != nil {
-		return true
-	}
-	// A whole URL is also how a plain resource names itself, and asking there would show no more. So such an answer
-	// needs the field for a status, unless that is a boolean, which many APIs leave out while it is false.
-	_, hasStatus := x.seen.fields[x.jobs.Field]
-	isBoolean := x.outcomeOf(fields{x.jobs.Field: "true"}) != ident.Open
 	_, missing := x.namedPath()
-	return missing == nil && (hasStatus || isBoolean || x.jobs.Url[0] != '{')
+	return missing == nil || x.seen.unread != nil
 }
 
 // isPoll reports a read that asked for the status of a job whose open permit holds the same revoke. named is the path
 // of the job in its answer, or "". A rebound carrier's read is none: its own attempt is not among its birth root's.
+// The answer must name that very job, since one with a parameter more may be another.
 func (x *exchange) isPoll(own guard.Attempt, named string, open []guard.Attempt) bool {
 	answered, err := url.ParseRequestURI(cmp.Or(named, x.relay.r.URL.RequestURI()))
 	return err == nil && slices.ContainsFunc(open, func(a guard.Attempt) bool { return a.ID == own.ID }) &&
 		slices.ContainsFunc(open, func(a guard.Attempt) bool {
 			started, isJob := jobOf(a.ExternalRef)
 			return isJob && a.Carrier.Birth == own.Carrier.Birth && isSameTenant(a.VoidScope, own.VoidScope) &&
-				started.isAskedBy(x.relay.r.URL) && started.isAskedBy(answered)
+				started.isAskedBy(x.relay.r.URL) && isSameTarget(started.path, answered)
 		})
 }
 
@@ -137,7 +110,8 @@ func (x *exchange) nameOfJob(carrier ident.Carrier, path string) string {
 	return carrier.Birth.Name() + " " + x.place + " " + path
 }
 
-// findJob returns the job that the answer names. A read that names none may have asked for a job's status.
+// findJob returns the job that the answer names. A read that names none may have asked for a job's status,
+// or have started another with its further parameters. Asking the same again will tell.
 func (x *exchange) findJob(carrier ident.Carrier, open []guard.Attempt) (job, error) {
 	path, err := x.namedPath()
 	if err != nil && x.call.effect.Read {
@@ -149,8 +123,11 @@ func (x *exchange) findJob(carrier ident.Carrier, open []guard.Attempt) (job, er
 				known = append(known, started)
 			}
 		}
-		if at := slices.IndexFunc(known, func(j job) bool { return j.isAskedBy(asked) }); at >= 0 {
-			path, err = known[at].path, nil
+		at := slices.IndexFunc(known, func(j job) bool { return j.isAskedBy(asked) })
+		if at >= 0 && x.jobs.Url[0] == '/' {
+			path, err = known[at].path, nil // The owner has said that this URL is the status of the job with that id.
+		} else if at >= 0 {
+			path, err = asked.RequestURI(), nil
 		}
 	}
 	if path, _, _ = strings.Cut(path, "#"); err == nil {
@@ -171,16 +148,5 @@ func (x *exchange) namedPath() (path string, err error) {
 		}
 		return x.bases.pathAtProxy(x.seen.jobHeader[0], x.call.target), nil
 	}
-	path = jobField.ReplaceAllStringFunc(where, func(field string) string {
-		value := x.seen.fields[strings.Trim(field, "{}")]
-		if value == "" {
-			err = errors.Join(err, fmt.Errorf("the answer is not JSON with a value in %s", field))
-		}
-		if where[0] == '{' {
-			return x.bases.pathAtProxy(value, x.call.target)
-		}
-		// This is right in a path and in a query.
-		return strings.ReplaceAll(url.QueryEscape(value), "+", "%20")
-	})
-	return path, err
+	return x.pathIn(x.seen.fields, x.call.target)
 }

@@ -82,3 +82,56 @@ func TestAClientFollowsRedirectsWithItsKey(t *testing.T) {
 		t.Errorf("the upstream got %d requests, want each of 4 once", n)
 	}
 }
+
+func TestAnyProxyKnowsWhereAKeysAnswersLed(t *testing.T) {
+	t.Parallel()
+	var requests atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		requests.Add(1)
+		switch q.URL.Path {
+		case "/v1/orders":
+			http.Redirect(w, q, "/v1/orders/", http.StatusTemporaryRedirect)
+		case "/v1/orders/":
+			http.Redirect(w, q, "/v1/new/orders/", http.StatusPermanentRedirect)
+		case "/v1/new/orders/":
+			http.Redirect(w, q, "/v1/old/1", http.StatusSeeOther)
+		case "/v1/old/1":
+			http.Redirect(w, q, "/v1/orders/1?name=O'Brien", http.StatusMovedPermanently)
+		default:
+			fmt.Fprint(w, "order 1")
+		}
+	}), false)
+	root := r.root(t)
+	ask := func(proxy int, line, body string, want reason.Reason) reply {
+		t.Helper()
+		return request{line: line, token: root.Token, key: "k", body: body}.send(t, r.proxies[proxy], want)
+	}
+	order := func(proxies ...int) {
+		t.Helper()
+		for i, hop := range []struct{ line, body, location string }{
+			{"POST /orders", "tea", "/orders/"}, {"POST /orders/", "tea", "/new/orders/"},
+			{"POST /new/orders/", "tea", "/old/1"}, {"GET /old/1", "", "/orders/1?name=O'Brien"},
+			{"GET /orders/1?name=O%27Brien", "", ""},
+		} {
+			a := ask(proxies[i], hop.line, hop.body, "")
+			if a.header.Get("Location") != hop.location || a.header.Get("Rootfence-Moves") != "" ||
+				hop.location == "" && a.body != "order 1" {
+				t.Fatalf("%s got %v", hop.line, a)
+			}
+		}
+	}
+	order(0, 0, 0, 1, 2)
+	r.restartProxies(t)
+	order(2, 1, 0, 2, 1)
+	for line, body := range map[string]string{
+		"POST /orders": "rum", "POST /other": "tea", "GET /orders/1": "", "GET /orders/2": "", "GET /old%2F1": "",
+		"DELETE /old/1": "",
+	} {
+		ask(1, line, body, reason.KeyReused)
+	}
+	r.checkLedger(t, root, "not_processed", "not_processed", "committed", "committed", "committed")
+	order(1, 2, 1, 0, 0)
+	if n := requests.Load(); n != 5 {
+		t.Errorf("the upstream got %d requests, want each of 5 once", n)
+	}
+}

@@ -1,6 +1,7 @@
 package httpguard_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,9 +10,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/server/config"
@@ -100,7 +103,9 @@ func TestAChangeOfTheHeaderListsChangesNoKeysMeaning(t *testing.T) {
 	pay(one, "bare", "Accept: */*", "")
 	pay(one, "bare", "X-Client: 1", reason.KeyReused)
 
-	_, err := localtest.Connect(t, r.File).Cluster(client.Options{}).SetService(t.Context(), &apiv1.SetServiceRequest{
+	// The client keeps to one node, since an attempt that it gives up would leave the outcome unknown.
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{Node: r.File.Nodes[0].Name})
+	_, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{
 		Service: service, Settings: &apiv1.ProxySettings{AllowHeaders: []string{"x-t*"}},
 	})
 	if !errors.Is(err, reason.Invalid) {
@@ -148,7 +153,7 @@ func TestAHeaderThatComesToCountLaterChangesNoUpstreamKey(t *testing.T) {
 		first[header] = pay(root.Token, header, header, "")
 	}
 
-	r.set(t, &apiv1.ProxySettings{AllowHeaders: append(allowed, "X-Forwarded-Proto")})
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: allowed, VaryingHeaders: []string{"X-Forwarded-Proto"}})
 	r.editNodes(t, `"varyingHeaders"`, `"allowHeaders"`)
 	sibling := root.Child("sibling", service)
 	for header, want := range first {
@@ -156,17 +161,55 @@ func TestAHeaderThatComesToCountLaterChangesNoUpstreamKey(t *testing.T) {
 		if !a.replayed() || a.header.Get("Rootfence-List-Changes") != "" {
 			t.Errorf("the retry with %s got %v", header, a)
 		}
-		// The third header's repeat is a known issue: test/cases/proxy/left-out-header-allowed-pays-twice.py.
 		switch header {
 		case "X-Till: 1":
 			pay(sibling, header, header, reason.Forbidden)
-		case "X-Client: 1":
+		default:
 			if a := pay(sibling, header, header, ""); a.body != want.body {
 				t.Errorf("the repeat with %s made the payment %s, after %s", header, a.body, want.body)
 			}
 		}
-		pay(root.Token, "bare "+header, "Accept: */*", "")
-		pay(root.Token, "bare "+header, header, reason.KeyReused)
+		if header != "X-Forwarded-Proto: https" {
+			pay(root.Token, "bare "+header, "Accept: */*", "")
+			pay(root.Token, "bare "+header, header, reason.KeyReused)
+		}
+	}
+}
+
+func TestAHeaderThatWasLeftOutOfARequestNeverCounts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newPayments(), false, func(s *local.Service) {
+		s.Proxy = &config.Proxy{AllowHeaders: []string{"X-Placeholder", "X-Api-Key"}}
+	})
+	r.awaitNotedLists(t, "X-Placeholder")
+	root := r.root(t)
+	pay := func(carrier string, want reason.Reason) reply {
+		t.Helper()
+		q := request{line: "POST /", token: root.Child(carrier, service), key: "k", headers: []string{"Cookie: a=b"}}
+		return q.send(t, r.proxies[0], want)
+	}
+	first := pay("first", "")
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	for entry, want := range map[string]reason.Reason{
+		"cookie": reason.Invalid, "Co*": reason.Invalid, "X-Auth-Tenant": reason.Invalid, "x-auth-t*": reason.Invalid,
+		"X-Api-Key": "", "X-Author": "", "X-Shop-*": "",
+	} {
+		localtest.Eventually(t, func() error {
+			_, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{
+				Service: service, Settings: &apiv1.ProxySettings{AllowHeaders: []string{entry}},
+			})
+			if reason.Of(err) != want {
+				return fmt.Errorf("allowing %s got %w", entry, err)
+			}
+			return nil
+		})
+	}
+	r.editNodes(t, "X-Placeholder", "Cookie")
+	r.awaitNotedLists(t, "Cookie")
+	pay("after the edit", reason.Forbidden)
+	r.editNodes(t, `"allowHeaders"`, `"varyingHeaders"`)
+	if repeat := pay("once it varies", ""); repeat.body != first.body {
+		t.Errorf("the repeat made the payment %s, after %s", repeat.body, first.body)
 	}
 }
 
@@ -213,4 +256,113 @@ func TestAfterAnEditIsUndoneAnotherRequestGetsNoReceipt(t *testing.T) {
 	q.send(t, r.proxies[0], reason.KeyReused)
 	r.set(t, &apiv1.ProxySettings{AllowHeaders: []string{"X-Other"}})
 	q.send(t, r.proxies[0], reason.KeyReused)
+}
+
+func TestARestoreChangesNoUpstreamKey(t *testing.T) {
+	t.Parallel()
+	archive := t.TempDir()
+	r := newRigOn(t, local.Spec{Archive: archive}, newPayments(), false)
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: []string{"X-Client", "X-Auth-Tenant"}})
+	last := &apiv1.ProxySettings{
+		AllowHeaders: []string{"X-Client", "X-Auth-Tenant"}, VaryingHeaders: []string{"X-Client"},
+	}
+	r.set(t, last)
+	root := r.root(t)
+	q := request{line: "POST /", token: root.Token, key: "k", headers: []string{"X-Client: 1", "X-Auth-Tenant: a"}}
+	first := q.send(t, r.proxies[0], "")
+	root.Revoke()
+	cluster, ended := localtest.Connect(t, r.File).Cluster(client.Options{}), time.Now()
+	localtest.Eventually(t, func() error {
+		since := uint64(time.Since(ended).Milliseconds())
+		health, err := cluster.GetHealth(t.Context(), &apiv1.GetHealthRequest{})
+		if point := health.GetRestorePoint(); point.GetNumber() == 0 || point.AgeMs >= since {
+			return errors.Join(err, errors.New("the restore point is older than the revoke"))
+		}
+		return nil
+	})
+	must.Do(t, r.Stop())
+
+	r = newRigOn(t, local.Spec{RestoreFrom: archive, RestoreTrust: r.File.TrustFile}, r.upstream.Config.Handler, false)
+	r.set(t, last)
+	operator := localtest.Connect(t, r.File)
+	localtest.Eventually(t, func() error {
+		grant, err := operator.Reauthorize(t.Context(), &apiv1.ReauthorizeRequest{Root: root.Name, AfterEpoch: 1})
+		if err != nil {
+			return err
+		}
+		again := []*apiv1.CarrierSpec{{Name: "again", Kind: "task", Services: []string{service}}}
+		spawned, err := operator.Spawn(t.Context(), &apiv1.SpawnRequest{Token: grant.Token, Carriers: again})
+		if err == nil {
+			q.token = spawned.Carriers[0].Token
+		}
+		return err
+	})
+	if repeat := q.send(t, r.proxies[0], ""); repeat.body != first.body {
+		t.Errorf("the repeat made the payment %s, after %s", repeat.body, first.body)
+	}
+}
+
+func TestAVaryingPrefixSwallowsNoAllowedHeader(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), false, func(s *local.Service) {
+		s.Proxy = &config.Proxy{
+			AllowHeaders:   []string{"X-Acme-Tenant", "X-Old-Tenant", "X-Old-Shop-*"},
+			VaryingHeaders: []string{"X-Old-*", "X-Try", "X-Old-Shop-Try"},
+		}
+	})
+	r.awaitNotedLists(t, "X-Acme-Tenant")
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	for _, c := range []struct {
+		allow, varying string
+		want           reason.Reason
+	}{
+		{"", "x-acme-*", reason.Invalid}, {"X-New-Tenant", "X-New-*", reason.Invalid}, {"X-Try", "", reason.Invalid},
+		{"X-Old-Region", "", reason.Invalid}, {"X-Shop-*", "X-Shop-Try", ""}, {"", "X-Acme-* X-Acme-Tenant", ""},
+	} {
+		lists := &apiv1.ProxySettings{AllowHeaders: strings.Fields(c.allow), VaryingHeaders: strings.Fields(c.varying)}
+		_, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{Service: service, Settings: lists})
+		if reason.Of(err) != c.want {
+			t.Errorf("allowing %q with %q varying got %v", c.allow, c.varying, err)
+		}
+	}
+	root := r.root(t)
+	post := func(want reason.Reason, headers ...string) {
+		t.Helper()
+		request{line: "POST /", token: root.Token, key: rand.Text(), headers: headers}.send(t, r.proxies[0], want)
+	}
+	post(reason.Forbidden, "X-Old-Tenant: acme", "X-Old-Try: 1")
+	post(reason.Forbidden, "X-Old-Shop-Id: 1")
+	post("", "X-Old-Try: 1", "X-Old-Shop-Try: 1", "X-Shop-Try: 1", "X-Acme-Tenant: acme")
+	r.set(t, &apiv1.ProxySettings{VaryingHeaders: []string{"X-Old-Tenant"}})
+	post("", "X-Old-Tenant: acme")
+	r.checkLedger(t, root, "committed", "committed")
+}
+
+func TestAnEarlierPermitKeepsItsTenantUnderAVaryingPrefix(t *testing.T) {
+	t.Parallel()
+	asked := make(chan string, 1)
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/resolve" {
+			panic(http.ErrAbortHandler)
+		}
+		select {
+		case asked <- r.Header.Get("X-Old-Tenant") + r.Header.Get("X-Old-Try"):
+		default:
+		}
+		fmt.Fprint(w, `{"outcome": "failed"}`)
+	}), true, func(s *local.Service) {
+		s.Proxy = &config.Proxy{AllowHeaders: []string{"X-Old-Tenant"}, VaryingHeaders: []string{"X-Old-*"}}
+	})
+	// The nodes refuse the header now. This proxy opens the permit as they once did, and leaves it to their resolvers.
+	earlier := r.embed(t, httpguard.Config{
+		Resolver: r.upstream.URL + "/resolve", AllowHeaders: []string{"X-Old-Tenant"},
+		VaryingHeaders: []string{"X-Old-Try"},
+	})
+	root := r.root(t)
+	q := request{line: "POST /", token: root.Token, headers: []string{"X-Old-Tenant: acme", "X-Old-Try: 1"}}
+	q.sendUntilTaken(t.Context(), earlier)
+	root.Revoke()
+	if got := <-asked; got != "acme" {
+		t.Errorf("the resolver was asked as %q", got)
+	}
 }

@@ -76,7 +76,7 @@ func (l *liveRules) start() error {
 // newRules reads the credential file that the settings name. Its caller is the only one that builds.
 func (l *liveRules) newRules(settings *apiv1.ProxySettings, edited bool) (*rules, error) {
 	config, _ := l.config.with(settings, edited)
-	secrets, err := l.keeper.Use(config.CredentialFile)
+	secrets, err := l.keeper.Use(config.Upstream, config.CredentialFile)
 	if err != nil {
 		return nil, fmt.Errorf("the upstream: %w", err)
 	}

@@ -20,10 +20,16 @@ import (
 // headerRules returns the present rules, with those of each earlier list.
 func (c Config) headerRules(from origin, credential *outbound.Credential) (*headerRules, error) {
 	of := func(c Config, lists *apiv1.ProxySettings) (*headerRules, error) {
+		configured := c.AllowHeaders
 		if c, _ = c.with(lists, false); from.secrets.Signs() {
 			c = c.withS3Headers()
 		}
-		return newHeaderRules(c, credential)
+		rules, err := newHeaderRules(c, credential)
+		if err == nil && len(from.settings.GetConfiguredHeaders()) > 0 {
+			rules.configured = namesOf(configured)
+			rules.checked = namesOf(slices.Concat(firstAllowed(from.settings), lists.GetAllowHeaders()))
+		}
+		return rules, err
 	}
 	present, err := of(c, from.settings)
 	if err != nil {
@@ -74,26 +80,51 @@ type digests struct {
 	withoutHeaders []byte
 	// ofBytes is that too, but for a multipart body, of which it has the boundary.
 	ofBytes []byte
+	// bodies has what present is made from, and then what another proxy may have made it from.
+	bodies [][]byte
 }
 
-// with returns the digest with those of the request's headers that count.
-func (d digests) with(header http.Header, counts func(name string) bool) []byte {
+// partsDigest is that of a request's line and its body's parts, or has no sum.
+type partsDigest struct {
+	sum []byte
+	// isLate is for a Content-Type that names another type too. Its upstream key is made from its bytes for good,
+	// and so is the digest that it is admitted with before cluster version 5.
+	isLate bool
+}
+
+// withHeaders returns a digest with those of the request's headers that count.
+func withHeaders(digest []byte, header http.Header, counts func(name string) bool) []byte {
 	if meaningful := pick(header, counts); meaningful != nil {
-		return digestWithHeaders(d.withoutHeaders, meaningful)
+		return digestWithHeaders(digest, meaningful)
 	}
-	return d.withoutHeaders
+	return digest
 }
 
 // digests takes those of the request's line with its body, and with its parts if it has any.
-func (h *headerRules) digests(header http.Header, ofBytes, ofParts []byte) digests {
-	d := digests{withoutHeaders: ofBytes, ofBytes: ofBytes}
-	if ofParts != nil {
-		d.withoutHeaders = ofParts
+func (h *headerRules) digests(header http.Header, ofBytes []byte, parts partsDigest) digests {
+	d := digests{withoutHeaders: ofBytes, ofBytes: ofBytes, bodies: [][]byte{ofBytes}}
+	switch {
+	case parts.sum == nil:
+	case !parts.isLate:
+		d.withoutHeaders, d.bodies[0] = parts.sum, parts.sum
+	case len(h.former) > 0: // Only a cluster of version 5 keeps any.
+		d.bodies = [][]byte{parts.sum, ofBytes}
+	default:
+		d.bodies = append(d.bodies, parts.sum)
 	}
-	// A header that is refused may have been allowed. Without it, the request would pass for one that never had it.
-	d.present = d.with(header, func(name string) bool { return h.changesMeaning(name) || h.isRefused(header, name) })
-	d.lasting = d.with(header, func(name string) bool { return h.firstWith(name).changesMeaning(name) })
+	d.present = h.admitted(d.bodies[0], header)
+	d.lasting = withHeaders(d.withoutHeaders, header, func(name string) bool {
+		return h.firstWith(name).changesMeaning(name)
+	})
 	return d
+}
+
+// admitted returns a digest with the headers that count now.
+// One that is refused may have been allowed. Without it, the request would pass for one that never had it.
+func (h *headerRules) admitted(digest []byte, header http.Header) []byte {
+	return withHeaders(digest, header, func(name string) bool {
+		return h.changesMeaning(name) || h.isRefused(header, name)
+	})
 }
 
 // earlierDigest is one that a request would have been admitted with before.
@@ -116,17 +147,20 @@ func (h *headerRules) earlierDigests(header http.Header, d digests) (all []earli
 			all[at].isOfItsTime = func(kept []byte) bool { return other(kept) || isOfItsTime(kept) }
 		}
 	}
-	for changes, then := range slices.Backward(h.former) {
-		overlooks := func(name string) bool { return h.changesMeaning(name) && !then.changesMeaning(name) }
-		switch {
-		case pick(header, func(name string) bool { return then.isRefused(header, name) }) != nil:
-		case pick(header, overlooks) == nil:
-			add(d.with(header, then.changesMeaning), nil)
-		case changes != h.changes:
-			add(d.with(header, then.changesMeaning), func(kept []byte) bool {
-				a := restore(kept)
-				return a.withheld == nil && a.listChanges == changes
-			})
+	for _, body := range d.bodies {
+		add(h.admitted(body, header), nil)
+		for changes, then := range slices.Backward(h.former) {
+			overlooks := func(name string) bool { return h.changesMeaning(name) && !then.changesMeaning(name) }
+			switch {
+			case pick(header, func(name string) bool { return then.isRefused(header, name) }) != nil:
+			case pick(header, overlooks) == nil:
+				add(withHeaders(body, header, then.changesMeaning), nil)
+			case changes != h.changes:
+				add(withHeaders(body, header, then.changesMeaning), func(kept []byte) bool {
+					a := restore(kept)
+					return a.withheld == nil && a.listChanges == changes
+				})
+			}
 		}
 	}
 	add(d.withoutHeaders, isOfOldVersion)
@@ -137,7 +171,7 @@ func (h *headerRules) earlierDigests(header http.Header, d digests) (all []earli
 // firstWith returns the first rules under which the header was passed on, or else the present ones.
 func (h *headerRules) firstWith(name string) *headerRules {
 	for _, then := range h.former {
-		if then.isListed(name) {
+		if then.isListed(name) && !then.isEditedIn(name) {
 			return then
 		}
 	}
@@ -146,11 +180,21 @@ func (h *headerRules) firstWith(name string) *headerRules {
 
 // checkCounts refuses a header that the owner allowed as a varying one, and has since made count. Upstream keys do not
 // stand for it, so two requests that differ in it could be one effect. `service set` refuses such a change beforehand.
+// The same goes for one that was left out at first.
 func (h *headerRules) checkCounts(header http.Header) error {
 	for name := range header {
+		// The varying prefix may have been meant only for the header's neighbours.
+		if by := h.varying.closeness(name); by > 0 && by < h.tenant.closeness(name) && !incidental.has(name) {
+			return reason.Forbidden.Errorf("%s is in allowHeaders, and yet a wider entry of varyingHeaders covers it; "+
+				"if it may vary, the service's owner must name it there too, and otherwise add another service", name)
+		}
 		if h.changesMeaning(name) && !changeMeaning.has(name) && h.firstWith(name).varying.has(name) {
 			return reason.Forbidden.Errorf("%s began as a varying header, and cannot be made to count; "+
 				"the service's owner must put it back in varyingHeaders, or add another service", name)
+		}
+		if leftOut.has(name) && h.firstWith(name).isEditedIn(name) {
+			return reason.Forbidden.Errorf("%s was left out at first, and an edit of node.json cannot make it count; "+
+				"the service's owner must move it to varyingHeaders, or allow it with `rootfence service set`", name)
 		}
 	}
 	return nil

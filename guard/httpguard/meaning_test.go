@@ -25,8 +25,7 @@ func (m mirrored) countsARedirectAfterAnEffect(t *testing.T) {
 		request{line: fmt.Sprint("POST /?status=", status), token: root.Token}.send(t, m.proxies[0], "")
 	}
 	m.take(t, 3)
-	root.Revoke()
-	root.CheckCertified(3)
+	m.checkLedger(t, root, "unknown", "unknown", "committed")
 }
 
 func (m mirrored) takesEitherKeyHeader(t *testing.T) {

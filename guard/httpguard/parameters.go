@@ -1,6 +1,8 @@
 package httpguard
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -87,11 +89,18 @@ func (p parameterRules) scannerFor(contentType string) (io.Writer, error) {
 }
 
 // checkBothReadings checks a multipart body whose Content-Type names another type too, as multipart/related does.
-func checkBothReadings(contentType string, body io.Reader, scanner io.Writer, rules parameterRules) error {
-	scanned := &firstError{Writer: scanner}
-	_, err := digestParts("", contentType, io.TeeReader(body, scanned), rules)
-	_, restErr := io.Copy(scanned, body)
-	return cmp.Or(scanned.err, err, restErr)
+// It returns the digest of its parts, or nil if a server could read it as anything else.
+func checkBothReadings(line, contentType string, body io.Reader, scanner io.Writer, p parameterRules) ([]byte, error) {
+	scanned, content := &firstError{Writer: scanner}, bufio.NewReader(body)
+	start, _ := content.Peek(len("\r\n--"))
+	onlyParts := bytes.HasPrefix(bytes.TrimLeft(start, "\r\n"), []byte("--")) &&
+		!strings.Contains(strings.ToLower(contentType), "form-urlencoded")
+	sum, err := digestParts(line, contentType, io.TeeReader(content, scanned), p)
+	_, restErr := io.Copy(scanned, content)
+	if err = cmp.Or(scanned.err, err, restErr); err != nil || !onlyParts {
+		return nil, err
+	}
+	return sum, nil
 }
 
 // firstError keeps a scanner's refusal, which a reader of parts would report as a broken body.

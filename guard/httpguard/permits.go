@@ -86,10 +86,16 @@ func (r *rules) bind(c *call) {
 		return
 	}
 	private := addressee{r.fingerprint, r.identity, r.headers.ofQuestions(c.header)}
+	mark := ""
+	if r.jobs != nil { // Any call can start a job with a 202.
+		mark = externalref.JobMark
+	}
+	scope := externalref.WithPrivate(e.VoidScope, private.String()+mark)
 	// Asking without the tenant's headers would get another tenant's answer, so then nobody asks.
-	scope := externalref.WithPrivate(e.VoidScope, private.String())
 	if e.Voidable = len(scope) <= limits.VoidScope; e.Voidable {
 		e.VoidScope = scope
+	} else if mark != "" {
+		e.VoidScope = externalref.WithPrivate(e.VoidScope, mark)
 	}
 }
 
@@ -139,14 +145,26 @@ func (r *rules) decide(
 		return guard.Resolution{}, errEditedSince
 	}
 	if started, isJob := jobOf(attempt.ExternalRef); isJob && r.jobs != nil {
+		if started.done && r.startedNoJob(attempt) {
+			return guard.Resolution{Outcome: ident.Committed}, nil
+		}
 		outcome, err := r.followJob(ctx, started, to.tenant.Clone())
 		return guard.Resolution{Outcome: outcome}, err
 	}
-	if r.resolver == nil || scope == jobScope {
+	// A permit with no scope may be that of the service's own guard, which the upstream's resolver cannot stop.
+	if r.resolver == nil || scope == jobScope || attempt.VoidScope == "" {
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
 	keepsAnswer := scope == keylessScope || strings.HasPrefix(attempt.ExternalRef, startedRef)
-	return r.resolver.resolve(ctx, attempt, to.tenant.Clone(), !keepsAnswer)
+	found, err := r.resolver.ask(ctx, attempt, to.tenant.Clone())
+	if err != nil {
+		return guard.Resolution{}, err
+	}
+	resolution := r.resolver.resolution(found, attempt, !keepsAnswer)
+	if resolution.Outcome == ident.Committed && r.jobs != nil {
+		resolution.Outcome, err = r.followFound(ctx, found, attempt, to.tenant.Clone())
+	}
+	return resolution, err
 }
 
 // formerRules has the rules of the upstreams that the service has had, by place, for as long as it remembers them.

@@ -181,6 +181,9 @@ func TestWhatStartsAJob(t *testing.T) {
 		{"Location", "POST /?status=409" + location, "open", "done", "committed"},
 		{"Location", "POST /?status=500" + location, "open", "done", "committed"},
 		{"Location", "GET /?status=202" + location, "open", "done", "committed"},
+		{"Location", "POST /?status=202" + location, "open", "Done", "committed"},
+		{"Location", "POST /orders?status=202" + location, "open", "done", "committed"},
+		{"Location", "POST /orders?status=201" + location, "committed", "", "committed"},
 		{"Location", "POST /?status=201", "committed", "", "committed"},
 		{"Location", "GET /?status=301" + location, "committed", "", "committed"},
 		{"Location", "POST /?status=307" + location, "not_processed", "", "not_processed"},
@@ -191,13 +194,14 @@ func TestWhatStartsAJob(t *testing.T) {
 		{template, `POST /?body={"id":7,"state":null}`, "open", "done", "committed"},
 		{template, `POST /?body={"state":"queued"}`, "committed", "", "committed"},
 		{template, `GET /?body={"id":7,"state":"queued"}`, "committed", "", "committed"},
-		{template, `POST /?body={"id":8}`, "committed", "", "committed"},
-		{template, `POST /?body={"id":"ada@example.com"}`, "committed", "", "committed"},
-		{"{self}", `POST /?body={"self":"/v1/orders/8"}`, "committed", "", "committed"},
+		{template, `POST /orders?body={"id":8}`, "committed", "", "committed"},
+		{template, `POST /orders?body={"id":"ada@example.com"}`, "committed", "", "committed"},
+		{"{self}", `POST /orders?body={"self":"/v1/orders/8"}`, "committed", "", "committed"},
 	} {
 		t.Run(c.line, func(t *testing.T) {
 			r.set(t, &apiv1.ProxySettings{Jobs: &apiv1.Jobs{
 				Url: c.where, Field: "state", Committed: []string{"done"}, Refused: []string{"rejected"},
+				Never: []string{"POST /orders"},
 			}})
 			state.Store("running")
 			root, want := r.root(t), []string{c.outcome}

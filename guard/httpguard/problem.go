@@ -1,7 +1,6 @@
 package httpguard
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -14,25 +13,6 @@ import (
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
-
-const problemTypes = "https://github.com/rootfence/rootfence/problem/"
-
-// problem is a document of RFC 9457.
-type problem struct {
-	Type   string `json:"type"`
-	Title  string `json:"title"`
-	Status int    `json:"status"`
-	Detail string `json:"detail"`
-	Reason string `json:"reason"`
-	// Receipt is the id of the key's receipt, if it has one.
-	Receipt string `json:"receipt,omitempty"`
-	// Message and Error say it again where SDKs look. Stripe's takes a body without Error for a success.
-	Message string `json:"message"`
-	Error   struct {
-		Type    string `json:"type"`
-		Message string `json:"message"`
-	} `json:"error"`
-}
 
 // refusalLog bounds the lines for each reason apart, so that a flood of one hides no other.
 type refusalLog struct {
@@ -73,27 +53,10 @@ func (p *Proxy) logRefusal(r *http.Request, err error) {
 }
 
 func writeProblem(w http.ResponseWriter, err error, forS3 bool) {
-	detail, why := rpc.Detail(err), reason.Of(err)
-	status, header := rpc.HTTPStatus(why), w.Header()
-	header.Set(reason.Header, detail.Reason)
-	header.Set("Content-Type", "application/problem+json")
-	header.Set("X-Content-Type-Options", "nosniff")
-	if why.Temporary() || why == reason.InProgress {
-		header.Set("Retry-After", "1")
-	}
-	if why == reason.Unauthenticated {
-		header.Set("WWW-Authenticate", "Rootfence-Token")
-	}
-	if forS3 {
-		writeS3Error(w, status, detail.Reason, detail.Message)
+	if !forS3 {
+		rpc.WriteProblem(w, err, w.Header().Get(receiptHeader))
 		return
 	}
-	w.WriteHeader(status)
-	document := problem{
-		Type: problemTypes + detail.Reason, Title: http.StatusText(status), Status: status, Detail: detail.Message,
-		Reason: detail.Reason, Receipt: header.Get(receiptHeader), Message: detail.Reason + ": " + detail.Message,
-	}
-	document.Error.Type, document.Error.Message = detail.Reason, document.Message
-	// An agent that misses this asks again.
-	_ = json.NewEncoder(w).Encode(document)
+	detail := rpc.Detail(err)
+	writeS3Error(w, rpc.SetProblemHeaders(w.Header(), err), detail.Reason, detail.Message)
 }

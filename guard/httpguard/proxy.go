@@ -46,8 +46,14 @@ type Config struct {
 	// in declarations, a resolver or a job's statuses, then does not apply.
 	Edited func() bool
 	// Peers, if set, sends a secret note to Hear at the service's other proxies, and returns their answers, and
-	// whether all gave one. Proxies tell each other their OAuth tokens so, since each must mask them all.
+	// whether all gave one. Proxies tell each other their secrets so, since each must mask them all.
 	Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
+	// Store, if set, keeps a secret note over a restart, so that former secrets stay masked.
+	// Load returns nil if there is none. With Peers, no request is then sent until one of those has answered.
+	Store interface {
+		Load() ([]byte, error)
+		Save(note []byte) error
+	}
 	// Upstream is the base URL, below which every request stays.
 	// A user and password in it are sent as Basic authentication.
 	Upstream string
@@ -81,6 +87,8 @@ type Proxy struct {
 	room     *spool.Room
 	// redirects has the requests with which clients may follow recent redirects.
 	redirects recent.Map[struct{}]
+	// moves has the recent 307s and 308s, by their token and key.
+	moves recent.Map[[]move]
 	// recentJobs has them by their root, their place and the path of their status, without its query.
 	recentJobs recent.Map[job]
 }
@@ -95,6 +103,9 @@ func New(config Config) (*Proxy, error) {
 		config.Edited = func() bool { return false }
 	}
 	p := &Proxy{live: newLiveRules(config), log: config.Log, room: spool.NewRoom(config.Log)}
+	if err := p.live.keeper.Recall(config.Store); err != nil {
+		return nil, err
+	}
 	if err := p.live.start(); err != nil {
 		return nil, err
 	}

@@ -19,8 +19,10 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -201,5 +203,41 @@ func TestObserveModeLetsAnUploadFlowOn(t *testing.T) {
 	defer response.Body.Close()
 	if got := string(must.Get(io.ReadAll(response.Body))); got != fmt.Sprint(parts*size) {
 		t.Errorf("the upload got %d %.200s", response.StatusCode, got)
+	}
+}
+
+func TestARelatedUploadIsRetriedWithAnyBoundary(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newPayments(), false, func(s *local.Service) {
+		s.Proxy = &config.Proxy{AllowHeaders: []string{"X-Client"}}
+	})
+	r.awaitNotedLists(t, "X-Client")
+	r.set(t, &apiv1.ProxySettings{AllowHeaders: []string{"X-Other"}}) // Every proxy has the noted lists after this.
+	// A proxy that gets no settings digests such a body as release 0.4.0 does.
+	root, old := r.root(t), r.embed(t, httpguard.Config{AllowHeaders: []string{"X-Client"}})
+	upload := func(proxy, token, key, before, boundary, content string, want reason.Reason) reply {
+		t.Helper()
+		return request{
+			line: "POST /", token: token, key: key,
+			body: fmt.Sprintf("%s--%s\r\n\r\n%s\r\n--%[2]s--\r\n", before, boundary, content),
+			headers: []string{
+				`Content-Type: multipart/related; type="application/json"; boundary=` + boundary, "X-Client: 1",
+			},
+		}.send(t, proxy, want)
+	}
+	first := upload(r.proxies[0], root.Token, "new", "", "one", "text", "")
+	for _, proxy := range []string{r.proxies[1], old} {
+		if a := upload(proxy, root.Token, "new", "", "two", "text", ""); !a.replayed() || a.body != first.body {
+			t.Errorf("a retry with a new boundary got %v", a)
+		}
+	}
+	upload(r.proxies[0], root.Token, "new", "", "two", "other", reason.KeyReused)
+	upload(r.proxies[0], root.Token, "new", `{"a":1}`+"\r\n", "one", "text", reason.KeyReused)
+
+	first = upload(old, root.Token, "old", "", "one", "text", "")
+	retry := upload(r.proxies[0], root.Token, "old", "", "one", "text", "")
+	repeat := upload(r.proxies[0], root.Child("sibling", service), "old", "", "one", "text", "")
+	if !retry.replayed() || repeat.body != first.body {
+		t.Errorf("after the upload %s, a retry got %v, and a sibling's repeat %v", first.body, retry, repeat)
 	}
 }

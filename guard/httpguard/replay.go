@@ -20,8 +20,9 @@ const (
 	keptPrefix = "2 "
 	// Version 3 writes the status with a leading zero, which version 2 reads all the same.
 	newPrefix = keptPrefix + "0"
-	// From version 5, the headers may have this one, which is never an upstream's and reaches no agent.
+	// From version 5, the headers may have these, which are never an upstream's and reach no agent.
 	listChangesHeader = "Rootfence-List-Changes"
+	movesHeader       = "Rootfence-Moves"
 )
 
 // isOfOldVersion reports an answer that version 1 or 2 has kept. Those digested no header.
@@ -54,6 +55,12 @@ func (a *answer) kept() []byte {
 	if a.listChanges != 0 {
 		text.WriteString(listChangesHeader + ": " + strconv.Itoa(a.listChanges) + "\r\n")
 	}
+	for _, m := range a.moves {
+		// The answer itself comes first.
+		if int64(text.Len()+2*maxMoves)+a.body.Size() < guard.MaxResult {
+			text.WriteString(movesHeader + ": " + m.String() + "\r\n")
+		}
+	}
 	text.WriteString("\r\n")
 	_ = a.trailer.Write(text)
 	text.WriteString("\r\n")
@@ -85,10 +92,12 @@ func restoreVersion2(kept []byte) *answer {
 		return nil
 	}
 	changes := int(number(header.Get(listChangesHeader)))
+	moves := parseMoves(header.Values(movesHeader))
 	header.Del(listChangesHeader)
+	header.Del(movesHeader)
 	return &answer{
 		status: int(number(status)), header: http.Header(header), trailer: http.Header(trailer), body: spool.Of(body),
-		listChanges: changes,
+		listChanges: changes, moves: moves,
 	}
 }
 

@@ -38,21 +38,15 @@ type finding struct {
 	Body        string `json:"body"`
 }
 
-// resolve asks with the tenant's headers. With needsAnswer, replays get the answer that it finds.
-func (r *resolver) resolve(
-	ctx context.Context, attempt guard.Attempt, tenant http.Header, needsAnswer bool,
-) (guard.Resolution, error) {
-	found, err := r.ask(ctx, attempt, tenant)
-	if err != nil {
-		return guard.Resolution{}, err
-	}
+// resolution returns what a finding means. With needsAnswer, replays get the answer that it has.
+func (r *resolver) resolution(found finding, attempt guard.Attempt, needsAnswer bool) guard.Resolution {
 	resolution := guard.Resolution{Outcome: ident.ParseOutcome(found.Outcome)}
 	if attempt.HolderState == "alive" && resolution.Outcome != ident.Failed {
 		// Its holder still waits for the end of the answer, which is better proof that the handler has finished.
-		return guard.Resolution{Outcome: ident.Open}, nil
+		return guard.Resolution{Outcome: ident.Open}
 	}
 	if !needsAnswer {
-		return resolution, nil
+		return resolution
 	}
 	if resolution.Outcome == ident.Committed || resolution.Outcome == ident.Refused && found.Status != 0 {
 		lost := answer{
@@ -67,9 +61,10 @@ func (r *resolver) resolve(
 		lost.withheld = r.credential.MaskSecrets(lost.body.Head())
 		resolution.Result.Body = lost.kept()
 	}
-	return resolution, nil
+	return resolution
 }
 
+// ask asks with the tenant's headers.
 func (r *resolver) ask(ctx context.Context, attempt guard.Attempt, tenant http.Header) (found finding, err error) {
 	question, err := json.Marshal(map[string]any{
 		"version": resolverVersion, "carrier": attempt.Carrier.String(),

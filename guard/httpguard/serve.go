@@ -32,6 +32,17 @@ type handler struct {
 	stale bool
 }
 
+// checkInformed refuses while the proxy may lack a setting, or a secret that it must mask.
+func (h *handler) checkInformed() error {
+	switch {
+	case h.stale:
+		return errStale
+	case h.secrets.MayLackFormer():
+		return errUninformed
+	}
+	return nil
+}
+
 func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	r, err := h.unsign(r)
 	if err != nil {
@@ -62,10 +73,13 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if err == nil && !x.ended {
 		given = restore(done.Receipt.Result)
 	}
-	x.noteRedirect(given)
+	unnoted := x.noteRedirect(given, done.GetReceipt())
 	if x.relay.stop() {
 		x.finishRelay(w, done, err)
 		return nil
+	}
+	if unnoted != nil && done.GetReceipt().GetOutcome() == ident.NotProcessed.String() {
+		return reason.Unavailable.Errorf("the API redirected this request, which could not be noted; send it again")
 	}
 	describeReceipt(w.Header(), done)
 	if err == nil || x.mustGiveAnswer(err) {
@@ -78,12 +92,24 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 	effect := x.call.effect
 	done, err := x.effects.Do(r.Context(), effect, x.act)
-	if errors.Is(err, reason.KeyReused) && x.followsRedirect(r) {
-		effect.Key = keyAfterRedirect(effect.Key, x.call.digests.lasting)
-		done, err = x.effects.Do(r.Context(), effect, x.act)
+	if errors.Is(err, reason.InProgress) {
+		// The request at the location may hold the key for as long as its job runs.
+		if again, _ := x.moveAgain(); again != nil {
+			// The key's answer may be this request's own, which has come since.
+			done, err = x.effects.Do(r.Context(), effect, x.act)
+			if errors.Is(err, reason.InProgress) && x.attempt == "" && again.Receipt.Id == "" {
+				return again, nil
+			}
+		}
 	}
 	if !errors.Is(err, reason.KeyReused) {
 		return done, err
+	}
+	if follows, unknown := x.followsRedirect(r); unknown != nil {
+		return nil, unknown
+	} else if follows {
+		effect.Key, x.followed = keyAfterRedirect(effect.Key, x.call.digests.lasting), true
+		done, err = x.effects.Do(r.Context(), effect, x.act)
 	}
 	for _, earlier := range x.headers.earlierDigests(r.Header, x.call.digests) {
 		if !errors.Is(err, reason.KeyReused) {
@@ -95,6 +121,12 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 		if earlier.isOfItsTime != nil && done != nil && !earlier.isOfItsTime(done.Receipt.Result) {
 			done, err = nil, errKeyReused
 		}
+	}
+	if errors.Is(err, reason.KeyReused) {
+		if again, unknown := x.moveAgain(); again != nil || unknown != nil {
+			return again, unknown
+		}
+		return nil, errKeyReused
 	}
 	return done, err
 }
@@ -171,7 +203,7 @@ func describeReceipt(header http.Header, done *apiv1.CommitResponse) {
 	}
 	if done.Receipt.Id != "" {
 		header[receiptHeader] = []string{done.Receipt.Id}
-	} else {
+	} else if done.Receipt.AttemptId != "" {
 		header[attemptHeader] = []string{done.Receipt.AttemptId}
 	}
 	header[outcomeHeader] = []string{done.Receipt.Outcome}

@@ -226,7 +226,7 @@ func TestAJobIsFollowedToItsEnd(t *testing.T) {
 		start(t, root.Token, "", "location="+r.upstream.URL+job)
 		root.RevokeAndBeHeldUp()
 		r.restartProxies(t)
-		for status, state := range map[int]string{200: `"Done"`, 202: `"done"`, 303: `"done"`, 404: `"rejected"`} {
+		for status, state := range map[int]string{200: `"undone"`, 202: `"done"`, 303: `"done"`, 404: `"rejected"`} {
 			jobs.says(status, state)
 			jobs.awaitQuestions(t)
 		}
@@ -250,6 +250,22 @@ func TestAJobIsFollowedToItsEnd(t *testing.T) {
 				return nil
 			})
 		}
+	})
+	t.Run("a status of one or two letters keeps its case", func(t *testing.T) {
+		settings := following("Location")
+		settings.Jobs.Committed, settings.Jobs.Refused = []string{"CD", "end"}, []string{"r"}
+		r.set(t, settings)
+		jobs.says(http.StatusOK, `"running"`)
+		root := r.root(t)
+		start(t, root.Token, "", "location="+job)
+		for _, state := range []string{`"R"`, `"cd"`} {
+			jobs.says(http.StatusOK, state)
+			root.RevokeAndBeHeldUp()
+			jobs.awaitQuestions(t)
+		}
+		root.RevokeAndBeHeldUp()
+		jobs.says(http.StatusOK, `"END"`)
+		r.checkLedger(t, root, "committed")
 	})
 	t.Run("no other server is asked", func(t *testing.T) {
 		other := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

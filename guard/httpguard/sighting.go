@@ -33,12 +33,9 @@ func (x *exchange) watch(response *http.Response) *sighting {
 		return s
 	}
 	s.jobHeader = slices.Clone(response.Header.Values(x.jobs.Url))
-	names := []string{x.jobs.Field}
-	for _, field := range jobField.FindAllString(x.jobs.Url, -1) {
-		names = append(names, strings.Trim(field, "{}"))
-	}
+	names := x.jobFields()
 	// A read's answer describes a job only with a 202, and the job's header is all that another answer is judged by.
-	isJobs := len(names) > 1 && (!x.call.effect.Read || response.StatusCode == http.StatusAccepted)
+	isJobs := strings.Contains(x.jobs.Url, "{") && (!x.call.effect.Read || response.StatusCode == http.StatusAccepted)
 	if !isJobs && (s.jobHeader == nil || !x.call.effect.Read) {
 		return s
 	}
@@ -48,7 +45,7 @@ func (x *exchange) watch(response *http.Response) *sighting {
 	go func() {
 		defer close(s.scanned)
 		defer body.Close()
-		s.fields, s.unread = readFields(body, encoding, slices.Compact(slices.Sorted(slices.Values(names))))
+		s.fields, s.unread = readFields(body, encoding, names)
 	}()
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -114,4 +115,17 @@ func below(base, target *url.URL) (*url.URL, error) {
 		joined.Opaque = joined.RawPath
 	}
 	return &joined, nil
+}
+
+// isSameTarget reports whether a path with its query names the URL, whichever characters each has escaped.
+func isSameTarget(target string, u *url.URL) bool {
+	named, err := url.ParseRequestURI(target)
+	areSame := func(a, b string) bool {
+		plainA, errA := url.QueryUnescape(a)
+		plainB, errB := url.QueryUnescape(b)
+		return a == b || errA == nil && errB == nil && plainA == plainB
+	}
+	return err == nil && named.Path == u.Path &&
+		strings.Count(encodedPath(named), "/") == strings.Count(encodedPath(u), "/") &&
+		slices.EqualFunc(strings.Split(named.RawQuery, "&"), strings.Split(u.RawQuery, "&"), areSame)
 }

@@ -9,14 +9,13 @@ import (
 	"math"
 	"net/http"
 	"net/http/httputil"
-	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
@@ -39,8 +38,8 @@ type unfenced struct {
 	logging  rate.Sometimes
 }
 
-func newUnfenced(base *url.URL, config Config) (*unfenced, error) {
-	upstream, err := outbound.New(base.String(), "", config.Log)
+func newUnfenced(upstream *outbound.Upstream, config Config) (*unfenced, error) {
+	upstream, err := upstream.WithoutCredential()
 	return &unfenced{upstream, config.Timeout, rate.Sometimes{Interval: 10 * time.Second}}, err
 }
 
@@ -76,9 +75,13 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 	if err != nil || strings.Contains(r.RequestURI, token.Prefix) {
 		return errNoToken
 	}
-	return h.effects.Pass(r.Context(), errNoToken, 0, func(context.Context, guard.Attempt) (failure error) {
-		if h.stale {
-			return errStale
+	operation := r.Method + " " + encodedPath(r.URL)
+	return h.effects.Pass(r.Context(), errNoToken, operation, 0, func(_ context.Context, limited bool) (failure error) {
+		if err := h.checkInformed(); err != nil {
+			return err
+		}
+		if err := h.upstream.CheckURLIsOpen(); err != nil {
+			return reason.Unauthenticated.Errorf("the request has no token, and %v", err)
 		}
 		h.unfenced.logging.Do(func() {
 			h.log.Info("a request without a token passes", "from", r.RemoteAddr, "agent", r.UserAgent(),
@@ -89,28 +92,41 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 		// This is room for an answer that must be held until it has been searched.
 		asked.body = h.newBody(r, asked)
 		defer asked.body.Forget()
+		signed := h.signedHeaders(r)
+		host, failure := h.hostFor(r, signed)
+		if failure != nil {
+			return failure
+		}
 		if asked.wanted, failure = widenRange(r.Method, out.Header, h.margin); failure != nil {
 			return failure
 		}
-		if h.margin > 0 {
+		if h.margin > 0 && !slices.Contains(signed, "accept-encoding") {
 			out.Header.Set("Accept-Encoding", "identity")
 		}
 		renewAt := int64(spool.Small)
 		out.Body = &watchedBody{ReadCloser: r.Body, flowed: func(read int64) { renewDeadline(w, read, &renewAt) }}
+		if limited {
+			body, err := h.readWithoutOverrides(w, r)
+			defer body.Forget()
+			if err != nil {
+				return err
+			}
+			out.Body = io.NopCloser(body.Reader())
+		}
 		var withheld error
 		proxy := &httputil.ReverseProxy{
 			Transport: h.unfenced, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
 			Rewrite: func(p *httputil.ProxyRequest) {
-				p.Out.URL, p.Out.Host = target, ""
+				p.Out.URL, p.Out.Host = target, host
 				// A tunnel would outlast observe mode, and an attempt's id must be the proxy's own.
 				removeOneHop(p.Out.Header)
 			},
 			ModifyResponse: func(answer *http.Response) error {
 				removeOneHop(answer.Header)
+				h.bases.leadToProxy(answer.Header, target)
 				if withheld = h.maskUnfenced(answer, asked); withheld != nil {
 					return withheld
 				}
-				h.bases.leadToProxy(answer.Header, target)
 				answer.Header["Link"] = absoluteLinks(answer.Header["Link"], r)
 				answer.Header.Set(outcomeHeader, gate.Unfenced)
 				return nil

@@ -120,7 +120,7 @@ func (a *answer) forAgent(q *request, meta mcpwire.Fields) mcpwire.Object {
 		return refusal(q, reason.AnswerUnavailable.Errorf("the tool server has answered this call, "+
 			"so do not make it again, but the answer cannot be given: %s", a.Text), meta)
 	case a.Error != nil:
-		return a.Others.With(mcpwire.Fields{"jsonrpc": "2.0", "error": a.Error})
+		return a.Others.With(mcpwire.Fields{"jsonrpc": "2.0", "error": errorWith(a.Error, meta)})
 	case a.Reason == reason.OutcomeUnknown:
 		return refusal(q, a.Reason.Errorf("%s; %s", a.Text, mayHaveHappened(q)), meta)
 	case a.Reason != "":
@@ -147,6 +147,22 @@ func (a *answer) forAgent(q *request, meta mcpwire.Fields) mcpwire.Object {
 		result = result.WithDefaults(toolserver.Cacheable)
 	}
 	return a.Others.With(mcpwire.Fields{"jsonrpc": "2.0", "result": result})
+}
+
+// errorWith puts the gateway's names into the data of a server's error, or into _meta if that is no object.
+func errorWith(text json.RawMessage, meta mcpwire.Fields) json.RawMessage {
+	failure := mcpwire.AsObject(text)
+	if failure == nil {
+		return text
+	}
+	member := "data"
+	if failure.Has(member) && failure.Object(member) == nil {
+		member = "_meta"
+	}
+	if failure.Has(member) || len(meta) > 0 {
+		failure[member] = mcpwire.Encode(failure.Object(member).WithoutPrefix(metaPrefix).With(meta))
+	}
+	return mcpwire.Encode(failure)
 }
 
 // refusal is the gateway's own error.

@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -179,9 +180,18 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
 		sent.HoldsRevoke = declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
+		sent.StaysOpen = func(reply toolserver.Reply) bool {
+			seen := observe(q.method, reply)
+			return guard.Classify(
+				guard.Observation{Kind: seen.Kind, Status: seen.Status, Read: effect.Read}, attempt.Declarations).Holds
+		}
+		sent.FinishedWithin = declared.Time(attempt.Declarations)
 		reply, route, err := g.send(ctx, q, sent)
 		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) {
 			return guard.Result{}, guard.NotDone(err)
+		}
+		if errors.Is(err, toolserver.ErrHelpersLeft) || err != nil && reply.MayLeaveHelpers {
+			return guard.Result{ExternalRef: externalref.HelpersLeft}, err
 		}
 		if err != nil {
 			return guard.Result{}, err
@@ -191,11 +201,20 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		if seen.Kind == guard.Started {
 			seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route)
 		}
+		if reply.MayLeaveHelpers {
+			seen.ExternalRef = externalref.HelpersLeft
+		}
 		// A task's replay lets any gateway learn whose it is.
 		if !q.keyless || seen.Kind == guard.Started {
 			seen.Body = first.stored()
 		}
 		return seen, nil
+	}
+	if mark := g.place.mark(); mark != "" {
+		effect.VoidScope = callScope + mark
+	}
+	if q.takesTask() {
+		effect.VoidScope = externalref.WithPrivate(effect.VoidScope, externalref.JobMark)
 	}
 	done, err := g.effects.Do(talk.agentWaits, effect, act)
 	meta := talk.noteDropped(mcpwire.Fields{metaKey: effect.Key})
@@ -299,6 +318,9 @@ func (q *request) effect() (effect guard.Effect, err error) {
 	rest := q.params.With(nil)
 	for _, name := range []string{"_meta", "inputResponses", "requestState", "task"} {
 		delete(rest, name)
+	}
+	if q.method == "tasks/update" && q.params.Has("inputResponses") {
+		rest["inputResponses"] = q.params["inputResponses"] // Here the input is the effect.
 	}
 	if q.method != callTool {
 		// The key's header is not read, since a client cannot always keep it off its other requests.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -52,13 +51,14 @@ func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error
 // sinkView tells the table of sessions what the sink knows.
 type sinkView struct {
 	guard *guard.Guard
+	place *place
 	// holds has a context.CancelFunc for each of this gateway's holds, by its attempt.
 	holds sync.Map
 
 	// One listing a second serves all who asked before it began.
 	mu     sync.Mutex
 	listed time.Time
-	open   []guard.Attempt
+	open   map[string]guard.Attempt
 	err    error
 }
 
@@ -67,7 +67,8 @@ func (v *sinkView) IsRevoked(ctx context.Context, carrierToken string) bool {
 	return reason.Of(v.guard.CheckToken(ctx, carrierToken)) == reason.Revoked
 }
 
-func (v *sinkView) MayHaveOpenTask(ctx context.Context, agent toolserver.Agent, session string) bool {
+// openAttempts returns them by their ids. The caller must not change the map.
+func (v *sinkView) openAttempts(ctx context.Context) (map[string]guard.Attempt, error) {
 	asked := time.Now()
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -75,11 +76,33 @@ func (v *sinkView) MayHaveOpenTask(ctx context.Context, agent toolserver.Agent, 
 		pause.For(ctx, time.Second-time.Since(v.listed))
 		v.listed = time.Now()
 		// It lists every root's, since a rebound carrier's permits are not under its own.
-		v.open, v.err = v.guard.OpenAttempts(ctx, "")
+		open, err := v.guard.OpenAttempts(ctx, "")
+		v.open, v.err = make(map[string]guard.Attempt, len(open)), err
+		for _, attempt := range open {
+			v.open[attempt.ID] = attempt
+		}
 	}
-	return v.err != nil || slices.ContainsFunc(v.open, func(a guard.Attempt) bool {
+	return v.open, v.err
+}
+
+func (v *sinkView) AwaitEnd(ctx context.Context, attempt string) bool {
+	for ctx.Err() == nil {
+		open, err := v.openAttempts(ctx)
+		if _, isOpen := open[attempt]; err == nil && !isOpen {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *sinkView) MayHaveOpenTask(ctx context.Context, agent toolserver.Agent, session string) bool {
+	open, err := v.openAttempts(ctx)
+	for _, a := range open {
 		// The sink may not have been told yet that a call became a task.
 		own := a.Carrier == agent.Carrier || agent.Carrier == ident.Carrier{Birth: a.Carrier.Birth}
-		return own && a.VoidScope != helperScope && (a.ExternalRef == "" || taskOf(a).Session == session)
-	})
+		if own && !isHold(a) && (a.ExternalRef == "" || taskOf(a).Session == session) {
+			return true
+		}
+	}
+	return err != nil
 }

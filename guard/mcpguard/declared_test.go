@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
@@ -67,4 +68,26 @@ func TestAServiceLetsOnlySomeToolsThrough(t *testing.T) {
 	r.expectCalls(t, 1)
 	a.ask("tools/list", "{}").expect(t, "")
 	a.ask("tools/call", `{"name":"read_file"}`).expect(t, "")
+}
+
+func TestADeclaredTimeEndsNoCallThatMayHaveBegunATask(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	guardtest.Declare(t, cluster, service, &apiv1.Declarations{FinishedWithinMs: 1})
+	forEach(t, cluster, "its answer breaks off", httpSetups, func(t *testing.T, r *rig) {
+		lose := func(a *agent, more string) *agent {
+			const breaks = `{"status":200,"body":"{","break":true}`
+			a.ask("tools/call", `{"name":"do","arguments":`+breaks+more+`}`).expect(t, reason.OutcomeUnknown)
+			return a
+		}
+		taker, more := r.agent(t, r.version), ""
+		if r.version == stateless {
+			taker.capabilities = mcpwire.Fields{"extensions": mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}}
+		} else {
+			more = `,"task":{}`
+		}
+		lose(taker, more)
+		lose(r.agent(t, r.version), "").expectOutcomes("unknown")
+		taker.RevokeAndBeHeldUp()
+	})
 }

@@ -45,9 +45,18 @@ type Config struct {
 	URL string
 	// CredentialFile has headers, one to a line, that are set on every request to the URL.
 	CredentialFile string
+	// Store, if set, keeps a secret note over a restart, so that the URL's former secrets stay masked.
+	// Load returns nil if there is none.
+	Store interface {
+		Load() ([]byte, error)
+		Save(note []byte) error
+	}
 	// Command starts a server that speaks on its standard input and output, and starts it again if it ends.
 	// It gets this process's environment without the ROOTFENCE_ variables.
 	Command []string
+	// ServerName stands for the server in place of its URL or Command, since declarations hold for one server only.
+	// Set it if gateways reach one server at several URLs, or if its Command changes with each version.
+	ServerName string
 	// MaxProcesses bounds the processes of the Command that serve one root each. It is DefaultMaxProcesses if zero.
 	MaxProcesses int
 	// SharedProcess is the owner's word that one process may serve all roots, so that each sees what the others store.
@@ -55,6 +64,11 @@ type Config struct {
 	// Turn it on for a server that keeps and starts nothing, if more roots are busy than MaxProcesses.
 	// See journal/mcp-unseen-helpers.md.
 	SharedProcess bool
+	// NoHelpers is the owner's word that the Command leaves nothing running after an answer or a task. It allows one
+	// whose processes cannot be seen: off Linux, or behind a client such as docker or ssh. It is off since those could
+	// act after an acknowledgement. Turn it on if the gateway cannot run beside the server, and that starts none.
+	// See journal/mcp-unseen-helpers.md.
+	NoHelpers bool
 	// Inherit is an open file that the Command gets as its descriptor 3, such as a lock for it to hold. It may be nil.
 	Inherit *os.File
 	// Notes is a directory, or "". On Linux it has a file for each run of the Command, until that and every process
@@ -78,6 +92,9 @@ type Gateway struct {
 	tasks   *taskResolver
 	timeout time.Duration
 	hosts   []string
+
+	place      *place
+	stopNoting func()
 
 	listeners *listeners
 	// questions maps the id under which an agent was asked for input to a chan mcpwire.Object.
@@ -103,17 +120,18 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	if config.SharedProcess {
 		processes = 0
 	}
-	sink := &sinkView{guard: g}
+	sink := &sinkView{guard: g, place: newPlace(config)}
 	server, err := toolserver.Connect(ctx, toolserver.Config{
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
 		Notes: config.Notes, Audience: gateway.listeners, Sink: sink, Log: cmp.Or(config.Log, slog.Default()),
-		Processes: processes, Timeout: timeout,
+		Processes: processes, Timeout: timeout, NoHelpers: config.NoHelpers, Store: config.Store,
 	})
 	if err != nil {
 		return nil, err
 	}
 	gateway.server, gateway.Handler = server, http.HandlerFunc(gateway.serve)
 	gateway.streaming, gateway.endStreams = context.WithCancel(context.Background())
+	gateway.place, gateway.stopNoting = sink.place, sink.place.note(ctx, g)
 	gateway.tasks = startResolver(sink, server)
 	return gateway, nil
 }
@@ -132,6 +150,7 @@ func (g *Gateway) Close() {
 	defer cancel()
 	g.tasks.settleOwn(looking)
 	g.tasks.stop()
+	g.stopNoting()
 	g.server.Close()
 }
 
@@ -199,6 +218,9 @@ func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver
 	if rejected != nil {
 		out.reject(rejected)
 		return
+	}
+	if q.token == "" {
+		q.client = g.server.WithoutToken(q.client, r.Header)
 	}
 	out.stateless = q.stateless()
 	switch {

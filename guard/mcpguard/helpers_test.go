@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,8 +24,11 @@ func TestHelpersAndFences(t *testing.T) {
 	cluster, setups := startCluster(t), []setup{stdioStateless}
 	forEach(t, cluster, "a fenced call at a shared process keeps its answer", setups, sharedCallAfterAFence)
 	forEach(t, cluster, "a suspended call at a shared process is answered", setups, sharedCallAfterAResume)
+	forEach(t, cluster, "a suspended call is answered before a longer one ends", setups, callAfterAResume)
 	forEach(t, cluster, "a settled hold covers no later helper", setups, sharedHoldIsSettled)
 	forEach(t, cluster, "a rebound carrier's task is not killed", setups, reboundTaskLives)
+	forEach(t, cluster, "a rebound carrier goes on while its process ends", setups, reboundCarrierGoesOn)
+	forEach(t, cluster, "another call's permit does not cover a helper", setups, helperBesideACall)
 	forEach(t, cluster, "a task's supervisor is killed", setups, taskLosesItsSupervisor)
 }
 
@@ -71,6 +76,40 @@ func sharedCallAfterAResume(t *testing.T, r *rig) {
 	answer.expect(t, "")
 }
 
+func callAfterAResume(t *testing.T, r *rig) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a process adopt a daemon")
+	}
+	a, dir := r.agent(t, r.version), t.TempDir()
+	server := a.pid()
+	begin := func(name, more string) exchange {
+		orders := fmt.Sprintf(`{%s"say":[%s],"waitForFile":%q}`, more, progress, filepath.Join(dir, name))
+		call := a.start(t.Context(), "tools/call", toolCall("", orders))
+		<-call.messages
+		return call
+	}
+	long, quick := begin("long", ""), begin("quick", `"helper":true,`)
+	for range 2 {
+		if err := a.Suspend(time.Second); !errors.Is(err, reason.Pending) {
+			t.Fatalf("with the calls under way, Suspend said %v", err)
+		}
+		must.Do(t, os.WriteFile(filepath.Join(dir, "quick"), nil, 0o600))
+	}
+	a.Resume()
+	answer, _ := quick.finish()
+	helper := int(answer.expect(t, "").result().Int("pid"))
+	must.Do(t, os.WriteFile(filepath.Join(dir, "long"), nil, 0o600))
+	answer, _ = long.finish()
+	answer.expect(t, "")
+	if a.pid() != server || syscall.Kill(helper, 0) != nil {
+		t.Error("the carrier has lost its process or its helper")
+	}
+	a.Revoke()
+	if syscall.Kill(helper, 0) == nil {
+		t.Error("the helper still runs")
+	}
+}
+
 func sharedHoldIsSettled(t *testing.T, r *rig) {
 	r.shareProcess(t)
 	a := r.agent(t, r.version)
@@ -105,6 +144,50 @@ func reboundTaskLives(t *testing.T, r *rig) {
 	}
 	r.setTask(t, `"status":"completed","result":{}`)
 	a.expectOutcomes("committed", "committed")
+}
+
+func reboundCarrierGoesOn(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	sibling := &agent{Root: new(*a.Root), t: t, rig: r, version: r.version}
+	sibling.Token = a.Child("sibling", service)
+	helper, first := helperOf(a), a.pid()
+	sibling.rebind()
+	r.setTask(t, `"status":"working"`)
+	task := sibling.startTask("k")
+	a.RevokeAndBeHeldUp()
+	// It is told once that its state is lost.
+	localtest.Eventually(t, func() error {
+		got, _ := sibling.start(t.Context(), "tools/call", toolCall("", `{"pid":true}`)).finish()
+		if pid := int(got.result().Int("pid")); pid == 0 || pid == first {
+			return fmt.Errorf("got %s", got)
+		}
+		return nil
+	})
+	second := sibling.pid()
+	sibling.ask("tasks/get", task).expect(t, "").says(t, "working")
+	a.RevokeAndBeHeldUp()
+	r.setTask(t, `"status":"completed","result":{}`)
+	a.Revoke()
+	if syscall.Kill(helper, 0) == nil || sibling.pid() != second {
+		t.Error("the helper still runs, or the carrier has lost its second process")
+	}
+	must.Do(t, os.Remove(filepath.Join(r.server.dir, "task"))) // No other process has it.
+	sibling.ask("tasks/get", task).expect(t, "").says(t, "completed", strings.Trim(task, "{}"))
+	r.agent(t, r.version).ask("tasks/get", task).expect(t, reason.NotFound)
+}
+
+func helperBesideACall(t *testing.T, r *rig) {
+	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
+	orders := fmt.Sprintf(`{"say":[%s],"waitForFile":%q}`, progress, goOn)
+	other := a.start(t.Context(), "tools/call", toolCall("", orders))
+	<-other.messages
+	helperOf(a)
+	if open := a.OpenPermits(); len(open) != 2 {
+		t.Errorf("the call and the helper have %d permits", len(open))
+	}
+	must.Do(t, os.WriteFile(goOn, nil, 0o600))
+	other.finish()
+	a.Revoke()
 }
 
 func taskLosesItsSupervisor(t *testing.T, r *rig) {

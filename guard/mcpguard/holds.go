@@ -3,33 +3,81 @@ package mcpguard
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/token"
 )
 
 // helperScope marks a hold: a permit that is open while the helper processes of a stdio server run.
 const helperScope = "mcp/helpers"
 
+// liftedTimeout is how long a kill may wait to hear whether a suspension is over.
+const liftedTimeout = 10 * time.Second
+
+var errNoHelpersCame = errors.New("the call that was in doubt has left no helper")
+
+func isHold(attempt guard.Attempt) bool { return strings.HasPrefix(attempt.VoidScope, helperScope) }
+
 // Hold implements toolserver.Sink.
-func (v *sinkView) Hold(ctx context.Context, carrierToken string, while func(context.Context) bool) error {
+func (v *sinkView) Hold(
+	ctx context.Context, carrierToken string, while func(toolserver.Fence) toolserver.HoldEnd,
+) error {
 	effect := guard.Effect{
 		Token: carrierToken, Key: rand.Text(), Operation: "helper processes", Call: token.NoCall,
-		Voidable: true, VoidScope: helperScope, Distinct: true,
+		Voidable: true, VoidScope: helperScope + v.place.mark(), Distinct: true,
 	}
 	act := func(_ context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-		awaited, end := context.WithCancel(attempt.Fenced())
+		live, end := context.WithCancel(attempt.Fenced())
 		defer end()
-		v.holds.Store(attempt.ID, end)
+		fence := &holdFence{sink: v, attempt: attempt, live: live}
+		fence.watch()
 		defer v.holds.Delete(attempt.ID)
-		if !while(awaited) {
-			return guard.Result{Kind: guard.Started, ExternalRef: "some may not have been killed"}, nil
+		switch while(fence) {
+		case toolserver.HelpersEnded:
+			return guard.Result{}, nil
+		case toolserver.NoHelpersCame:
+			return guard.Result{}, guard.NotDone(errNoHelpersCame)
+		default:
+			return guard.Result{Kind: guard.Started, ExternalRef: externalref.HelpersLeft}, nil
 		}
-		return guard.Result{}, nil
 	}
 	_, err := v.guard.Do(ctx, effect, guard.Func(act))
 	return err
+}
+
+// holdFence implements toolserver.Fence.
+type holdFence struct {
+	sink    *sinkView
+	attempt guard.Attempt
+	// live ends with a revoke, and met also with a suspension.
+	live, met context.Context
+}
+
+func (f *holdFence) watch() {
+	met, end := context.WithCancel(f.live)
+	f.met = met
+	f.sink.holds.Store(f.attempt.ID, end)
+}
+
+func (f *holdFence) Met() <-chan struct{} { return f.met.Done() }
+
+func (f *holdFence) Lifted(ctx context.Context) bool {
+	// It watches before it asks, so that no suspension falls between the two.
+	f.watch()
+	asking, end := context.WithTimeout(f.live, liftedTimeout)
+	defer end()
+	defer context.AfterFunc(ctx, end)()
+	open, err := f.sink.guard.OpenAttempts(asking, f.attempt.Carrier.Birth.Name())
+	return err == nil && f.live.Err() == nil && slices.ContainsFunc(open, func(a guard.Attempt) bool {
+		return a.ID == f.attempt.ID && !a.Awaited && !a.Suspended
+	})
 }
 
 // resolveHold tells a hold of this gateway that it is waited for, and ends one whose gateway has died.

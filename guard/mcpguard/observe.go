@@ -53,7 +53,7 @@ func observe(method string, reply toolserver.Reply) guard.Result {
 	case code == codeURLElicitation:
 		return guard.Result{Kind: guard.SendAgain}
 	case mayHaveActed:
-		return guard.Result{Kind: guard.Done, ExternalRef: serverErrorNote}
+		return guard.Result{Kind: guard.FinalFailure, ExternalRef: serverErrorNote}
 	case slices.Contains(unreadCodes, code), slices.Contains(ambiguousCodes, code):
 		return guard.Result{Kind: guard.Refusal}
 	case code == mcpwire.CodeInternalError:
@@ -67,11 +67,11 @@ func observe(method string, reply toolserver.Reply) guard.Result {
 	return observeResult(reply.Result())
 }
 
-// observeResult counts a tool's error as done: SDKs send one for any exception, whatever the tool did before it.
+// observeResult takes a tool's error for no proof: SDKs send one for any exception, whatever the tool did before it.
 func observeResult(result mcpwire.Object) guard.Result {
 	seen := guard.Result{Kind: kindOfResult(result)}
 	if seen.Kind == guard.Done && result.True("isError") {
-		seen.ExternalRef = toolErrorNote
+		seen.Kind, seen.ExternalRef = guard.FinalFailure, toolErrorNote
 	}
 	return seen
 }

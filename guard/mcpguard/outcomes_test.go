@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -32,11 +33,22 @@ func TestOutcomes(t *testing.T) {
 	forEach(t, cluster, "the server is down", httpSetups, serverDown)
 	forEach(t, cluster, "a call outlasts its caller and other calls' failures", allSetups, outlastsCaller)
 	forEach(t, cluster, "keys of the first release are replayed", []setup{httpStateless}, releasedKeys)
+	forEach(t, cluster, "an error has its receipt", allSetups, errorsHaveReceipts)
 	// This comes last, since declarations stay.
 	forEach(t, cluster, "declarations", []setup{httpStateless}, declarations)
 }
 
 func rpcError(code int) string { return fmt.Sprintf(`{"code":%d,"message":"the disk is full"}`, code) }
+
+// failsWith checks that the error is rpcError's, byte for byte, but for data that has the gateway's names and no more.
+func (r reply) failsWith(t testing.TB, code int) {
+	t.Helper()
+	data := r.message.Object("error")["data"]
+	want := strings.Replace(rpcError(code), ",", fmt.Sprintf(`,"data":%s,`, data), 1)
+	if string(r.message["error"]) != want || len(r.meta()) == 0 || len(r.meta().WithoutPrefix("rootfence/")) > 0 {
+		t.Errorf("%.500s is not %s with the gateway's names", r, rpcError(code))
+	}
+}
 
 // twice makes a call and repeats it, which must give the same answer.
 func (a *agent) twice(arguments string, want reason.Reason) reply {
@@ -48,14 +60,34 @@ func (a *agent) twice(arguments string, want reason.Reason) reply {
 	return first
 }
 
+func errorsHaveReceipts(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	for data, kept := range map[string]string{
+		"": "", `,"data":null`: "", `,"data":"why"`: `"data":"why"`, `,"data":[1.10]`: `"data":[1.10]`,
+		`,"data":{"why":1.10,"rootfence/reason":"REVOKED"}`: `"why":1.10`,
+	} {
+		for _, replayed := range []bool{false, true} {
+			got := a.call("k"+data, `{"error":{"code":-32602,"message":"no"`+data+`}}`, "").says(t, kept)
+			meta := got.meta()
+			if meta == nil {
+				meta = got.message.Object("error").Object("_meta")
+			}
+			if meta.Text("rootfence/receipt") == "" || meta.Text("rootfence/outcome") != "unknown" ||
+				meta.True("rootfence/replayed") != replayed {
+				t.Errorf("got %s", got)
+			}
+		}
+	}
+}
+
 func wholeAnswers(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	first := a.twice(`{"id":9007199254740993,"a":1.10}`, "")
-	a.twice(`{"result":{"isError":true}}`, "").says(t, `"rootfence/outcome":"committed"`, `"isError":true`)
-	a.twice(`{"error":`+rpcError(-32022)+`}`, "").says(t, rpcError(-32022))
+	a.twice(`{"result":{"isError":true}}`, "").says(t, `"rootfence/outcome":"unknown"`, `"isError":true`)
+	a.twice(`{"error":`+rpcError(-32022)+`}`, "").failsWith(t, -32022)
 	a.call("", `{"result":{"secret":"no replay needs it"}}`, "")
-	a.expectOutcomes("committed", "committed", "refused", "committed")
-	a.CheckCertified(3)
+	a.expectOutcomes("committed", "unknown", "refused", "committed")
+	a.CheckIndeterminate(2, 1)
 	a.expectReference("the tool reported an error")
 
 	key := first.meta().Text("rootfence/key")
@@ -85,14 +117,14 @@ func errorsAfterActing(t *testing.T, r *rig) {
 	for _, code := range []int{-32700, -32600, -32601, -32602, -32021, -32002} {
 		for _, status := range []int{200, 400} {
 			a := r.agent(t, r.version)
-			a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(code)), "").says(t, rpcError(code))
-			a.expectOutcomes("committed")
+			a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(code)), "").failsWith(t, code)
+			a.expectOutcomes("unknown")
 			a.expectReference("the server reported an error, before or after the tool ran")
 		}
 	}
 	// No tool runs for any other method.
 	a := r.agent(t, r.version)
-	a.ask("prompts/get", `{"name":"p","arguments":{"error":`+rpcError(-32602)+`}}`).says(t, rpcError(-32602))
+	a.ask("prompts/get", `{"name":"p","arguments":{"error":`+rpcError(-32602)+`}}`).failsWith(t, -32602)
 	a.expectOutcomes("refused")
 }
 
@@ -106,16 +138,16 @@ func resultsLikeTasks(t *testing.T, r *rig) {
 
 func statusesAfterActing(t *testing.T, r *rig) {
 	a, want := r.agent(t, r.version), []string{"refused"}
-	a.twice(`{"status":400,"error":`+rpcError(-32022)+`}`, "").says(t, rpcError(-32022))
+	a.twice(`{"status":400,"error":`+rpcError(-32022)+`}`, "").failsWith(t, -32022)
 	for _, status := range []int{307, 400, 401, 403, 404, 409, 413, 425, 429} {
 		a.twice(fmt.Sprintf(`{"status":%d,"body":"over quota"}`, status), "").says(t, fmt.Sprint(status), "over quota")
-		a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32000)), "").says(t, rpcError(-32000))
+		a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32000)), "").failsWith(t, -32000)
 		want = append(want, "refused", "refused")
 	}
 	// In a session too, a 404 that answers the request is no lost session.
 	a.twice(`{"status":404,"error":`+rpcError(-32601)+`}`, "")
 	a.twice(`{"status":501,"body":"not built"}`, reason.OutcomeUnknown).says(t, "not built")
-	a.expectOutcomes(append(want, "committed", "unknown")...)
+	a.expectOutcomes(append(want, "unknown", "unknown")...)
 	r.expectCalls(t, len(want)+2)
 }
 
@@ -129,10 +161,10 @@ func doubtfulAnswers(t *testing.T, r *rig) {
 	}
 	for _, status := range []int{200, 400, 500} {
 		arguments := fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32603))
-		a.call(arguments, arguments, "").says(t, rpcError(-32603))
+		a.call(arguments, arguments, "").failsWith(t, -32603)
 		a.call(arguments, arguments, reason.InProgress)
 	}
-	a.call("timeout", `{"error":`+rpcError(-32001)+`}`, "").says(t, rpcError(-32001))
+	a.call("timeout", `{"error":`+rpcError(-32001)+`}`, "").failsWith(t, -32001)
 	a.twice(`{"status":202}`, reason.OutcomeUnknown).says(t, "202")
 	a.call("", `{"status":500,"body":"try later"}`, reason.OutcomeUnknown).
 		says(t, "try later", "twice", "rootfence/key")
@@ -148,7 +180,7 @@ func stdioErrors(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	for _, code := range []int{-32603, -32001, 1} {
 		arguments := `{"error":` + rpcError(code) + `}`
-		a.call(arguments, arguments, "").says(t, rpcError(code))
+		a.call(arguments, arguments, "").failsWith(t, code)
 		a.call(arguments, arguments, reason.InProgress)
 	}
 	a.Force()
@@ -159,7 +191,7 @@ func visitRequired(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	for _, status := range []int{0, 0, 400, 400} {
 		arguments := fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32042))
-		a.call(arguments, arguments, "").says(t, rpcError(-32042))
+		a.call(arguments, arguments, "").failsWith(t, -32042)
 	}
 	a.expectOutcomes(slices.Repeat([]string{"not_processed"}, 4)...)
 	r.expectCalls(t, 4)
@@ -296,7 +328,7 @@ func declarations(t *testing.T, r *rig) {
 		return nil
 	})
 	a := r.agent(t, stateless)
-	a.twice(`{"error":`+rpcError(-32603)+`}`, "").says(t, rpcError(-32603))
+	a.twice(`{"error":`+rpcError(-32603)+`}`, "").failsWith(t, -32603)
 	a.ask("resources/read", `{"uri":"file:///a"}`).expect(t, "")
 	a.expectOutcomes("unknown", "read")
 

@@ -42,6 +42,13 @@ type task struct {
 // call returns what a request about the task is checked as.
 func (t task) call() string { return callpattern.ToolPrefix + t.tool }
 
+// hasTakenIDOf reports that the last task with an id at a place is another than the one that was asked for.
+// At a URL with no sessions, that one may be newer than this gateway knows, so there its date decides if it has one.
+func (t task) hasTakenIDOf(asked task) bool {
+	dateDecides := t.Run == "" && t.Session == "" && asked.CreatedAt != t.CreatedAt && asked.CreatedAt != ""
+	return t.root != asked.root || t.handle != asked.handle && !dateDecides
+}
+
 func newTask(at toolserver.Task, by guard.Attempt) task {
 	call := base64.RawURLEncoding.EncodeToString(slices.Concat(by.PayloadDigest, []byte(by.Key)))
 	return task{Task: at, root: by.Carrier.Birth, handle: at.ID + handleMark + call, tool: by.Operation}
@@ -86,7 +93,7 @@ func (g *Gateway) findTask(ctx context.Context, q *request) (t task, err error) 
 		}
 		g.known.remember(t)
 	}
-	if last, ok := g.known.byPlace.Get(placeOf(t.Route, t.ID)); ok && last.root != t.root {
+	if last, ok := g.known.byPlace.Get(placeOf(t.Route, t.ID)); ok && last.hasTakenIDOf(t) {
 		return t, errNotOwnTask
 	}
 	return t, q.scope.Check(t.call())

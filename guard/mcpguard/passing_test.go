@@ -39,8 +39,13 @@ func exactValues(t *testing.T, r *rig) {
 			a.ask("tools/call", params).says(t, `"arguments":`+values, `"later":`+values, `"x/y":`+values)
 		}
 		a.ask("tools/call", strings.Replace(params, `"later"`, `"other"`, 1)).expect(t, reason.KeyReused)
-		failure := `{"code":-32602,"message":"no","data":` + values + `,"later":1}`
-		a.twice(`{"error":`+failure+`}`, "").says(t, `"error":`+failure)
+		// The gateway adds its names to the data and sorts the members that it passes, but changes no byte of a value.
+		orders := `{"error":{"code":-32602,"message":"no","data":` + values + `,"later":` + values + `}}`
+		got := a.twice(orders, "")
+		got.says(t, fmt.Sprintf(`"error":{"code":-32602,"data":{"a":[1.10,1e300,-0],"html":"<&>\u00e9é\/","none":null,`+
+			`"rootfence/key":%q,"rootfence/outcome":"unknown","rootfence/receipt":%q,"rootfence/replayed":%t,`+
+			`"z":18446744073709551616},"later":%s,"message":"no"}`,
+			orders, got.meta().Text("rootfence/receipt"), got.meta().True("rootfence/replayed"), values))
 		a.ask("tools/list", "{}").says(t, toolDo, `"nextCursor":"second"`)
 	}
 }
@@ -104,14 +109,14 @@ func largeResults(t *testing.T, r *rig) {
 	a.call("17", `{"size":17825793}`, reason.AnswerUnavailable).
 		says(t, `"rootfence/omitted":true`, `"rootfence/receipt"`, `"committed"`)
 	long := `{"isError":true,"content":["` + strings.Repeat("x", 200_000) + `$SECRET"]}`
-	if got := a.call("", `{"result":`+long+`}`, "").says(t, `"committed"`); strings.Contains(got.String(), secret) {
+	if got := a.call("", `{"result":`+long+`}`, "").says(t, `"unknown"`); strings.Contains(got.String(), secret) {
 		t.Error("a large result shows the credential")
 	}
 	a.twice(`{"size":60000}`, "")
 	a.release("held")
 	got, _ = held.finish()
 	got.expect(t, "").says(t, `"wait":"held"`)
-	a.expectOutcomes("committed", "committed", "committed", "committed")
+	a.expectOutcomes("committed", "committed", "committed", "unknown")
 	a.expectReference("the tool reported an error")
 }
 

@@ -20,6 +20,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
@@ -63,6 +64,8 @@ type rig struct {
 	// upstream is nil for a stdio server.
 	upstream *httptest.Server
 	config   mcpguard.Config
+	// lock names the one that the next gateway holds, if any.
+	lock string
 
 	gateway     *mcpguard.Gateway
 	url         string
@@ -84,6 +87,8 @@ func newRig(t testing.TB, cluster *local.Cluster, s setup) *rig {
 	r := &rig{setup: s, cluster: cluster, server: &scripted{version: s.version, dir: t.TempDir()}}
 	r.server.withoutIDs = s.withoutIDs
 	r.config.Log = slog.New(slog.DiscardHandler)
+	// Rigs share a service, and its declarations.
+	r.config.ServerName = "scripted"
 	r.config.Hosts = []string{"tools.example"}
 	if s.stdio {
 		r.config.Command = []string{must.Get(os.Executable()), stdioArgument, s.version, r.server.dir}
@@ -98,7 +103,11 @@ func newRig(t testing.TB, cluster *local.Cluster, s setup) *rig {
 }
 
 func (r *rig) startGateway(t testing.TB) {
-	effects := localtest.Connect(t, r.cluster.File).Guard(service)
+	var lock *guard.Lock
+	if r.lock != "" {
+		lock = guard.HeldLock(r.lock)
+	}
+	effects := guard.NewUnderLock(localtest.Connect(t, r.cluster.File).GuardSink(service), nil, lock)
 	gateway, err := mcpguard.New(t.Context(), effects, r.config)
 	must.Do(t, err)
 	r.gateway = gateway
@@ -138,6 +147,8 @@ type agent struct {
 	version, session string
 	// authority, if set, is sent in place of Rootfence-Token.
 	authority http.Header
+	// capabilities are those of its stateless requests.
+	capabilities mcpwire.Fields
 }
 
 var roots atomic.Int32
@@ -256,7 +267,7 @@ func (a *agent) start(ctx context.Context, method, paramsText string) exchange {
 	}
 	if a.version == stateless {
 		params["_meta"] = mcpwire.Encode(params.Object("_meta").With(mcpwire.Fields{
-			mcpwire.MetaVersion: stateless, mcpwire.MetaCapabilities: mcpwire.Fields{},
+			mcpwire.MetaVersion: stateless, mcpwire.MetaCapabilities: a.capabilities.Object(),
 		}))
 		name, _ := mcpwire.Name(method, params)
 		header.Set(mcpwire.MethodHeader, method)
@@ -318,7 +329,8 @@ func (r reply) reason() reason.Reason { return reason.Reason(r.meta().Text("root
 // answer is the response without what differs between a first answer and its replay.
 func (r reply) answer() string {
 	result := r.result().With(mcpwire.Fields{"_meta": r.meta().WithoutPrefix("rootfence/")})
-	return fmt.Sprintf("%s %s", r.message["error"], mcpwire.Encode(result))
+	failure := strings.Replace(string(r.message["error"]), `"rootfence/replayed":true`, `"rootfence/replayed":false`, 1)
+	return fmt.Sprintf("%s %s", failure, mcpwire.Encode(result))
 }
 
 func (r reply) expect(t testing.TB, want reason.Reason) reply {

@@ -41,6 +41,10 @@ func TestMain(m *testing.M) {
 		(&scripted{version: os.Args[2], dir: os.Args[3]}).serveStdio()
 		return
 	}
+	if len(os.Args) == 3 && os.Args[1] == relayArgument {
+		relayTo(os.Args[2])
+		return
+	}
 	os.Exit(m.Run())
 }
 
@@ -78,6 +82,8 @@ type orders struct {
 	PID bool
 	// Helper starts a daemon, and returns its id.
 	Helper bool
+	// LeaveAfter starts one once that file exists, whether or not the call has ended. It records the message "left".
+	LeaveAfter string
 	// Resume ends the stream before the response, which a client gets when it resumes that.
 	Resume bool
 }
@@ -166,6 +172,12 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	for _, message := range o.Say {
 		say(bytes.ReplaceAll(mcpwire.Encode(message), []byte(`"$TOKEN"`), params.Object("_meta")["progressToken"]))
 	}
+	if o.LeaveAfter != "" {
+		go func() {
+			awaitFile(o.LeaveAfter)
+			s.record(mcpwire.Notification("left", nil).With(mcpwire.Fields{"pid": startHelper()}), nil)
+		}()
+	}
 	if o.Release != "" {
 		close(s.signal(o.Release))
 	}
@@ -173,18 +185,13 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		<-s.signal(o.Wait)
 	}
 	if o.WaitForFile != "" {
-		for _, err := os.Stat(o.WaitForFile); err != nil; _, err = os.Stat(o.WaitForFile) {
-			time.Sleep(10 * time.Millisecond)
-		}
+		awaitFile(o.WaitForFile)
 	}
 	switch {
 	case o.Exit:
 		os.Exit(1)
 	case o.Helper:
-		helper := exec.Command("sh", "-c", `trap "" TERM; exec sleep 600`)
-		helper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-		_ = helper.Start()
-		return mcpwire.Success(mcpwire.AsObject(o.Result).With(mcpwire.Fields{"pid": helper.Process.Pid}))
+		return mcpwire.Success(mcpwire.AsObject(o.Result).With(mcpwire.Fields{"pid": startHelper()}))
 	case o.PID:
 		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid(), "parent": os.Getppid(), "worker": s.worker})
 	case o.Ask != "":
@@ -198,6 +205,20 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		return mcpwire.Success(o.Result)
 	}
 	return mcpwire.Success(mcpwire.Fields{"params": params})
+}
+
+func awaitFile(path string) {
+	for _, err := os.Stat(path); err != nil; _, err = os.Stat(path) {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// startHelper returns the id of a process that is deaf to SIGTERM.
+func startHelper() int {
+	helper := exec.Command("sh", "-c", `trap "" TERM; exec sleep 600`)
+	helper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	_ = helper.Start()
+	return helper.Process.Pid
 }
 
 // ask returns a result that has the client's response.
@@ -220,6 +241,14 @@ func (s *scripted) serveStdio() {
 		worker.Stdin, worker.Stdout = os.Stdin, os.Stdout
 		_ = worker.Start()
 		s.worker = worker.Process.Pid
+	}
+	if s.has("slow-start") {
+		s.record(mcpwire.Notification("starting", nil).With(mcpwire.Fields{
+			"pid": startHelper(), "parent": os.Getppid(),
+		}), nil)
+		for s.has("slow-start") {
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
 	say([]byte("Tools 1.0 is listening\n"))
 	lines := bufio.NewScanner(os.Stdin)
@@ -254,7 +283,7 @@ func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	_, known := s.sessions.Load(session)
 	switch {
-	case r.Header.Get("Authorization") != "Bearer "+secret:
+	case r.Header.Get("Authorization") != "Bearer "+secret && r.Header.Get("Authorization") != "Bearer its own":
 		w.WriteHeader(http.StatusUnauthorized)
 		return
 	case session != "" && !known:

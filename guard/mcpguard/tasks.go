@@ -31,12 +31,21 @@ const (
 var errMistakable = errors.New("the server has no sessions and gave the task no createdAt, " +
 	"so after a restart it could answer for another task with that id")
 
+var errAnothersHelpers = errors.New("the task has ended, but only the gateway that began it, " +
+	"or the next with that one's lock file, can tell whether it has left helpers")
+
 // Only an elicitation can be declined. To any other question every response is an answer, on which the tool would act.
 var errUndeclinable = errors.New("the task waits for a sample or for roots, which its fenced agent cannot give")
 
 // externalRef is what a permit keeps of its task. The ledger gets only the task's id, and not that of its session.
 func externalRef(t toolserver.Task) string {
 	return externalref.WithPrivate(fmt.Sprintf("%.128s", url.PathEscape(t.ID)), string(mcpwire.Encode(t)))
+}
+
+// takesTask reports a call that MCP lets the server answer with a task, which would run on if that answer were lost.
+func (q *request) takesTask() bool {
+	extensions := q.meta.Object(mcpwire.MetaCapabilities).Object("extensions")
+	return q.method == callTool && (q.params.Has("task") || extensions.Has(mcpwire.TasksExtension))
 }
 
 // taskOf returns a task with no ID for an attempt that did not become one.
@@ -53,6 +62,7 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, voidable bool, rout
 	if at.ID == "" {
 		return ""
 	}
+	g.server.NoteStart(at)
 	t := newTask(at, attempt)
 	if voidable {
 		t.open = new(attempt.LeftOpen(externalRef(at)))
@@ -121,12 +131,16 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if attempt.VoidScope == checkScope {
 		return guard.Resolution{Outcome: ident.Failed}, nil
 	}
-	if attempt.VoidScope == helperScope {
+	if isHold(attempt) {
 		return r.sink.resolveHold(attempt), nil
 	}
 	ref := taskOf(attempt).Task
 	if ref.ID == "" {
 		return guard.Resolution{Outcome: ident.Open}, nil
+	}
+	unseenHelpers := r.server.IsAnothers(ref) && !r.sink.guard.HasOutlived(attempt)
+	if !r.sink.place.has(attempt) {
+		ref = ref.Elsewhere()
 	}
 	var err error
 	seen, ended := r.ended.Get(attempt.ID)
@@ -141,7 +155,9 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if err == nil && seen.Kind != guard.Started && ref.Run != "" {
 		// The process may be killed now, and could not be asked again.
 		r.ended.Put(attempt.ID, seen)
-		err = r.server.AfterTask(ctx, ref, attempt.Carrier, attempt.Awaited)
+		if err = r.server.AfterTask(ctx, ref, attempt.Carrier, attempt.Awaited); unseenHelpers {
+			err = errAnothersHelpers
+		}
 	}
 	resolution := guard.Resolution{Outcome: guard.Classify(guard.Observation{Kind: seen.Kind}, nil).Outcome}
 	if seen.ExternalRef != "" {

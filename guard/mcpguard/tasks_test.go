@@ -23,8 +23,11 @@ func TestTasks(t *testing.T) {
 	forEach(t, cluster, "only a tool's result ends one", allSetups, tasksEnd)
 	forEach(t, cluster, "one is soon forgotten", []setup{httpStateless}, shortLivedTask)
 	forEach(t, cluster, "one outlasts its gateway", allSetups, taskOutlastsGateway)
+	forEach(t, cluster, "only its own gateway knows its helpers", stdioSetups, taskOfAnotherGateway)
+	forEach(t, cluster, "a key stands for one answer to it", []setup{httpStateless}, updatesOfATask)
 	forEach(t, cluster, "one is its root's at every gateway", allSetups, taskAtOtherGateways)
 	forEach(t, cluster, "another run has one of the same id", stdioSetups, taskOfAnotherRun)
+	forEach(t, cluster, "a process gives its id out again", stdioSetups, taskIDOfASibling)
 	forEach(t, cluster, "another run has one with no date", []setup{stdioStateless}, undatedTask)
 	forEach(t, cluster, "a URL gives its id out again", []setup{httpStateless, httpWithoutIDs}, taskOfARestartedURL)
 	forEach(t, cluster, "a URL has one with no date", []setup{httpStateless}, undatedTaskAtURL)
@@ -103,7 +106,11 @@ func tasksEnd(t *testing.T, r *rig) {
 		a.RevokeAndBeHeldUp()
 		a.ask("tasks/get", task).expect(t, reason.Revoked)
 		r.setTask(t, end)
-		a.expectOutcomes("committed")
+		if reference == "t1" {
+			a.expectOutcomes("committed")
+		} else {
+			a.expectOutcomes("unknown")
+		}
 		a.expectReference(reference)
 		if again := a.startTask(r.taskOrders()); again != task {
 			t.Errorf("the replay names the task %s, and the first answer %s", again, task)
@@ -129,7 +136,36 @@ func shortLivedTask(t *testing.T, r *rig) {
 	a.expectOutcomes("committed")
 }
 
+func taskOfAnotherGateway(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	a.startTask("")
+	// The next gateway cannot tell that from one that is paused, and whose helpers run on.
+	r.stopGateway()
+	r.setTask(t, `"status":"completed","result":{}`)
+	r.lock = t.Name()
+	r.startGateway(t)
+	for range 10 {
+		a.RevokeAndBeHeldUp()
+	}
+	a.Force()
+}
+
+func updatesOfATask(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	task := strings.TrimSuffix(a.startTask(""), "}") + `,"_meta":{"rootfence/key":"k"},"inputResponses":`
+	a.ask("tasks/update", task+`{"q":{"action":"accept"}}}`).expect(t, "")
+	a.ask("tasks/update", task+`{"q":{"action":"decline"}}}`).expect(t, reason.KeyReused)
+	a.RevokeAndBeHeldUp()
+	a.Force()
+}
+
 func taskOutlastsGateway(t *testing.T, r *rig) {
+	if r.stdio {
+		r.lock = t.Name()
+		r.restart(t)
+	}
 	a := r.agent(t, r.version)
 	r.setTask(t, `"status":"working"`)
 	a.startTask("")
@@ -190,6 +226,22 @@ func taskOfAnotherRun(t *testing.T, r *rig) {
 	a.RevokeAndBeHeldUp()
 	r.awaitPolls(t)
 	a.Force()
+}
+
+func taskIDOfASibling(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	sibling := &agent{Root: new(*a.Root), t: t, rig: r, version: r.version}
+	if sibling.Token = a.Child("sibling", service); r.version == sessions {
+		sibling.initialize()
+	}
+	r.setTask(t, `"status":"working"`)
+	first, second := a.startTask("first"), sibling.startTask("second")
+	for _, method := range []string{"tasks/get", "tasks/cancel"} {
+		a.ask(method, first).expect(t, reason.NotFound)
+	}
+	sibling.ask("tasks/get", second).expect(t, "").says(t, "working")
+	r.setTask(t, `"status":"completed","result":{}`)
+	a.expectOutcomes("committed", "committed")
 }
 
 func undatedTask(t *testing.T, r *rig) {

@@ -2,6 +2,7 @@ package mcpguard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -26,14 +27,25 @@ func (g *Gateway) checkObserved(ctx context.Context) error {
 	if err == nil && !pass {
 		return errNoToken
 	}
-	return err
+	return cmp.Or(err, g.checkOpen())
+}
+
+func (g *Gateway) checkOpen() error {
+	if err := g.server.CheckOpen(); err != nil {
+		return reason.Unauthenticated.Errorf("the call has no token, and %v", err)
+	}
+	return nil
 }
 
 // passUnfenced is fence for such a request. It has no permit, and its key means nothing.
 func (g *Gateway) passUnfenced(q *request, effect guard.Effect, talk *conversation) response {
 	q.keyless = true
 	var given *answer
-	send := func(ctx context.Context, attempt guard.Attempt) error {
+	send := func(ctx context.Context, _ bool) error {
+		if err := g.checkOpen(); err != nil {
+			return err
+		}
+		attempt := guard.Attempt{Carrier: gate.Nobody}
 		reply, route, err := g.send(ctx, q, talk.attach(q.forServer(""), attempt.Fenced))
 		switch {
 		case errors.Is(err, toolserver.ErrTaskLost):
@@ -50,7 +62,8 @@ func (g *Gateway) passUnfenced(q *request, effect guard.Effect, talk *conversati
 		}
 		return nil
 	}
-	if err := g.effects.Pass(talk.agentWaits, errNoToken, len(effect.Payload), send); err != nil {
+	call := cmp.Or(effect.Call, effect.Operation)
+	if err := g.effects.Pass(talk.agentWaits, errNoToken, call, len(effect.Payload), send); err != nil {
 		return response{message: refusal(q, err, mcpwire.Fields{})}
 	}
 	return given.response(q, mcpwire.Fields{metaOutcome: gate.Unfenced})

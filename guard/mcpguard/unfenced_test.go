@@ -2,6 +2,7 @@ package mcpguard_test
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestObserveMode(t *testing.T) {
@@ -26,8 +28,40 @@ func TestObserveMode(t *testing.T) {
 		})
 		return requests
 	}
-	setups := []setup{httpSessions, stdioStateless}
-	forEach(t, cluster, "only callers with no token pass", setups, func(t *testing.T, r *rig) {
+	forEach(t, cluster, "the gateway lends no credential", httpSetups, func(t *testing.T, r *rig) {
+		observe(t, true, "on")
+		defer observe(t, false, "off")
+		before := len(r.received(""))
+		for _, version := range []string{sessions, stateless} {
+			old, stranger := r.agent(t, version), r.agent(t, version)
+			old.authority, stranger.authority = http.Header{"Authorization": {"Bearer its own"}}, http.Header{}
+			old.call("", "{}", "")
+			stranger.ask("tools/call", `{"name":"do"}`).says(t, "HTTP status 401")
+		}
+		r.expectCalls(t, 2)
+		for _, message := range r.received("")[before:] {
+			if !strings.HasSuffix(message.Method(), "/listen") && strings.Contains(string(message["header"]), secret) {
+				t.Errorf("the server got %s", mcpwire.Encode(message))
+			}
+		}
+
+		r.stopGateway()
+		r.config.URL += "/?api_key=only-the-gateway-knows"
+		r.startGateway(t)
+		old := r.agent(t, r.version)
+		old.authority = http.Header{"Authorization": {"Bearer its own"}}
+		old.call("", "{}", reason.Unauthenticated)
+	})
+	forEach(t, cluster, "a command lends no environment", stdioSetups, func(t *testing.T, r *rig) {
+		observe(t, true, "on")
+		defer observe(t, false, "off")
+		r.agent(t, r.version).call("", "{}", "")
+		old := r.agent(t, r.version)
+		old.authority = http.Header{"Authorization": {"Bearer its own"}}
+		old.call("", "{}", reason.Unauthenticated).says(t, "environment")
+		r.expectCalls(t, 1)
+	})
+	forEach(t, cluster, "only callers with no token pass", httpSetups, func(t *testing.T, r *rig) {
 		fenced, old, misplaced := r.agent(t, r.version), r.agent(t, r.version), r.agent(t, r.version)
 		fenced.authority = map[string][]string{"Authorization": {"Bearer " + fenced.Token}}
 		old.authority = map[string][]string{"Authorization": {"Bearer its own"}}
@@ -62,5 +96,17 @@ func TestObserveMode(t *testing.T) {
 		if sent := string(mcpwire.Encode(r.received(""))); strings.Contains(sent, fenced.Token) {
 			t.Errorf("the server got %s", sent)
 		}
+	})
+	forEach(t, cluster, "only allowed calls pass", []setup{httpStateless}, func(t *testing.T, r *rig) {
+		observe(t, true, "on")
+		old := r.agent(t, r.version)
+		old.authority = http.Header{"Authorization": {"Bearer its own"}}
+		for pattern, want := range map[string]reason.Reason{"tool:other": reason.Forbidden, "tool:do": ""} {
+			must.Get(operator.SetService(t.Context(), &apiv1.SetServiceRequest{
+				Service: service, Replace: true, Settings: &apiv1.ProxySettings{Allow: []string{pattern}},
+			}))
+			old.call("", "{}", want)
+		}
+		r.expectCalls(t, 1)
 	})
 }

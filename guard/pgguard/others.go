@@ -19,7 +19,8 @@ const (
 	otherIdleTime = 10 * time.Second
 )
 
-var errNotThisServer = errors.New("the attempt was not admitted for this server")
+var errNotThisServer = errors.New("the attempt was not admitted for this server, or not at this address; " +
+	"after a restart of the server, run a process that connects at the address that the holder used")
 
 // otherServers reaches the servers that attempts were admitted for, when the reserved connections lead elsewhere.
 // Each has one connection, so however many attempts an old primary has left, there is one search for it at a time.

@@ -21,13 +21,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 )
 
-// reservedConnections is how many connections a DB opens beside its caller's pool.
+// reservedConnections is how many connections a DB opens for its resolver and its marks.
 const reservedConnections = 4
 
 // Schema creates the table of attempts. Run it with Migrate, or among your own migrations.
@@ -56,7 +57,7 @@ func Migrate(ctx context.Context, pool *pgxpool.Pool) error {
 // DB is one service's database. It is safe for concurrent use.
 type DB struct {
 	pool *pgxpool.Pool
-	// reserved is for resolving: every connection of pool may be waiting for a stopped process's locks.
+	// reserved is for resolving and marks: every connection of pool may be waiting for a stopped process's locks.
 	reserved *pgxpool.Pool
 	others   otherServers
 	guard    *guard.Guard
@@ -64,7 +65,8 @@ type DB struct {
 	// service is "CLUSTER/SERVICE", since several of each may share a database.
 	service string
 	// scope is that of the server that was last seen.
-	scope atomic.Pointer[string]
+	scope   atomic.Pointer[markedScope]
+	marking singleflight.Group
 	// limitsIdleTime says that each effect begins with limitIdleTime.
 	limitsIdleTime bool
 

@@ -74,7 +74,7 @@ func (db *DB) resolve(ctx context.Context, id, scope string) (found guard.Resolu
 	if err == nil || hasCode(err, lockNotAvailable) || !db.Resolves(scope) {
 		return found, err
 	}
-	if seekErr := db.others.use(ctx, scope, decide); seekErr != nil {
+	if seekErr := db.others.use(ctx, anyMarkOf(scope), decide); seekErr != nil {
 		return guard.Resolution{}, errors.Join(err, seekErr)
 	}
 	return found, nil
@@ -92,7 +92,8 @@ func (db *DB) decide(ctx context.Context, conn *pgxpool.Conn, id, scope string) 
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return guard.Resolution{}, fmt.Errorf("attempt %s %w (%q), where it may have committed or may yet; "+
-			"after a failover, stop the old primary for good, and then run rootfence permit settle",
+			"if that server has restarted, run a process that connects to it at the address in that scope; "+
+			"after a failover or a move, stop the old primary for good, and then run rootfence permit settle",
 			id, errAdmittedElsewhere, scope)
 	case err != nil:
 		return guard.Resolution{}, fmt.Errorf("reading attempt %s: %w", id, err)

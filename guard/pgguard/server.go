@@ -10,13 +10,14 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
 // A scope names one database on one server: "postgres/SYSTEM/TIMELINE/DATABASE", and after a promotion "/RANDOM".
 // It survives a restart. A logical replica has another system identifier, and a promoted standby or a recovered
 // backup has a new timeline. Two of those can pick the same number, so the first process to see a timeline
 // writes a void row whose id is the whole scope. A server that has that row has followed the one that wrote it,
-// and so has a later timeline.
+// and so has a later timeline. marks.go tells a server from a copy that has its timeline.
 
 // currentTimeline is an SQL expression for a scope without its random part. On a standby it fails.
 // While fsync is off it is null, so nothing commits or is voided that a loss of power could undo.
@@ -49,16 +50,17 @@ const scopeOfTimeline = `SELECT id FROM rootfence.attempts_v1
 
 // timelineOf returns a scope without its random part.
 func timelineOf(scope string) string {
-	parts := strings.Split(scope, "/")
+	parts := strings.Split(externalref.Public(scope), "/")
 	return strings.Join(parts[:min(len(parts), timelineParts)], "/")
 }
 
-// hasRowOf returns an SQL condition: the session's server has the scope's row, if the scope has a random part.
+// hasRowOf returns an SQL condition: the session's server has the scope's mark, and the row of its random part if any.
 func hasRowOf(scope string) string {
-	if timelineOf(scope) == scope {
-		return "true"
+	name := externalref.Public(scope)
+	if timelineOf(scope) == name {
+		return hasMarkOf(scope)
 	}
-	return "EXISTS (SELECT FROM rootfence.attempts_v1 WHERE id = " + textLiteral(scope) + ")"
+	return hasMarkOf(scope) + " AND EXISTS (SELECT FROM rootfence.attempts_v1 WHERE id = " + textLiteral(name) + ")"
 }
 
 // isAt returns an SQL condition: the session's server is the one that the scope names.
@@ -81,6 +83,7 @@ const limitIdleTime = ";SET LOCAL idle_in_transaction_session_timeout = '5s'"
 
 var (
 	errOtherServer = errors.New("the database has failed over since the attempt was admitted, so it was rolled back")
+	errUnmarked    = errors.New("the database did not answer as the attempt was admitted, so it was not begun")
 	errNoFsync     = errors.New("the server has fsync off, so a loss of power could undo what the ledger says; " +
 		"turn it on")
 )
@@ -95,18 +98,23 @@ func (db *DB) learnScope(ctx context.Context) error {
 	if scope == nil {
 		return errNoFsync
 	}
-	if strings.Contains(*scope, firstTimeline) {
-		db.scope.Store(scope)
-		return nil
-	}
-	return db.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		results, err := conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(nameTimeline, textLiteral(rand.Text()))).ReadAll()
-		if err != nil {
+	if !strings.Contains(*scope, firstTimeline) {
+		if err := db.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+			name := fmt.Sprintf(nameTimeline, textLiteral(rand.Text()))
+			results, err := conn.Conn().PgConn().Exec(ctx, name).ReadAll()
+			if err == nil {
+				*scope = string(results[len(results)-2].Rows[0][0])
+			}
+			return err
+		}); err != nil {
 			return fmt.Errorf("recording the promoted server's identity in rootfence.attempts_v1: %w", err)
 		}
-		db.scope.Store(new(string(results[len(results)-2].Rows[0][0])))
-		return nil
-	})
+	}
+	marked, err := mark(ctx, db.pool, *scope)
+	if err == nil {
+		db.scope.Store(marked)
+	}
+	return err
 }
 
 // needsIdleLimit reports whether a pooler, such as PgBouncer, stands before the server, and the role has no
@@ -126,5 +134,5 @@ func (db *DB) scopeOf(attempt guard.Attempt) string {
 	if attempt.VoidScope != "" {
 		return attempt.VoidScope
 	}
-	return *db.scope.Load()
+	return db.scope.Load().text
 }

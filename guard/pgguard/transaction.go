@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -60,7 +61,7 @@ type transaction struct {
 	work    Work
 }
 
-func (t transaction) VoidScope() string { return *t.scope.Load() }
+func (t transaction) VoidScope() string { return t.nextScope() }
 
 func (transaction) SendsNoKey() {}
 
@@ -81,6 +82,9 @@ func (t transaction) Act(ctx context.Context, attempt guard.Attempt, _ []byte) (
 func (db *DB) transact(
 	ctx context.Context, attempt guard.Attempt, options pgx.TxOptions, work Work,
 ) (result guard.Result, commitErr, err error) {
+	if strings.HasSuffix(attempt.VoidScope, unmarked) {
+		return result, nil, guard.NotDone(cmp.Or(finish(ctx, db.learnScope), errUnmarked))
+	}
 	// After recordAndCommit, tx.Commit only has to retire the handle and return its connection.
 	options.CommitQuery = ";"
 	if db.limitsIdleTime {

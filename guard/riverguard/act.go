@@ -6,10 +6,12 @@ import (
 	"errors"
 
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
 )
 
 // Act lets a worker name its effect, at most once, from its own goroutine. The upstream gets the attempt and the
-// job's arguments, and its result is kept in the receipt. The worker should return Act's error.
+// job's arguments, and its result is kept in the receipt. The worker should return Act's error, which it also gets
+// for an answer that does not show the effect done, such as a 402, a 429 or a 503.
 //
 // For a kind in OnlyAct, the upstream's answer alone settles the permit, which is voidable if the upstream is
 // a guard.Resolver too. For any other kind the worker's own permit stays open until the worker returns.
@@ -22,7 +24,7 @@ func Act(ctx context.Context, upstream guard.Upstream) error {
 	case d.calledAct:
 		return errors.New("riverguard.Act was called twice; a job is one effect, so insert another for the next")
 	}
-	d.calledAct = true
+	d.calledAct, d.stepBeforeAct = true, new(*d.steps.completed)
 	if d.permit != nil {
 		return d.actUnderPermit(ctx, upstream)
 	}
@@ -35,10 +37,29 @@ func Act(ctx context.Context, upstream guard.Upstream) error {
 		}
 		return d.acted.result, d.acted.err
 	})
-	if d.acted == nil {
-		return d.end.unlessDone()
+	switch err := d.end.unlessDone(); {
+	case d.acted != nil && d.acted.err != nil:
+		return d.acted.err
+	case d.acted != nil && err != nil:
+		return errAnswerNotDone
+	case err != nil:
+		return err
 	}
-	return d.acted.err
+	d.stepBeforeAct = nil
+	return nil
+}
+
+// errAnswerNotDone keeps a worker from going on as if its effect were done. The job's fate goes by the answer.
+var errAnswerNotDone = errors.New("the upstream has answered, and the job's effect is not known to be done")
+
+// unlessAnswer returns nil for a worker's error that only passes errAnswerNotDone on.
+func unlessAnswer(err error) error {
+	for cause := err; cause != nil; cause = errors.Unwrap(cause) {
+		if cause == errAnswerNotDone { //nolint:errorlint // errors.Is would descend into joined errors.
+			return nil
+		}
+	}
+	return err
 }
 
 // actUnderPermit never lets "nothing was done" pass for the whole run, since the worker's other code has run.
@@ -49,8 +70,14 @@ func (d *delivery) actUnderPermit(ctx context.Context, upstream guard.Upstream) 
 		return d.acted.err
 	}
 	d.try(ctx, upstream, d.permit.attempt)
-	if d.permit.classify(*d.acted).SameKey == guard.RunsAgain {
+	switch verdict := d.permit.classify(*d.acted); {
+	case verdict.SameKey == guard.RunsAgain:
 		d.acted.err = Finished(cmp.Or(d.acted.err, errSendAgain))
+	case verdict.Outcome == ident.Committed:
+		d.stepBeforeAct = nil
+	case d.acted.err == nil && d.acted.result.AnswerKind() != guard.Started:
+		// After a 202 the worker goes on, since it will not run again once that is done.
+		return errAnswerNotDone
 	}
 	return d.acted.err
 }

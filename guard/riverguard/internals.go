@@ -48,12 +48,20 @@ type noUnit struct{}
 func (noUnit) Middleware() []rivertype.WorkerMiddleware { return nil }
 func (noUnit) UnmarshalJob() error                      { return nil }
 
-// unitOf returns a unit beside the one that River runs.
-func unitOf(ctx context.Context, job *rivertype.JobRow) (_ workUnit, err error) {
+// configOf returns that of the client that works the job.
+func configOf(ctx context.Context) (_ *river.Config, err error) {
 	defer failOnSurprise(&err)
 	s := &spy{Context: ctx}
 	_, _ = river.ClientFromContextSafely[any](s)
-	workers := reflect.ValueOf(s.found).Elem().FieldByName("config").Elem().FieldByName("Workers")
+	config := reflect.ValueOf(s.found).Elem().FieldByName("config")
+	//nolint:forcetypeassert // failOnSurprise covers it.
+	return reflect.NewAt(config.Type().Elem(), config.UnsafePointer()).Interface().(*river.Config), nil
+}
+
+// unitOf returns a unit beside the one that River runs.
+func unitOf(config *river.Config, job *rivertype.JobRow) (_ workUnit, err error) {
+	defer failOnSurprise(&err)
+	workers := reflect.ValueOf(config.Workers)
 	if workers.IsNil() {
 		return noUnit{}, nil
 	}
@@ -71,6 +79,8 @@ func unitOf(ctx context.Context, job *rivertype.JobRow) (_ workUnit, err error) 
 type steps struct {
 	// err is the error of the step that failed.
 	err *error
+	// completed is the step after which the next run will resume.
+	completed *string
 	// resumed says that the run has reached the step that an earlier one ended at, if there is one.
 	resumed *bool
 	// unreached has the steps whose cursors an earlier run saved, and that this one has not reached.
@@ -83,5 +93,8 @@ func stepsOf(ctx context.Context) (found steps, err error) {
 	_ = river.ResumableSetCursor(s, 0) // Outside a step it changes nothing.
 	field := func(name string) any { return reflect.ValueOf(s.found).Elem().FieldByName(name).Addr().Interface() }
 	//nolint:forcetypeassert // failOnSurprise covers them.
-	return steps{field("Err").(*error), field("ResumeMatched").(*bool), field("PendingCursorSteps").(*[]string)}, nil
+	return steps{
+		field("Err").(*error), field("CompletedStep").(*string),
+		field("ResumeMatched").(*bool), field("PendingCursorSteps").(*[]string),
+	}, nil
 }

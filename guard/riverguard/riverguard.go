@@ -30,6 +30,8 @@ const (
 	ReceiptKey = "rootfence_receipt"
 	// usedKeysKey has how many of the carrier's keys this row's runs have used up. It saves asking about them again.
 	usedKeysKey = "rootfence_used_keys"
+	// stoppedKey has the last attempt whose worker called Act, and then stopped with an error.
+	stoppedKey = "rootfence_stopped_attempt"
 )
 
 // The versions of a job's carrier.
@@ -41,7 +43,8 @@ const (
 )
 
 // Middleware goes in river.Config.Middleware, of every client that inserts or works jobs. A job's permit covers
-// the middleware that is listed after it. What is listed before it, or in Config.Plugins, must have no effects.
+// the middleware that is listed after it. It works no job while other worker middleware is listed before it,
+// or in Config.Plugins, unless that is in NoEffects.
 type Middleware struct {
 	river.MiddlewareDefaults
 
@@ -57,6 +60,9 @@ type Middleware struct {
 	// a resolver can decide it if the process stops or dies. Their other code does not start once the job's root
 	// is revoked, but a revoke does not wait for it.
 	OnlyAct []string
+	// NoEffects lists the worker middleware that runs outside the permit and does nothing for a job's agent, such as
+	// tracing. An entry stands for all of its type, and a function only for itself.
+	NoEffects []rivertype.WorkerMiddleware
 }
 
 var (
@@ -99,4 +105,11 @@ func readMetadata(job *rivertype.JobRow) (c carrier, usedKeys uint64, err error)
 		return c, 0, nil //nolint:nilerr // Starting from the first key is always right.
 	}
 	return c, usedKeys, nil
+}
+
+// stoppedAttempt returns the value of stoppedKey, or "".
+func stoppedAttempt(job *rivertype.JobRow) (id string) {
+	fields, _ := parseMetadata(job.Metadata)
+	_ = json.Unmarshal(fields[stoppedKey], &id)
+	return id
 }

@@ -10,9 +10,9 @@ var errStepMissing = errors.New("the job was to resume at a step that its worker
 
 // verdict returns how a run has ended, given what its worker returned. A worker returns nil after a failed step.
 func (s steps) verdict(workErr error) error {
-	stepErr := *s.err
-	switch {
-	case stepErr == nil && workErr == nil && (!*s.resumed || len(*s.unreached) > 0):
+	stepErr, stopped := unlessAnswer(*s.err), *s.err != nil || workErr != nil
+	switch workErr = unlessAnswer(workErr); {
+	case !stopped && (!*s.resumed || len(*s.unreached) > 0):
 		return Finished(errStepMissing)
 	case stepErr == nil, !hasEnded(workErr):
 		return workErr

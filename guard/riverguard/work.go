@@ -37,6 +37,10 @@ type delivery struct {
 	// acted is the answer of Act's upstream, if that was called.
 	acted *answer
 	end   ending
+	// stepBeforeAct is set if Act's effect is not known to be done, so that the next run must reach Act again.
+	stepBeforeAct *string
+	// stopped is the value of stoppedKey. That attempt's Act may turn out to be done, but not the rest of its worker.
+	stopped string
 }
 
 type deliveryKey struct{}
@@ -45,38 +49,38 @@ type deliveryKey struct{}
 // Finished has marked ends it. Any other error, or a panic, leaves it open: the worker may have given up on a call
 // that still runs. The job is then snoozed until that permit is settled.
 func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
-	work, isWrapped := wholeWorker(ctx, job, work)
+	config, err := configOf(ctx)
 	if m.exempts(job.Kind) {
-		return work(ctx)
-	}
-	unit, err := unitOf(ctx, job)
-	if err == nil && !isWrapped {
-		err = checkUnwrapped(unit, job)
+		if err == nil && anyFences(config, job.Kind) {
+			return work(ctx) // That fence runs the worker's own middleware, under its permit.
+		}
+		return m.wholeWorker(ctx, job, work)(ctx)
 	}
 	if err != nil {
 		return err
 	}
+	unit, err := unitOf(config, job)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(m.checkOutermost(config), checkWrapped(ctx, unit, job)); err != nil {
+		return m.refuseUnfenced(ctx, job, err)
+	}
+	work = m.wholeWorker(ctx, job, work)
 	steps, err := stepsOf(ctx)
 	if err != nil {
 		return err
 	}
-	if m.Guard == nil {
-		return errors.New("riverguard.Middleware has no Guard; set it in a client that works jobs")
-	}
-	c, usedKeys, err := readMetadata(job)
+	token, usedKeys, err := m.openCarrier(ctx, job)
 	if err != nil {
 		return err
 	}
-	if c.Version == sealedVersion {
-		if c.Token, err = m.Guard.OpenToken(ctx, c.Sealed); err != nil {
-			return refused(err)
-		}
-	}
 	effect := guard.Effect{
-		Token: c.Token, Payload: job.EncodedArgs, Distinct: true,
+		Token: token, Payload: job.EncodedArgs, Distinct: true,
 		Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind,
 	}
 	d := &delivery{keys: keys{m.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}, steps: steps}
+	d.stopped = stoppedAttempt(job)
 	defer func() {
 		if d.keys.used > usedKeys {
 			_ = river.MetadataSet(ctx, usedKeysKey, d.keys.used) // Without it, the next delivery asks the sink.
@@ -89,6 +93,36 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 		steps.skipAll()
 	}
 	return err
+}
+
+// openCarrier returns the job's token, or else what River is to do with the job.
+func (m *Middleware) openCarrier(ctx context.Context, job *rivertype.JobRow) (token string, used uint64, err error) {
+	if m.Guard == nil {
+		return "", 0, errors.New("riverguard.Middleware has no Guard; set it in a client that works jobs")
+	}
+	c, used, err := readMetadata(job)
+	if err != nil {
+		return "", 0, err
+	}
+	if c.Version == sealedVersion {
+		if c.Token, err = m.Guard.OpenToken(ctx, c.Sealed); err != nil {
+			return "", 0, refused(err)
+		}
+	}
+	return c.Token, used, nil
+}
+
+// refuseUnfenced fails a job of which some middleware has run outside the fence.
+// That runs again at each attempt, so a job whose carrier has ended gets no more.
+func (m *Middleware) refuseUnfenced(ctx context.Context, job *rivertype.JobRow, why error) error {
+	token, _, err := m.openCarrier(ctx, job)
+	if err == nil {
+		err = m.Guard.CheckToken(ctx, token)
+	}
+	if errors.Is(err, reason.Revoked) {
+		return river.JobCancel(errors.Join(err, why))
+	}
+	return why
 }
 
 // begin reports whether the worker may run. If not, d.end says why.
@@ -114,7 +148,19 @@ func (d *delivery) run(ctx context.Context, work func(context.Context) error) (w
 		defer func() { d.end = d.permit.settle(d.lastWord(workErr)) }()
 	}
 	workErr = errPanicked
-	return d.steps.verdict(work(context.WithValue(ctx, deliveryKey{}, d)))
+	finished := false
+	defer func() {
+		if !finished && d.permit != nil && d.acted != nil {
+			d.stopped = d.permit.attempt.ID
+			_ = river.MetadataSet(ctx, stoppedKey, d.stopped) // It fails only outside a job.
+		}
+	}()
+	workErr = work(context.WithValue(ctx, deliveryKey{}, d))
+	finished = workErr == nil && *d.steps.err == nil
+	if d.stepBeforeAct != nil {
+		*d.steps.completed = *d.stepBeforeAct
+	}
+	return d.steps.verdict(workErr)
 }
 
 // hasEnded reports whether what a worker returned proves that nothing of it is under way.
@@ -185,6 +231,10 @@ func (d *delivery) reportReceipt(ctx context.Context, workErr, actErr error) err
 		return cmp.Or(workErr, actErr)
 	}
 	err := d.end.unlessDone()
+	if err == nil && d.stopped != "" && receipt.AttemptId == d.stopped {
+		return river.JobCancel(fmt.Errorf("the job's Act is done, so it will not run again, "+
+			"but the rest of its worker has not finished; see its receipt %s, and do the rest by hand", receipt.Id))
+	}
 	if receipt.Outcome == ident.Unknown.String() && workErr != nil {
 		// The worker's error is given as text, since River would obey a snooze in it.
 		return fmt.Errorf("%w; its worker said: %s", err, workErr.Error())

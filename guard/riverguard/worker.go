@@ -23,48 +23,68 @@ type wrapped[T river.JobArgs] struct{ river.Worker[T] }
 
 // handover takes a worker's own middleware from where River calls it to Middleware.
 type handover struct {
+	river.MiddlewareDefaults
+
 	middleware []rivertype.WorkerMiddleware
-	taken      bool
+	// takenBy is the fence that runs it.
+	takenBy *Middleware
 }
 
 type handoverKey struct{}
 
+func (h *handover) Work(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
+	return work(context.WithValue(ctx, handoverKey{}, h))
+}
+
 func (w wrapped[T]) Middleware(job *rivertype.JobRow) []rivertype.WorkerMiddleware {
-	h := &handover{middleware: w.Worker.Middleware(job)}
-	return []rivertype.WorkerMiddleware{river.WorkerMiddlewareFunc(
-		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
-			return work(context.WithValue(ctx, handoverKey{}, h))
-		})}
+	h := &handover{}
+	for _, middleware := range w.Worker.Middleware(job) {
+		if inner, isWrapped := middleware.(*handover); isWrapped {
+			h.middleware = append(h.middleware, inner.middleware...)
+		} else {
+			h.middleware = append(h.middleware, middleware)
+		}
+	}
+	return []rivertype.WorkerMiddleware{h}
 }
 
 func (w wrapped[T]) Work(ctx context.Context, job *river.Job[T]) error {
-	if h, ok := ctx.Value(handoverKey{}).(*handover); ok && !h.taken {
+	if h, ok := ctx.Value(handoverKey{}).(*handover); ok && h.takenBy == nil {
 		return errNoMiddleware
 	}
 	return w.Worker.Work(ctx, job)
 }
 
-// wholeWorker returns work inside the middleware that Worker has handed over, and whether the worker is wrapped.
-func wholeWorker(
+// wholeWorker returns work inside the middleware that Worker has handed over, unless another fence has taken that.
+func (m *Middleware) wholeWorker(
 	ctx context.Context, job *rivertype.JobRow, work func(context.Context) error,
-) (whole func(context.Context) error, isWrapped bool) {
+) func(context.Context) error {
 	h, isWrapped := ctx.Value(handoverKey{}).(*handover)
-	if !isWrapped || h.taken {
-		return work, isWrapped
+	if !isWrapped || h.takenBy != nil {
+		return work
 	}
-	h.taken = true
+	h.takenBy = m
 	for _, middleware := range slices.Backward(h.middleware) {
 		inner := work
 		work = func(ctx context.Context) error { return middleware.Work(ctx, job, inner) }
 	}
-	return work, true
+	return work
 }
 
-// checkUnwrapped refuses a worker of which a part runs outside the permit.
-func checkUnwrapped(unit workUnit, job *rivertype.JobRow) error {
-	if len(unit.Middleware()) > 0 {
+// checkWrapped refuses a worker of which a part runs outside the permit.
+func checkWrapped(ctx context.Context, unit workUnit, job *rivertype.JobRow) error {
+	h, isWrapped := ctx.Value(handoverKey{}).(*handover)
+	if isWrapped && h.takenBy != nil && h.takenBy.exempts(job.Kind) {
+		return fmt.Errorf("a fence that exempts the kind %q has run its worker's middleware; "+
+			"list each riverguard.Middleware in Config.Middleware itself", job.Kind)
+	}
+	own := unit.Middleware()
+	if len(own) == 1 {
+		_, isWrapped = own[0].(*handover)
+	}
+	if len(own) > 1 || len(own) == 1 && !isWrapped {
 		return fmt.Errorf("the worker of kind %q has middleware of its own, which River runs outside the fence; "+
-			"add it as river.AddWorker(workers, riverguard.Worker(worker))", job.Kind)
+			"add it as river.AddWorker(workers, riverguard.Worker(worker)), with nothing around that", job.Kind)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ type carrier struct {
 
 type carrierKey struct{}
 
-// Token returns the token of the running activity, whose attempts all have the same carrier.
+// Token returns the token of the running activity, whose attempts have the same carrier once that has acted.
 // It is empty if the activity is exempt, or its workflow was started without WithParent.
 func Token(ctx context.Context) string {
 	c, ok := ctx.Value(carrierKey{}).(*carrier)
@@ -72,9 +72,14 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 	if l == nil || l.Wait == 0 && slices.Contains(a.fence.Exempt, activity.GetInfo(ctx).ActivityType.Name) {
 		return a.Next.ExecuteActivity(ctx, in)
 	}
-	text, err := a.fence.workflowToken(ctx, l.at(activity.GetInfo(ctx).WorkflowExecution.ID))
+	var text string
+	workflow, err := a.fence.workflowToken(ctx, l.at(activity.GetInfo(ctx).WorkflowExecution.ID))
 	if err == nil {
-		text, err = a.fence.spawn(ctx, text, l.Activity, activityKind)
+		text, err = a.fence.spawn(ctx, workflow, l.Activity, activityKind)
+	}
+	if err == nil && (activity.GetInfo(ctx).Attempt > 1 || l.Wait > 0) {
+		// If this fails and the carrier has ended, afterRevoke asks again.
+		text, _ = a.fence.successor(ctx, workflow, l.Activity, text)
 	}
 	if l.Wait > 0 {
 		if err == nil {
@@ -103,6 +108,9 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 	if full && c.asked.Load() {
 		return nil, temporal.NewNonRetryableApplicationError(err.Error(), string(reason.TooLarge), nil)
 	}
+	if !full && errors.Is(runErr, reason.Revoked) {
+		return result, a.fence.afterRevoke(ctx, workflow, c, runErr)
+	}
 	return result, endRetries(runErr)
 }
 
@@ -110,6 +118,9 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 func endRetries(err error) error {
 	if errors.Is(err, errCopied) {
 		return temporal.NewNonRetryableApplicationError(err.Error(), string(reason.Forbidden), nil)
+	}
+	if errors.Is(err, errTokenEnded) {
+		return temporal.NewNonRetryableApplicationError(err.Error(), string(reason.Unauthenticated), nil)
 	}
 	for _, stop := range []reason.Reason{reason.Revoked, reason.Suspended, reason.TooLarge} {
 		if errors.Is(err, stop) {

@@ -84,7 +84,7 @@ func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err 
 			err = s.fence.checkHeld(ctx, text, s.roots.isCut)
 		}
 	}
-	if errors.Is(err, reason.Revoked) {
+	if errors.Is(err, reason.Revoked) || errors.Is(err, errTokenEnded) {
 		request := temporalclient.CancelWorkflowOptions{WorkflowID: r.workflowID, RunID: r.runID, Reason: cancelReason}
 		if err = s.temporal.CancelWorkflowWithOptions(ctx, request); err == nil {
 			tokens[r] = ""

@@ -127,7 +127,7 @@ func (c *workflowCalls) spareChildren(ctx workflow.Context, end error) {
 	ctx, _ = workflow.NewDisconnectedContext(ctx)
 	env, _ := environmentOf(ctx)
 	revoked := env.GetCancellationReason() == cancelReason
-	if !revoked && !workflow.IsContinueAsNewError(end) && c.keepsOrder(ctx) {
+	if !revoked && c.keepsOrder(ctx) {
 		ctx := workflow.WithLocalActivityOptions(forOwnActivity(ctx), workflow.LocalActivityOptions{
 			ScheduleToCloseTimeout: workflow.GetInfo(ctx).WorkflowTaskTimeout / 4,
 			RetryPolicy:            &temporal.RetryPolicy{MaximumAttempts: 1},
@@ -186,7 +186,7 @@ func (f *Fence) rootfenceIsRevoked(ctx context.Context, l lineage) (bool, error)
 	if err == nil {
 		err = f.checkHeld(ctx, text, f.isCut)
 	}
-	if r := reason.Of(err); r != reason.Suspended && (r.Temporary() || r.Uncertain()) {
+	if mayPass(err) {
 		return false, err
 	}
 	// A worker without the auditor's key cannot tell.

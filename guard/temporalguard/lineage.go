@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"time"
@@ -29,6 +31,8 @@ const (
 	// callTimeout ends a call to the cluster whose context has no earlier deadline.
 	callTimeout = 30 * time.Second
 )
+
+var errTokenEnded = errors.New("the token will never work again, as after a restore or once its key is retired")
 
 // lineage is the header. It is stored in histories, and the TypeScript package reads and writes it too.
 type lineage struct {
@@ -112,6 +116,12 @@ func (f *Fence) spawn(ctx context.Context, parent, name, kind string, services .
 	spawned, err := f.client.Spawn(ctx, &apiv1.SpawnRequest{
 		Token: parent, Carriers: []*apiv1.CarrierSpec{{Name: carrierName(name), Kind: kind, Services: services}},
 	})
+	if errors.Is(err, reason.Unauthenticated) {
+		// A worker with a bad key, or at another cluster, cannot read the root.
+		if _, unread := f.isCut(ctx, parsed.Carrier.Birth); unread == nil {
+			return "", fmt.Errorf("%w: %w", errTokenEnded, err)
+		}
+	}
 	if err != nil {
 		return "", err
 	}

@@ -39,6 +39,7 @@ func newArchiveSetCommand() *cobra.Command {
 		Short: "Give a cluster an archive, or change how long roots stay on its nodes",
 		Long: `Give a cluster an archive: an s3:// URL, or a directory that this machine and every node share.
 It rewrites each node's node.json and keys.json in DIR. Copy those to the nodes, and do a rolling restart.
+Without --after, a cluster that has an archive keeps its time.
 
 To move an archive, copy all of it first. The nodes fetch what they have added since when they restart, so keep
 the old place until ` + "`rootfence archive check`" + ` finds the new one sound.
@@ -58,15 +59,22 @@ If the store has lost generation.json, give the same location: the file is writt
 			var before string
 			if plan.Description.Archive != nil {
 				before = plan.Description.Archive.Location
+				if !command.Flags().Changed("after") {
+					setting.AfterMs = plan.Description.Archive.AfterMs
+				}
 			}
 			err = generations.SetArchive(command.Context(), plan, dir, setting, acceptLoss)
+			if err == nil && acceptLoss {
+				err = giveUp(command, plan)
+			}
 			if err := errors.Join(err, done()); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Ended roots will leave for the archive after %v.\n"+
 				"Copy each node.json and keys.json in %s to its node, and do a rolling restart.\n",
 				setting.After(), filepath.Dir(config.SettingsPath(dir, "NODE")))
-			if setting.MovedFrom != "" && (!acceptLoss || setting.MovedFrom != before) {
+			stays := objectstore.Same(setting.Location, before)
+			if setting.MovedFrom != "" && (!acceptLoss || setting.MovedFrom != before && !stays) {
 				say(command.OutOrStdout(),
 					"Keep %s until `rootfence archive check` finds the new place sound.", setting.MovedFrom)
 			}
@@ -80,6 +88,20 @@ If the store has lost generation.json, give the same location: the file is writt
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command
+}
+
+func giveUp(command *cobra.Command, plan *config.Plan) error {
+	lost, err := generations.GiveUp(command.Context(), plan)
+	if err != nil {
+		return err
+	}
+	if lost > 0 {
+		say(command.OutOrStdout(), "Gave up the %d objects that the archive lacks so far.", lost)
+	}
+	// A backup may show a part of the loss, or an earlier one, before the nodes have shown the rest.
+	say(command.OutOrStdout(), "If `rootfence archive check` names lost roots once the nodes run with this place, "+
+		"run this command again. It then gives those up, so that a check can tell a later loss from them.")
+	return nil
 }
 
 func newArchiveCheckCommand() *cobra.Command {
@@ -131,12 +153,18 @@ func writeArchiveReport(w io.Writer, r *generations.Report) error {
 	if r.Replaced > 0 {
 		say(w, "lost batches:  %d, whose content has been uploaded again", r.Replaced)
 	}
+	if r.GivenUp > 0 {
+		say(w, "given up:      %d objects, whose loss was accepted", r.GivenUp)
+	}
 	if r.ProblemCount == 0 {
 		say(w, "The archive is sound, and has the cluster's history until %s.", timeText(r.KnownUntilMs))
 		return nil
 	}
 	say(w, "The archive has %d problems:", r.ProblemCount)
 	writeList(w, r.Problems)
+	if r.Advice != "" {
+		say(w, "%s", r.Advice)
+	}
 	if len(r.UnlistedKeys) > 0 {
 		say(w, "The trust file lacks the keys %s; %s.", strings.Join(r.UnlistedKeys, ", "), archive.UnlistedAdvice)
 	}

@@ -19,7 +19,8 @@ func newAuditCommand() *cobra.Command {
 		Long: `List who did what, oldest first. With --json it prints one event to a line.
 
 Each group keeps its own events, and they are merged by the clocks of the nodes that
-decided them. If a group does not answer, it prints the rest and exits 1.`,
+decided them. If a group does not answer, it prints the rest and exits 1.
+Events that the archive has lost show as the action "lost", under any filter.`,
 		Example: `  rootfence audit --since 24h --action revoke
   rootfence audit --actor on-call --json > on-call.jsonl`,
 		Args: cobra.NoArgs,

@@ -35,12 +35,22 @@ Exit status: 0 if all are quiescent; 3 if it was written, and any is not; 1 if n
 		"what the set is, for the signed index (default the revokes' reason, if they share one)")
 	requireFlags(command, "out")
 	command.RunE = func(command *cobra.Command, ids []string) error {
-		c, set, err := selection.find(command, cluster, ids, incident.CutStates...)
+		trust, err := cluster.trust(command.Context(), *trustFile)
+		if err != nil {
+			return err
+		}
+		for lost := trust.Earlier; lost != nil; lost = lost.Earlier {
+			selection.lost = append(selection.lost, lost.Cluster)
+		}
+		named, err := selection.read(command, cluster, ids)
+		if err != nil {
+			return err
+		}
+		c, set, err := findSelection(command, cluster, named, incident.CutStates...)
 		if err := cmp.Or(err, checkOutFile(path)); err != nil {
 			return err
 		}
-		trust, err := cluster.trust(command.Context(), *trustFile)
-		if err != nil {
+		if err := named.List.CheckRestored(command.Context(), c, trust); err != nil {
 			return err
 		}
 		defer runtime.KeepAlive(heapFloor())

@@ -45,8 +45,12 @@ A partition cannot be removed. If you interrupt the wait, the same command waits
 	return command
 }
 
+// explainEvery is how long a wait lasts before it gives the cluster's problems, and then between repeats.
+const explainEvery = 10 * time.Second
+
 // awaitGrowth waits until the service's partitions take roots, as far as every node that answers knows.
 func awaitGrowth(command *cobra.Command, cluster *clusterFlags, m *apiv1.ClusterMap, service string) error {
+	explained := time.Now()
 	for reported := false; ; time.Sleep(movePollInterval) {
 		health, err := cluster.health(command.Context())
 		if err != nil {
@@ -67,6 +71,13 @@ func awaitGrowth(command *cobra.Command, cluster *clusterFlags, m *apiv1.Cluster
 		if len(starting) > 0 && !reported {
 			say(command.ErrOrStderr(), "Waiting for %s to start.", strings.Join(starting, ", "))
 			reported = true
+		}
+		if time.Since(explained) > explainEvery && len(health.Problems) > 0 {
+			say(command.ErrOrStderr(), "Still waiting. The cluster needs attention:")
+			for _, problem := range health.Problems {
+				say(command.ErrOrStderr(), "  - %s", problem)
+			}
+			explained = time.Now()
 		}
 	}
 }

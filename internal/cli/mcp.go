@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard"
@@ -32,6 +31,8 @@ const (
 type gatewayFlags struct {
 	mcpguard.Config
 	service, listen, certificateFile, keyFile, lockFile string
+	// stopMark is "" unless the lock is a default one.
+	stopMark string
 }
 
 func newMCPCommand() *cobra.Command {
@@ -61,6 +62,8 @@ of a command, so that their permits settle.`,
 	flags.StringVar(&f.URL, "upstream", "", "the `URL` of a tool server that speaks Streamable HTTP")
 	flags.StringVar(&f.CredentialFile, "credential-file", "",
 		"a `FILE` with the headers that the URL trusts, one to a line")
+	flags.StringVar(&f.ServerName, "server-name", "",
+		"a `NAME` by which the server keeps its declarations when its URL or command changes")
 	flags.DurationVar(&f.Timeout, "timeout", mcpguard.DefaultTimeout,
 		"how long a tool may take; after that its permit stays open")
 	flags.IntVar(&f.MaxProcesses, "max-processes", mcpguard.DefaultMaxProcesses,
@@ -68,6 +71,9 @@ of a command, so that their permits settle.`,
 	flags.BoolVar(&f.SharedProcess, "shared-process", false,
 		"one process of the command serves all roots, so each sees what the others store in it")
 	command.MarkFlagsMutuallyExclusive("upstream", "max-processes", "shared-process")
+	flags.BoolVar(&f.NoHelpers, "no-helpers", false,
+		"the command leaves nothing running after an answer; needed off Linux, or behind docker or ssh")
+	command.MarkFlagsMutuallyExclusive("upstream", "no-helpers")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7399", "the `address` for agents; off loopback it needs TLS")
 	flags.Var(namesOf(&f.Hosts), "host",
 		"a `NAME` that a sidecar on loopback sends as the Host; any other is refused there, against DNS rebinding")
@@ -75,7 +81,8 @@ of a command, so that their permits settle.`,
 		"a PEM `FILE` with the certificate that agents are served with")
 	flags.StringVar(&f.keyFile, "tls-key", "", "a PEM `FILE` with its key")
 	flags.StringVar(&f.lockFile, "lock-file", "",
-		"a `FILE` on a local disk, by which a restarted gateway proves the last one dead")
+		"a `FILE` on a local disk, by which a restarted gateway proves the last one dead "+
+			"(default: one in $XDG_STATE_HOME/rootfence, or ~/.local/state/rootfence)")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	requireFlags(command, "service")
 	return command
@@ -87,10 +94,6 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	}
 	if f.MaxProcesses < 1 {
 		return fmt.Errorf("--max-processes is %d; give at least 1", f.MaxProcesses)
-	}
-	lock, err := f.lock()
-	if err != nil {
-		return err
 	}
 	listener, url, err := f.open()
 	if err != nil {
@@ -105,8 +108,20 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 		return err
 	}
 	sink := c.Sink(f.service, client.Options{Timeout: callTimeout})
-	if _, err := sink.ListPermits(command.Context(), &apiv1.ListPermitsRequest{}); err != nil {
+	open, err := listOpenPermits(command.Context(), sink)
+	if err != nil {
 		return fmt.Errorf("checking the service and the key: %w", err)
+	}
+	lock, err := f.lock(c.Map().GetClusterId(), open)
+	if err != nil {
+		return err
+	}
+	if lock != nil {
+		settings, err := cluster.config()
+		if err != nil {
+			return err
+		}
+		f.Store = f.formerSecrets(settings.Key)
 	}
 	effects := guard.NewUnderLock(c.GuardSink(f.service), f.Log, lock)
 	gateway, err := mcpguard.New(command.Context(), effects, f.Config)
@@ -118,7 +133,11 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	gateway.Close()
 	settling, cancel := context.WithTimeout(life, callTimeout)
 	defer cancel()
-	return errors.Join(err, effects.Close(settling))
+	if err := errors.Join(err, effects.Close(settling)); err != nil {
+		return err
+	}
+	f.markStop()
+	return nil
 }
 
 func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {

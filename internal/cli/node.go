@@ -53,6 +53,13 @@ those name. Start it with "rootfence serve", and never bootstrap it. Then give i
 				if err != nil {
 					return err
 				}
+				c, err := cluster.connect(command.Context())
+				if err != nil {
+					return err
+				}
+				if err := plan.CheckPorts(c.Map(), node); err != nil {
+					return err
+				}
 				change, err := callCluster(
 					command.Context(),
 					cluster,

@@ -22,7 +22,7 @@ func newSetAddressCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 		Short: "Give a node a new host or new ports, and keep its data",
 		Long: `Give a node a new host or new ports, and keep its data. It rewrites the node's files beside the
 cluster file, and changes the cluster map. The node need not be running. It refuses a port that
-is in use, and an authority node without which the authority would stop, so move those one at a time.
+is in use, and a node without which one of its groups would stop, so move those one at a time.
 
 If the authority's own nodes have moved, the map cannot change until they meet. Then run it with
 --offline for each node that has moved, copy every node's files, restart all nodes, and run

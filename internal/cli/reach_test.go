@@ -38,6 +38,11 @@ func TestNothingStandsBeforeTheCut(t *testing.T) {
 // post makes one JSON call to an authority node, and returns the reason of its refusal.
 func (s *shift) post(method, body string) string {
 	s.Helper()
+	// The node may have just been restarted.
+	localtest.Eventually(s, func() error {
+		_, err := client.AskNode(s.Context(), s.cluster.File.Nodes[0].URL, nil)
+		return err
+	})
 	url := s.cluster.File.Nodes[0].URL + "/rootfence.v1." + method
 	request, err := http.NewRequestWithContext(s.Context(), http.MethodPost, url, strings.NewReader(body))
 	s.must(err)

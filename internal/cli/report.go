@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/internal/wire/stopreport"
@@ -53,9 +54,9 @@ func (f *clusterFlags) reportOf(known stopreport.Report) *stopReport {
 func (r *stopReport) set() incident.Epochs { return r.known.Epochs }
 
 // checkList fails if the list, which may be nil, stands for more than the report shows to have stopped.
-func (r *stopReport) checkList(list *incident.List) error {
+func (r *stopReport) checkList(ctx context.Context, c *client.Client, list *incident.List) error {
 	goesOn, mayLand := list.CheckStopped(r.known)
-	if mayLand != nil {
+	if mayLand = errors.Join(mayLand, list.CheckEarlier(ctx, c, r.set())); mayLand != nil {
 		mayLand = ExitError{exitNotAcknowledged, mayLand}
 	}
 	return errors.Join(mayLand, goesOn)

@@ -68,9 +68,21 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	if s.PassedOver {
 		say(w, "The archive has later history, which is not whole and was left out.")
 	}
-	say(w, "All its roots have ended, and its tokens and API keys work no more. Those that had no certificate")
-	say(w, "are forced, and get an incomplete one: see `rootfence root list --state forced`.")
+	if s.CopiedTo != "" {
+		say(w, "The archive was copied to %s, which the new cluster uses.", s.CopiedTo)
+		say(w, "%s was NOT taken over. Old nodes stop only if the copy's place is their own archive.", s.Location)
+	} else {
+		say(w, "%s was taken over. Old nodes stop only if it is still their archive, and they reach it.", s.Location)
+	}
+	say(w, "This command cannot see whether the old cluster runs. While it does, its tokens act there, so unless")
+	say(w, "this is a rehearsal, make sure that its nodes have stopped. If its archive has moved, use the new place.")
+	say(w, "In the new cluster all its roots have ended, and none of its tokens and API keys works. Roots that had no")
+	say(w, "certificate are forced, and get an incomplete one: see `rootfence root list --state forced`.")
 	say(w, "A block from after that time may be missing, so check `rootfence blocks` first.")
+	if s.Layout.ClusterVersion() < topology.FifthVersion {
+		say(w, "That cluster was below version 5, so its archive lacks the calls that were open, however old, and the")
+		say(w, "webhooks' undelivered events. Such a call may have acted, or may yet: compare with your upstreams.")
+	}
 	writeGaps(w, s)
 	if !s.Pinned {
 		say(w, "")

@@ -179,7 +179,7 @@ func TestARestoreHasAnAddedServiceAndFollowsRotatedKeys(t *testing.T) {
 		s.Must(node.Process.Kill())
 	}
 
-	s.exits(3, "archive check archive --trust trust.json", "lacks the key", "--follow-keys")
+	s.exits(3, "archive check archive --trust trust.json", "cannot be verified", "lacks the key", "--follow-keys")
 	s.exits(0, "archive check archive --trust "+s.Cluster.File.TrustFile, "is sound", "with 3 rows")
 	s.exits(0, "archive check archive --trust trust.json --follow-keys", "is sound", "with 3 rows")
 	s.spec = local.Spec{Dir: s.d.TempDir(), RestoreFrom: s.archive, RestoreTrust: s.trust, RestoreFollowKeys: true}

@@ -230,6 +230,9 @@ func TestAnArchiveOfTheLastReleaseRestores(t *testing.T) {
 	s := newSite(t, local.Spec{})
 	must.Do(t, exec.Command("tar", "-xzf", "testdata/archive-0.4.0.tar.gz", "-C", s.d.dir).Run())
 	s.exits(0, "archive check archive --trust trust.json", "is sound", "1 with their whole ledger")
+	s.describeNext(paymentsOnly)
+	must.Do(t, os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
+	s.exits(0, initFromCopy, "calls that were open", "undelivered events")
 	for range 2 {
 		s.restore(s.trust)
 		if s.Envelope("done") != strings.TrimSpace(string(must.Get(os.ReadFile(filepath.Join(s.d.dir, "done.json"))))) {

@@ -45,7 +45,8 @@ token may still land; 1 otherwise, as for a named token that goes on under anoth
 			}
 			return report.writeText(w)
 		})
-		if err = errors.Join(err, report.checkList(named.List)); err == nil && report.Acknowledged < len(set) {
+		err = errors.Join(err, report.checkList(command.Context(), c, named.List))
+		if err == nil && report.Acknowledged < len(set) {
 			return ExitError{Code: exitNotAcknowledged}
 		}
 		return err

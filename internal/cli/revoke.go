@@ -121,7 +121,7 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	report.Unreached, report.shown = plan.Unreached(), progress.shownOn(command.OutOrStdout())
 	report.dir, report.reason, report.Blocked = r.folder.Dir, revocation.Reason(r.reason), r.blocked
 	return errors.Join(r.output.print(command, report, report.writeText), unblocked, report.conclude(plan, failure),
-		report.checkList(plan.List()))
+		report.checkList(command.Context(), c, plan.List()))
 }
 
 // plan does everything that can fail before a root is touched.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
@@ -39,6 +40,10 @@ func writePreview(w io.Writer, plan *incident.Plan, known stopreport.Report, row
 			services[service] = true
 		}
 	}
+	reached := slices.Sorted(maps.Keys(services))
+	if slices.ContainsFunc(set, (*apiv1.Revocation).GetBrief) {
+		reached = append(reached, "any services that only the archive names")
+	}
 	err := writeEpochs(w, set, rows)
 	if len(set) > rows {
 		say(w, "and %d more; --dry-run lists them all", len(set)-rows)
@@ -46,7 +51,7 @@ func writePreview(w io.Writer, plan *incident.Plan, known stopreport.Report, row
 	live := len(set.Where(incident.IsLive))
 	say(w, "%s (%d live, %d already revoked) with %s, reaching %s.",
 		count(len(set), "root"), live, len(set)-live, count(carriers, "carrier"),
-		cmp.Or(strings.Join(slices.Sorted(maps.Keys(services)), ", "), "no service"))
+		cmp.Or(strings.Join(reached, ", "), "no service"))
 	for _, line := range unreachedLines(plan.Unreached()) {
 		say(w, "Not shown: %s.", line)
 	}

@@ -25,6 +25,8 @@ type selectionFlags struct {
 	epoch                *uint32
 	// readRows, if set, gets the text of --from first. It returns nil for a plain list of roots.
 	readRows func(source string, text []byte) (*incident.List, error)
+	// lost has the clusters that this one was restored from, if their revokes in a --from directory count too.
+	lost []string
 }
 
 func addSelectionFlags(command *cobra.Command, cluster *clusterFlags) *selectionFlags {
@@ -128,7 +130,7 @@ func (f *selectionFlags) readList(command *cobra.Command, cluster *clusterFlags)
 		if err != nil {
 			return nil, err
 		}
-		return incident.ConfirmedIn(path, c.Map().ClusterId)
+		return incident.ConfirmedIn(path, c.Map().ClusterId, f.lost...)
 	}
 	text, err := readInput(command, path, incident.MaxListSize)
 	if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -131,7 +132,7 @@ func registerService(
 		planned.Removed = err != nil || n.Removed
 	}
 	// A node that is added keeps its name for good, so none is added if another would be refused.
-	if err := control.CheckNewNodes(old, entries); err != nil {
+	if err := cmp.Or(control.CheckNewNodes(old, entries), plan.CheckPorts(c.Map(), nodes...)); err != nil {
 		return nil, err
 	}
 	request := &apiv1.AddServiceRequest{Service: service, Partitions: uint32(partitions), NewNodes: true}

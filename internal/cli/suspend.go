@@ -108,7 +108,7 @@ func (f *pauseFlags) suspend(command *cobra.Command, ids []string, why string) e
 		}
 	}
 	return errors.Join(f.output.print(command, report, report.writeText), report.conclude(failure),
-		report.checkList(selection.List))
+		report.checkList(ctx, c, selection.List))
 }
 
 func (r suspendReport) writeText(w io.Writer) error {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,8 +33,35 @@ type location struct {
 	serving bool
 }
 
-func (n *Node) tellLocation(to topology.NodeID, group topology.GroupID, l location) {
-	n.send(
+// dispatchCall takes the frames that may have come by a detour.
+func (n *Node) dispatchCall(from way, kind frameKind, group topology.GroupID, body *codec.Reader) (ok bool) {
+	switch kind {
+	case frameRequest:
+		n.receiveRequest(from, group, body)
+	case frameReply:
+		n.detours.heard(from)
+		n.calls.receiveReply(from.node, group, body)
+	case frameLocate:
+		n.deliver(group, body, func(r *replica) { n.tellLocation(from, group, r.location()) }, func() {
+			n.tellLocation(from, group, location{})
+		})
+	case frameLocation:
+		n.detours.heard(from)
+		if l := readLocation(body); !body.Failed && n.config.Peers.IsReplica(from.node, group) {
+			n.calls.learn(group, from.node, l)
+		}
+	case frameEchoRequest:
+		n.sendBy(from, LaneUrgent, newFrame(frameEcho, 0, 0))
+	case frameEcho:
+		n.detours.heard(from)
+	default:
+		return false
+	}
+	return !body.Failed
+}
+
+func (n *Node) tellLocation(to way, group topology.GroupID, l location) {
+	n.sendBy(
 		to,
 		LaneUrgent,
 		codec.AppendNumbers(newFrame(frameLocation, group, 0), l.term, uint64(l.leader), number(l.serving)),
@@ -107,7 +135,7 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now Instant) {
 		c.answer(a, nil, err)
 		return
 	}
-	c.node.send(a.to, callLane(call.priority), frame)
+	c.node.detours.ask(a.to, callLane(call.priority), frame)
 }
 
 // offer hands a request to the group's replica, if this process won the term that the caller names.
@@ -122,13 +150,13 @@ func (n *Node) offer(group topology.GroupID, q *request) {
 	}
 }
 
-func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body *codec.Reader) {
+func (n *Node) receiveRequest(from way, group topology.GroupID, body *codec.Reader) {
 	run, sequence := body.Uvarint(), body.Uvarint()
 	q := &request{term: body.Uvarint(), arrived: n.shell.Now()}
 	q.priority = Priority(min(max(body.Uvarint(), uint64(Urgent)), uint64(Background)))
 	q.deadline = q.arrived + time.Duration(body.Uvarint())
 	message, err := readNamedMessage(body, store.Decode)
-	if body.Failed || !n.seen.first(from, run, sequence) {
+	if body.Failed || !n.seen.first(from.node, run, sequence) {
 		return
 	}
 	respond := func(holds uint64, message proto.Message) {
@@ -139,7 +167,7 @@ func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body
 			frame, err = messageFrame(frameReply, group, reason.ToProto(lost), run, sequence, replyError)
 			must(err)
 		}
-		n.send(from, callLane(q.priority), frame)
+		n.sendBy(from, callLane(q.priority), frame)
 	}
 	q.message = message
 	q.refuse = func() { respond(replyRefused, nil) }
@@ -160,7 +188,7 @@ func (n *Node) receiveRequest(from topology.NodeID, group topology.GroupID, body
 		q.reply(nil, reason.Unavailable.Errorf("the leader of group %d cannot read the request (%v); upgrade its node",
 			group, err))
 	default:
-		n.offerIfAllowed(from, group, q)
+		n.offerIfAllowed(from.node, group, q)
 	}
 }
 
@@ -219,6 +247,13 @@ type seenRequests struct {
 type window struct {
 	run, newest uint64
 	bits        [seenWindow / 64]uint64
+}
+
+// callers returns the nodes that have sent a request, in order.
+func (s *seenRequests) callers() []topology.NodeID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.senders))
 }
 
 func (s *seenRequests) first(from topology.NodeID, run, sequence uint64) bool {

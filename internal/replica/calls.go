@@ -70,7 +70,7 @@ type call struct {
 	// attempt is zero while the call waits here for a leader to be found.
 	attempt attempt
 	term    uint64
-	// expected is the last time at which the call's leader was still the route's.
+	// expected is the last time at which the call's leader was still the route's, or was finishing its requests.
 	expected, sentAt Instant
 }
 
@@ -86,6 +86,9 @@ type route struct {
 	// owedSince is when the leader was first asked, if it has not answered since.
 	owedSince Instant
 	parked    []*call
+	// finishingTerm is a term whose leader said, at finishingAt, that it takes no more requests.
+	finishingTerm uint64
+	finishingAt   Instant
 }
 
 func newCalls(n *Node) *calls {
@@ -223,6 +226,9 @@ func (c *calls) learn(group topology.GroupID, from topology.NodeID, l location) 
 	case !l.serving && from == r.leader:
 		r.leader = 0
 	}
+	if !l.serving && l.leader == from {
+		r.finishingTerm, r.finishingAt = l.term, now
+	}
 	if l.leader != 0 && l.term >= r.term {
 		r.namedLeader = l.leader
 	}
@@ -238,7 +244,7 @@ func (c *calls) ask(r *route, now Instant, everyone bool) {
 	c.after = append(c.after, func() {
 		for _, to := range nodes {
 			if to != 0 {
-				c.node.send(to, LaneUrgent, newFrame(frameLocate, r.group, 0))
+				c.node.detours.ask(to, LaneUrgent, newFrame(frameLocate, r.group, 0))
 			}
 		}
 	})
@@ -246,6 +252,7 @@ func (c *calls) ask(r *route, now Instant, everyone bool) {
 
 func (c *calls) step() Instant {
 	now := c.node.shell.Now()
+	c.node.detours.step(now)
 	c.mu.Lock()
 	defer c.unlock()
 	var searching []*route
@@ -275,8 +282,13 @@ func (c *calls) step() Instant {
 func (c *calls) watch(call *call, now Instant) {
 	r := call.route
 	if r.leader != call.attempt.to || r.term != call.term {
+		if r.finishingTerm == call.term {
+			call.expected = max(call.expected, r.finishingAt)
+		}
 		if now-call.expected > answerGrace {
 			c.giveUp(call, "before it was replaced or fell silent")
+		} else if r.leader == 0 && r.asked != now {
+			c.ask(r, now, true)
 		}
 		return
 	}

@@ -278,3 +278,56 @@ func TestACallFindsALeaderWhoseTermHasFallen(t *testing.T) {
 	}
 	w.resumes(D)
 }
+
+func TestAHandoverWaitsForACommitOnSlowDisks(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	w.resumes(D)
+	w.run(time.Second, w.everyone()...)
+	w.node(B).stalled, w.node(C).stalled = true, true
+	values := []string{w.submit(D), w.submit(A)}
+	w.pump(w.everyone()...)
+	w.node(A).Resign()
+	w.pump(w.everyone()...)
+	values = append(values, w.submit(D), w.submit(A)) // Their refusals tell the callers that A has stopped serving.
+	w.run(300*time.Millisecond, w.everyone()...)
+	w.node(B).stalled, w.node(C).stalled = false, false
+	w.run(time.Second, w.everyone()...)
+	for _, value := range values {
+		if !w.confirmed(value) {
+			t.Errorf("%s ended with %v", value, w.outcomes[value])
+		}
+	}
+}
+
+func TestAnIdleCallerSendsNothingToALeaderThatHasResignedAndStopped(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	w.run(time.Second, w.everyone()...)
+	w.resumes(D)
+	w.node(A).Resign()
+	w.await("the handover", func() bool { return !w.node(A).Lingers() })
+	w.crash(A)
+	value := w.submit(D)
+	w.run(time.Second, w.everyone()...)
+	if !w.confirmed(value) {
+		t.Errorf("the append ended with %v", w.outcomes[value])
+	}
+}
+
+func TestANodeThatHasResignedRefusesWhatWasOnItsWay(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	w.run(time.Second, w.everyone()...)
+	w.resumes(D)
+	value := w.submit(D)
+	delayed := w.packets
+	w.packets = nil
+	w.node(A).Resign()
+	w.run(5*pace, w.everyone()...)
+	if w.node(A).status().Role == replica.RoleLeader || !w.node(A).Lingers() {
+		t.Fatalf("the node would not be there to refuse it: %+v", w.node(A).status())
+	}
+	w.packets = delayed
+	w.run(time.Second, w.everyone()...)
+	if !w.confirmed(value) || w.node(A).Lingers() {
+		t.Errorf("the append ended with %v", w.outcomes[value])
+	}
+}

@@ -32,5 +32,23 @@ func (n *Node) EntriesInMemory(group topology.GroupID) uint64 {
 func (n *Node) ClaimToLead(group topology.GroupID, to topology.NodeID, term uint64) {
 	r := n.replica(group)
 	r.frameMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(to)), Term: &term}).send(n)
-	n.tellLocation(to, group, location{term: term, leader: n.self, serving: true})
+	n.tellLocation(way{node: to}, group, location{term: term, leader: n.self, serving: true})
+}
+
+// PassedEchoRequest returns a frame that claims to have been passed on for that node.
+func PassedEchoRequest(from topology.NodeID) []byte {
+	return append(append(newFrame(framePassed, 0, 0), byte(from)), newFrame(frameEchoRequest, 0, 0)...)
+}
+
+// RecoveredBeforeOpening returns how many records and entries of the log a replica holds until its store has opened.
+func (n *Node) RecoveredBeforeOpening(group topology.GroupID) (held int) {
+	for _, rec := range n.replica(group).recovered.records {
+		held += 1 + len(rec.entries)
+	}
+	return held
+}
+
+// NearReserve is that of the group's leadership on this node.
+func (n *Node) NearReserve(group topology.GroupID) bool {
+	return n.replica(group).leadership.NearReserve()
 }

@@ -29,7 +29,7 @@ const (
 type farewell struct {
 	run, term uint64
 	last      position
-	// voters and mapVersion are the membership, which had no learners.
+	// voters and mapVersion are the membership. Learners do not matter: none is a witness, or makes a majority.
 	voters     []topology.NodeID
 	mapVersion uint64
 	witnesses  []topology.NodeID
@@ -93,7 +93,7 @@ func (rule *restartRule) beginFarewell() {
 		return
 	}
 	rule.parting = parting{farewell: &farewell{run: rule.own}, partedAt: r.ticks}
-	for _, id := range r.members.voters {
+	for _, id := range r.members.all() {
 		if id != r.node.self {
 			p := rule.peer(id)
 			p.report = nil
@@ -129,20 +129,23 @@ func (rule *restartRule) stepFarewell() (silent []topology.NodeID) {
 func (rule *restartRule) chooseWitnesses() (silent []topology.NodeID) {
 	r := rule.replica
 	var up []topology.NodeID
-	for _, id := range r.members.voters {
+	stopping := false
+	for _, id := range r.members.all() {
 		switch p := rule.peer(id); {
-		case id == r.node.self || p.isStopping():
-		case p.report != nil:
-			up = append(up, id)
-		default:
+		case id == r.node.self:
+		case p.isStopping():
+			stopping = true
+		case p.report == nil:
 			silent = append(silent, id)
+		case slices.Contains(r.members.voters, id):
+			up = append(up, id)
 		}
 	}
 	enough := 2*(len(up)+1) > len(r.members.voters)
 	if len(silent) > 0 && (!enough || r.ticks < rule.partedAt+silentTicks) {
 		return silent
 	}
-	if enough && len(up)+1 < len(r.members.voters) {
+	if enough && len(up) > 0 && (stopping || len(silent) > 0) {
 		rule.stopFor(up)
 	}
 	return nil
@@ -168,9 +171,9 @@ func (rule *restartRule) stopFor(witnesses []topology.NodeID) {
 	}
 }
 
-// membersAreSettled reports that the group has only voters, and that the log has no change of them to apply.
+// membersAreSettled reports that the log has no change of members to apply.
 func (r *replica) membersAreSettled() bool {
-	settled := len(r.members.learners) == 0
+	settled := true
 	r.eachChange(r.log.last().index, func(uint64, raftpb.ConfChangeType, topology.NodeID) { settled = false })
 	return settled
 }

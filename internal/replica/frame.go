@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -23,6 +25,11 @@ const (
 	frameReply
 	frameLocate
 	frameLocation
+	// These are sent since version 5.
+	frameEchoRequest
+	frameEcho
+	framePassOn
+	framePassed
 )
 
 // headerRoom is more than the fixed fields of any frame need.
@@ -30,6 +37,11 @@ const headerRoom = 128
 
 func newFrame(kind frameKind, group topology.GroupID, bodySize int) []byte {
 	return codec.AppendNumbers(make([]byte, 0, headerRoom+bodySize), frameVersion, uint64(kind), uint64(group))
+}
+
+// IsDetour reports whether a frame asks its receiver to pass another frame on.
+func IsDetour(frame []byte) bool {
+	return bytes.HasPrefix(frame, codec.AppendNumbers(nil, frameVersion, uint64(framePassOn)))
 }
 
 // envelope opens the body of each frame that is only good between two runs.
@@ -47,6 +59,10 @@ const (
 	healthUnfit
 	// healthSuspect is Leader.Suspect.
 	healthSuspect
+	// healthOutran means that it leads, and no longer has the entries that the receiver lacks.
+	healthOutran
+	// healthNearReserve is Leader.NearReserve. An earlier program neither sets nor reads it.
+	healthNearReserve
 )
 
 func (e envelope) appendTo(b []byte) []byte {

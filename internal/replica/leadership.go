@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// quiesceTime is how long a leader that hands over lets its requests finish.
-	quiesceTime = 50 * time.Millisecond
 	// maxUnappliedBytes of proposals may be under way before ordinary requests are refused.
 	maxUnappliedBytes = 64 << 20
 	// healthMemory is how long a silent member's last report of its disk still counts.
@@ -46,9 +44,7 @@ type leadership struct {
 	readContext           []byte
 	confirmed             []confirmedReads
 
-	// successor is set while the leadership is being handed over.
-	successor  topology.NodeID
-	handOverBy Instant
+	handover
 	// changeIndex is the last change of members that this leadership proposed.
 	changeIndex                    uint64
 	recentCommit, nextRecentCommit uint64
@@ -89,6 +85,7 @@ func (r *replica) endLeadership() {
 		return
 	}
 	r.leadership = nil
+	r.node.linger()
 	r.node.calls.learn(r.id, r.node.self, r.location())
 	for l.requests.Len() > 0 {
 		l.answer(l.requests.Front(), nil, reason.OutcomeUnknown.Errorf(
@@ -104,6 +101,7 @@ func (r *replica) onRequest(q *request) {
 	l := r.leadership
 	switch {
 	case l == nil || l.successor != 0 || q.term != r.term:
+		r.node.linger()
 		q.refuse()
 	case q.priority != Urgent && l.overloaded(q):
 		q.reply(nil,
@@ -152,8 +150,8 @@ func (l *leadership) step() (wake Instant) {
 	if l.successor == 0 {
 		return wake
 	}
-	if busy := l.requests.Len() > 0 || len(l.callbacks) > 0; busy && l.r.now < l.handOverBy {
-		return min(wake, l.handOverBy)
+	if until := l.finishBy(); l.r.now < until {
+		return min(wake, until)
 	}
 	l.r.endLeadership()
 	if l.successor == l.r.node.self {
@@ -161,13 +159,6 @@ func (l *leadership) step() (wake Instant) {
 	}
 	l.r.raft.TransferLeader(uint64(l.successor))
 	return Never
-}
-
-// handOver takes no more requests, and has step end the Role when those under way are done.
-// A leader hands over to itself to raise the group's version.
-func (l *leadership) handOver(successor topology.NodeID) {
-	l.r.logger.Info("handing the leadership over", "to", successor)
-	l.successor, l.handOverBy = successor, l.r.now+quiesceTime
 }
 
 // flush gives raft the proposals and reads of this round, each kind as one message.
@@ -226,9 +217,15 @@ func (l *leadership) Arrived() Instant {
 
 func (l *leadership) Version() topology.Version { return l.r.version }
 
-func (l *leadership) LowOnDisk() bool {
-	return l.r.node.lowOnRoom() || slices.ContainsFunc(l.r.restart.peers, func(p *peer) bool {
-		return p.health&healthLowOnDisk != 0 && l.r.now-p.heard < healthMemory
+func (l *leadership) LowOnDisk() bool { return l.r.node.lowOnRoom() || l.aPeerSays(healthLowOnDisk) }
+
+func (l *leadership) NearReserve() bool {
+	return l.r.node.nearReserve() || l.aPeerSays(healthNearReserve)
+}
+
+func (l *leadership) aPeerSays(h health) bool {
+	return slices.ContainsFunc(l.r.restart.peers, func(p *peer) bool {
+		return p.health&h != 0 && l.r.now-p.heard < healthMemory
 	})
 }
 

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"syscall"
 
 	"go.etcd.io/raft/v3"
 )
@@ -61,17 +63,20 @@ func (r *replica) load(saved checkpoint) (ok bool) {
 		r.halt(err)
 		return false
 	}
-	past := replayRecords(saved.position, r.recovered)
-	r.recovered = nil
-	for _, e := range past.entries {
-		e.Data = slices.Clone(e.Data) // Or whoever keeps a part of it would keep a whole segment.
-	}
+	recovered := cmp.Or(r.recovered, &recovery{})
+	past := replayRecords(saved.position, recovered.records)
 	r.log = newRaftLog(saved, past.entries, r.describeSnapshot)
 	r.term, r.commit, r.committed = max(r.term, past.term), past.commit, later(r.committed, past.committed)
 	r.restart.logged = past.farewell
 	r.applied, r.members, r.version = saved.position, saved.members, saved.version
 	r.checkpointing = checkpointing{saved: saved}
 	r.planCheckpoint()
+	if r.recovered != nil {
+		r.noteLoss(recovered.had)
+	}
+	if r.recovered = nil; r.proof.pending {
+		r.beginProof(recovered.records)
+	}
 	r.node.writer.release(r.id, saved.index)
 	r.machine = open(group, r.stores.main)
 	return true
@@ -83,8 +88,10 @@ func (r *replica) beginRun(change func() error) {
 	r.reopen(change, func() {
 		r.nextTick = 0
 		if r.log.last().less(r.committed) {
-			r.logger.Error("committed entries are missing here; waiting for them from the other members",
-				"has", r.log.last().index, "committed", r.committed.index)
+			if r.saved.index > 0 { // Otherwise the lack of a store has been reported.
+				r.logger.Error("committed entries are missing here; waiting for them from the other members",
+					"has", r.log.last().index, "committed", r.committed.index)
+			}
 			r.write(r.record(nil), nil, nil)
 		}
 	})
@@ -94,6 +101,9 @@ func (r *replica) beginRun(change func() error) {
 func (r *replica) repair(cause error) {
 	r.logger.Error("the store is damaged; setting it aside to get a snapshot from the other members", "error", cause)
 	r.committed = later(r.committed, r.applied)
+	if errno, ok := errors.AsType[syscall.Errno](cause); ok && errno != syscall.ENOENT {
+		r.noteUnreadStore()
+	}
 	r.beginRun(r.stores.setAside)
 }
 
@@ -119,6 +129,9 @@ func (r *replica) mayLeave() bool {
 func (r *replica) leave() {
 	r.logger.Info("the group has moved to other nodes; deleting this replica")
 	r.log, r.restart = nil, newRestartRule(r, 0)
+	r.setShort(false)
+	r.endMending()
+	r.prove()
 	r.replaceStores(
 		func() error { return r.stores.remove(storeIncoming, storeDamaged, storeArrived, storeMain) },
 		func() {

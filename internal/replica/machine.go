@@ -81,6 +81,8 @@ type Leader interface {
 	// LowOnDisk reports that a member is short of space or memory, so new work should be
 	// refused to keep room for fences and evidence.
 	LowOnDisk() bool
+	// NearReserve reports that a member will soon be low on disk if the Machines reserve more.
+	NearReserve() bool
 	// Suspect reports that most members have restarted together, so their disks may be old copies. It ends for the
 	// whole group with ClearSuspicion or an operator's vouch, and stays ended for as long as one member has the log.
 	Suspect() bool

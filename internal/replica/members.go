@@ -113,7 +113,11 @@ func (r *replica) health() (h health) {
 	if r.node.lowOnRoom() {
 		h |= healthLowOnDisk
 	}
-	if r.node.writer.delay(r.now) > slowDisk || r.node.resigned.Load() || r.applied.index < r.earlierCommit {
+	if r.node.nearReserve() {
+		h |= healthNearReserve
+	}
+	if r.node.writer.delay(r.now) > slowDisk || r.node.resigned.Load() || r.applied.index < r.earlierCommit ||
+		r.proof.pending {
 		h |= healthUnfit
 	}
 	if !r.restart.cleared {

@@ -19,13 +19,14 @@ import (
 // Node is the replicas of one process, their shared log, and its calls. It is a
 // Caller. Its methods never block and are as safe for concurrent use as its Shell.
 type Node struct {
-	config Config
-	self   topology.NodeID
-	shell  Shell
-	writer *writer
-	calls  *calls
-	seen   seenRequests
-	intake intake
+	config  Config
+	self    topology.NodeID
+	shell   Shell
+	writer  *writer
+	calls   *calls
+	detours *detours
+	seen    seenRequests
+	intake  intake
 
 	// changing orders the changes of clusterMap and replicas.
 	changing   sync.Mutex
@@ -34,8 +35,16 @@ type Node struct {
 	replicas atomic.Pointer[map[topology.GroupID]*replica]
 
 	resigned atomic.Bool
+	// lingerUntil is an Instant (handover.go).
+	lingerUntil atomic.Int64
+	// ownership says whether the data is known to be this node's (unclaimed.go).
+	ownership atomic.Int32
+	// unproven counts the replicas whose proofs are pending.
+	unproven atomic.Int64
 	// shortReplicas counts those that are short.
 	shortReplicas atomic.Int64
+	// mendingReplicas counts those that are mending.
+	mendingReplicas atomic.Int64
 	// complainedAt is the second of the last complaint about a peer.
 	complainedAt atomic.Int64
 	// lastSpared is when a leader last had an append for a spare follower,
@@ -63,20 +72,26 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("listing the stores: %w", err)
 	}
 	groups = append(groups, n.assigned()...)
-	var recovered map[topology.GroupID][]record
-	if n.writer, recovered, err = openWriter(n, groups); err != nil {
+	n.writer = &writer{node: n}
+	recovered, err := n.writer.open(groups)
+	if err != nil {
 		return nil, err
 	}
-	n.calls = newCalls(n)
+	groups = slices.Compact(slices.Sorted(slices.Values(groups)))
+	if n.Unclaimed() {
+		n.ownership.Store(unclaimed)
+		n.unproven.Store(int64(len(groups)))
+	}
+	for _, id := range groups {
+		n.shortReplicas.Add(int64(number(recovered[id].short)))
+		n.mendingReplicas.Add(int64(number(recovered[id].mending)))
+	}
+	n.calls, n.detours = newCalls(n), &detours{node: n, doubted: map[topology.NodeID]*doubt{}}
 	n.writer.mailbox = n.shell.Spawn(LogActor, n.writer.step)
 	n.shell.Spawn("calls", n.calls.step)
-	if groups = slices.Compact(slices.Sorted(slices.Values(groups))); len(groups) == 0 {
+	if n.place(groups, recovered); len(groups) == 0 {
 		n.claim()
 	}
-	if n.writer.short {
-		n.shortReplicas.Store(int64(len(groups)))
-	}
-	n.place(groups, recovered)
 	return n, nil
 }
 
@@ -90,14 +105,15 @@ func (n *Node) assigned() (groups []topology.GroupID) {
 }
 
 // place makes sure that each group has a replica, and has every replica look at the map.
-func (n *Node) place(groups []topology.GroupID, recovered map[topology.GroupID][]record) {
+func (n *Node) place(groups []topology.GroupID, recovered map[topology.GroupID]*recovery) {
 	replicas := maps.Clone(*n.replicas.Load())
 	for _, id := range groups {
 		if replicas[id] == nil {
-			replicas[id] = spawnReplica(n, id, recovered[id], recovered != nil && n.writer.short)
+			replicas[id] = spawnReplica(n, id, recovered[id])
 		}
 	}
 	n.replicas.Store(&replicas)
+	n.noteClusterVersion(n.Map().ClusterVersion())
 	for _, r := range n.sortedReplicas() {
 		r.post(Internal, r.followMap)
 	}
@@ -167,17 +183,6 @@ func (n *Node) Vouch(group topology.GroupID, stopped ...topology.NodeID) error {
 	return nil
 }
 
-// Resign has the node hand its leaderships over and seek no more, before it stops.
-func (n *Node) Resign() {
-	n.resigned.Store(true)
-	for _, r := range n.sortedReplicas() {
-		r.post(Internal, func() {
-			r.now = n.shell.Now()
-			r.followMapAsLeader()
-		})
-	}
-}
-
 // Close fails what is unanswered and closes the files. The shell must have
 // stopped every actor, and waited for every job.
 func (n *Node) Close() error {
@@ -210,18 +215,10 @@ func (n *Node) Receive(from topology.NodeID, frame []byte) {
 
 func (n *Node) dispatch(from topology.NodeID, kind frameKind, group topology.GroupID, body *codec.Reader) (ok bool) {
 	switch kind {
-	case frameRequest:
-		n.receiveRequest(from, group, body)
-	case frameReply:
-		n.calls.receiveReply(from, group, body)
-	case frameLocate:
-		n.deliver(group, body, func(r *replica) { n.tellLocation(from, group, r.location()) }, func() {
-			n.tellLocation(from, group, location{})
-		})
-	case frameLocation:
-		if l := readLocation(body); !body.Failed && n.config.Peers.IsReplica(from, group) {
-			n.calls.learn(group, from, l)
-		}
+	case framePassOn:
+		n.passOn(from, body)
+	case framePassed:
+		return n.receivePassed(from, body)
 	case framePoll: // Anyone may poll: it changes no log, and a replica that has left needs the answer.
 		g := readGreeting(body)
 		n.deliver(group, body, func(r *replica) { r.restart.onPoll(from, g) }, func() {
@@ -240,7 +237,7 @@ func (n *Node) dispatch(from topology.NodeID, kind frameKind, group topology.Gro
 		e, a := readEnvelope(body), readChunkAck(body)
 		n.deliver(group, body, n.fromReplica(from, func(r *replica) { r.sender.onAck(from, e, a) }), nil)
 	default:
-		return false
+		return n.dispatchCall(way{node: from}, kind, group, body)
 	}
 	return !body.Failed
 }

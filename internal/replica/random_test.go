@@ -21,9 +21,11 @@ type chaos struct {
 	damaged nodeID
 }
 
-func runChaos(t *testing.T, seed uint64) *world {
+func runChaos(t *testing.T, seed uint64) *world { return playChaos(newWorld(t, seed, 5, A, B, C)) }
+
+func playChaos(w *world) *world {
 	c := &chaos{
-		world:   newWorld(t, seed, 5, A, B, C),
+		world:   w,
 		members: []nodeID{A, B, C},
 		version: 1,
 		backups: map[nodeID]disks{},

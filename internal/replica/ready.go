@@ -20,7 +20,14 @@ func (r *replica) startRaft() {
 }
 
 func (r *replica) onMessage(from topology.NodeID, e envelope, m *raftpb.Message) {
-	if !r.admit(from, e) || r.raft == nil || !r.allow(from, m) {
+	if !r.admit(from, e) {
+		return
+	}
+	if r.raft == nil {
+		r.overhear(from, m)
+		return
+	}
+	if !r.allow(from, m) {
 		return
 	}
 	if e.health&healthSuspect == 0 && r.holdsHistoryOf(m) {

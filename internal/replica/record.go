@@ -118,6 +118,11 @@ func (p *replay) attach(previous position, entries []*raftpb.Entry) {
 		previous, entries = positionOf(entries[0]), entries[1:]
 	}
 	if len(entries) > 0 && p.has(previous) {
+		if p.has(positionOf(entries[len(entries)-1])) {
+			// They were written again while their segment could not be read. As in Raft, only a conflict cuts a log.
+			copy(p.entries[previous.index-p.base.index:], entries)
+			return
+		}
 		p.entries = append(p.entries[:previous.index-p.base.index], entries...)
 		p.commit = min(p.commit, previous.index+uint64(len(entries)))
 	}

@@ -214,6 +214,21 @@ func TestAMembersDiskMustHoldWhatItsMachineReserves(t *testing.T) {
 	}
 }
 
+func TestALeaderKnowsThatAMemberIsNearItsReserve(t *testing.T) {
+	for _, small := range []nodeID{A, C} {
+		w := newWorld(t, 1, 3, A, B, C)
+		w.node(small).log.Space = 100 << 20
+		for _, reserve := range []int64{98 << 20, 99<<20 - 256<<10, 0} {
+			w.reserve = reserve
+			w.run(3*time.Second, A, B, C)
+			w.mustWrite(1, A, A, B, C)
+			if near := w.node(A).NearReserve(group); near != (reserve > 98<<20) {
+				t.Fatalf("with %d bytes reserved on node %d, near is %v", reserve, small, near)
+			}
+		}
+	}
+}
+
 func TestAGroupMovesToOtherNodes(t *testing.T) {
 	w := newWorld(t, 1, 5, A, B, C)
 	w.mustWrite(100, A, A, B, C)

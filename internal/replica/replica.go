@@ -31,11 +31,19 @@ type replica struct {
 	parting atomic.Bool
 
 	absent bool
-	// short says that its log has lost its end, and that it has yet to hear of a whole one (marks.go).
-	short  bool
-	stores stores
+	// short says that its log has lost entries, and that it has yet to hear that others have them (short.go).
+	// had and blind are then as in recovery.
+	short, blind bool
+	had          position
+	// mending says that old segments may have entries which its store lacks (mending.go).
+	// mendedAt is the index that the store must reach, or 0 until the log has caught up.
+	mending  bool
+	mendedAt uint64
+	// storeUnread says that it is mending because its store gave an error that may pass.
+	storeUnread bool
+	stores      stores
 	// recovered is the group's part of the shared log, until the store has opened.
-	recovered []record
+	recovered *recovery
 	// generation changes when the store or raft is replaced, which voids the callbacks that are under way.
 	generation uint64
 	jobs       int
@@ -66,6 +74,7 @@ type replica struct {
 	writes int
 
 	restart restartRule
+	proof   proof
 	election
 	checkpointing
 	sender     snapshotSender
@@ -81,8 +90,12 @@ type replica struct {
 	ticks    uint64
 }
 
-func spawnReplica(n *Node, id topology.GroupID, recovered []record, short bool) *replica {
-	r := &replica{node: n, id: id, logger: n.config.Log.With("group", id), recovered: recovered, short: short}
+func spawnReplica(n *Node, id topology.GroupID, recovered *recovery) *replica {
+	r := &replica{node: n, id: id, logger: n.config.Log.With("group", id), recovered: recovered}
+	if recovered != nil {
+		r.short, r.blind, r.proof.pending = recovered.short, recovered.blind, n.Unclaimed()
+		r.mending = recovered.mending
+	}
 	r.stores = stores{volume: n.config.Volume, group: id}
 	r.sender.replica, r.receiver.replica = r, r
 	r.restart = newRestartRule(r, 0)
@@ -101,7 +114,11 @@ func (r *replica) assigned() bool { return slices.Contains(r.group().Members, r.
 
 // followMap opens the replica when it is new, or when the map has given the group back.
 func (r *replica) followMap() {
-	if r.group() != nil && (r.generation == 0 || r.absent && r.assigned()) {
+	switch {
+	case r.node.settingAside() || r.group() == nil:
+	case r.absent && !r.assigned():
+		r.publish()
+	case r.absent || r.generation == 0:
 		r.absent = false
 		founders := r.group().Founders
 		r.beginRun(func() error {
@@ -215,6 +232,7 @@ func (r *replica) tick() {
 	}
 	r.earlierCommit, r.recentCommits = r.recentCommits[0], [2]uint64{r.recentCommits[1], r.commit}
 	r.restart.tick()
+	r.questionClaimant()
 	if r.raft != nil {
 		if r.state == raft.StateLeader {
 			r.tickLeader()
@@ -222,6 +240,8 @@ func (r *replica) tick() {
 			r.raft.TickQuiesced() //nolint:staticcheck // Tick would start elections at times that cannot be seeded.
 			r.shareLeader()
 		}
+		r.tickProof()
+		r.tickMending()
 		r.sender.tick()
 		r.receiver.tick()
 	}

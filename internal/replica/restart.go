@@ -27,6 +27,10 @@ type restartRule struct {
 	floor           position
 	// cleared ends Leader.Suspect. It is never stored, and spreads with the log (suspicion.go).
 	cleared bool
+	// claimant has lately spoken as the leader, or is 0. ledWithout says that a majority without this replica has
+	// confirmed a leader since any peer last restarted (mending.go).
+	claimant   topology.NodeID
+	ledWithout bool
 	// restarted has the voters that have begun a new run since this replica was last cleared.
 	restarted []topology.NodeID
 }
@@ -47,10 +51,14 @@ func (rule *restartRule) onPoll(from topology.NodeID, g greeting) {
 	if r.absent {
 		r.node.answerAbsent(from, r.id, g)
 	}
-	if r.log == nil || r.short {
+	if r.log == nil {
 		return
 	}
 	p := rule.peer(from)
+	if r.short {
+		p.needsPoll = true // It may be a member that neither this disk nor the map names.
+		return
+	}
 	rule.meet(p, g)
 	answer := greeting{run: rule.own, nonce: p.nonce, echo: g.nonce}
 	if g.run == p.run {
@@ -70,12 +78,15 @@ func (r *replica) reportTo(poller topology.NodeID) *report {
 		saved:        r.saved.index,
 		savedMembers: r.saved.members.all(),
 
-		clusterVersion: r.node.Map().ClusterVersion(),
+		clusterVersion: r.node.reportedVersion(),
 	}
 	if !r.votes() {
 		// A learner reports only what is committed.
 		// If its uncommitted entries became the floor, no voter's log might reach it, and a learner cannot lead.
 		a.last = later(r.log.at(r.commit), r.committed)
+	}
+	if r.hidesEntries() {
+		a.last = later(a.last, r.restart.floor)
 	}
 	if r.state == raft.StateLeader {
 		a.matched = r.raft.progressOf(poller).Match
@@ -92,12 +103,18 @@ func (rule *restartRule) onAnswer(from topology.NodeID, g greeting) {
 	case !fresh:
 	case g.report == nil:
 		rule.poll(p)
-	case rule.replica.heed(g.report):
+	default:
+		r := rule.replica
 		p.report, p.returned = g.report, g.farewell
+		r.node.noteClusterVersion(g.report.clusterVersion)
+		if r.hidesEntries() && !rule.polled {
+			rule.floor = later(rule.floor, g.report.last) // It may answer polls before its round has ended.
+		}
+		r.setShort((r.short || r.hidesEntries() && !rule.polled) && !r.lossIsCovered())
 		if rule.polling && len(rule.awaited()) == 0 {
 			rule.endRound()
 		} else if !rule.polled && rule.stoppedCleanly(g.farewell) {
-			rule.replica.logger.Info("this disk is as it was at a clean stop", "unanswered", rule.awaited())
+			r.logger.Info("this disk is as it was at a clean stop", "unanswered", rule.awaited())
 			rule.endRound()
 			rule.floor = position{} // It has forgotten nothing, and could never lower a floor without the silent ones.
 		}
@@ -140,7 +157,7 @@ func (rule *restartRule) tick() {
 	awaited := rule.awaited()
 	if rule.polling && len(awaited) == 0 {
 		if rule.endRound(); rule.replica.short {
-			rule.beginRound() // All that answered were empty.
+			rule.beginRound() // The answers have not covered its loss.
 			awaited = rule.awaited()
 		}
 	}
@@ -157,6 +174,7 @@ func (rule *restartRule) vouch(stopped []topology.NodeID) {
 	if r.log == nil || r.incomplete() || !spends(stopped, rule.silentWitnesses()) {
 		return
 	}
+	r.prove()
 	if rule.clear(); rule.polling {
 		r.logger.Warn("an operator vouched for this disk", "unanswered", rule.awaited())
 		rule.endRound()
@@ -165,7 +183,7 @@ func (rule *restartRule) vouch(stopped []topology.NodeID) {
 
 func (rule *restartRule) endRound() {
 	r := rule.replica
-	if r.short || r.halted {
+	if r.short || r.halted || r.node.settingAside() {
 		return
 	}
 	var term uint64
@@ -177,6 +195,9 @@ func (rule *restartRule) endRound() {
 			forgot = forgot || !r.holdsMatched(a)
 		}
 	}
+	if r.hidesEntries() {
+		floor = later(floor, rule.floor) // A member that it counted on may since have come back on an old disk.
+	}
 	// The floor of any round covers all that was committed, so keep the lowest, which a candidate reaches soonest.
 	if !rule.polled || floor.less(rule.floor) {
 		rule.floor = floor
@@ -184,7 +205,10 @@ func (rule *restartRule) endRound() {
 	rule.polling = false
 	if !rule.polled {
 		rule.polled = true
-		r.join(term, forgot)
+		if forgot {
+			r.logger.Warn("this disk lacks entries that it had acknowledged; catching up from the other members")
+		}
+		r.join(term, r.weighAnswers(floor) || forgot)
 	}
 }
 
@@ -194,14 +218,12 @@ func (r *replica) holdsMatched(a *report) bool {
 	return a.matched <= r.commit || r.log.has(position{a.term, a.matched})
 }
 
-func (r *replica) join(heard uint64, forgot bool) {
+func (r *replica) join(heard uint64, unmatch bool) {
 	r.term, r.vote = max(r.term, heard), uint64(r.node.self)
-	if forgot {
+	if unmatch {
 		// A leader never lowers what it has matched, so only a new term makes it look again.
-		r.logger.Warn("this disk lacks entries that it had acknowledged; catching up from the other members")
 		r.term++
 	}
-	r.node.claim()
 	r.write(r.record(nil), nil, nil)
 	r.startRaft()
 	if r.group().Members[0] == r.node.self {

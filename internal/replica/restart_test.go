@@ -245,3 +245,35 @@ func TestAMemberOnOldDisksOverwritesNoCommittedEntry(t *testing.T) {
 		w.heal(A, B, C)
 	}
 }
+
+func TestAStartHoldsNothingOfTheLogThatTheStoreHas(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.mustWrite(300, A, A, B, C)
+	w.run(10*time.Second, A, B, C)
+	w.mustWrite(3, A, A, B, C)
+	w.crash(B)
+	w.start(B)
+	if held := w.node(B).RecoveredBeforeOpening(group); held > 10 {
+		t.Errorf("for 3 entries, it holds %d records and entries", held)
+	}
+	w.heal(A, B, C)
+}
+
+func TestACleanStopDoesNotWaitForALearnerThatIsDown(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	w.crash(D)
+	w.setMap(newMap(2, 4, A, B, D), w.everyone()...)
+	w.await("the learner", func() bool { return len(w.node(B).status().Learners) == 1 })
+	w.node(B).SayFarewell()
+	w.await("the farewell", func() bool { return !w.node(B).Parting() })
+	stopped := w.node(B).clone()
+	w.restore(B, stopped)
+	w.await("B to be ready", func() bool { return w.ready(B) })
+	w.mustWrite(3, A, A, B)
+	w.restore(B, stopped)
+	w.run(3*time.Second, w.everyone()...)
+	if s := w.node(B).status(); s.Role != replica.RoleWaiting {
+		t.Fatalf("a backup of the stop has used the farewell again: %+v", s)
+	}
+	w.heal(A, B, D)
+}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -80,7 +82,11 @@ func (r *replica) beginFrame(kind frameKind, to topology.NodeID, bodySize int) [
 		p.needsPoll = true
 		return nil
 	}
-	return envelope{r.restart.own, p.run, r.health()}.appendTo(newFrame(kind, r.id, bodySize))
+	h := r.health()
+	if p.snapshot != 0 && r.state == raft.StateLeader && r.raft.progressOf(to).Match < r.log.base() {
+		h |= healthOutran
+	}
+	return envelope{r.restart.own, p.run, h}.appendTo(newFrame(kind, r.id, bodySize))
 }
 
 // admit reports whether a frame passed between the present runs.

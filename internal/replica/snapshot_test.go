@@ -142,3 +142,39 @@ func TestASnapshotWaitsForRoom(t *testing.T) {
 		t.Error("C still says that it lacks room")
 	}
 }
+
+func TestAReplicaThatNeedsAnotherSnapshotIsNotReady(t *testing.T) {
+	var queue []packet
+	w := newWorld(t, 1, 3, A, B, C)
+	w.mustWrite(200, A, A, B)
+	w.carry = func(p packet) []packet {
+		if p.lane != replica.LaneSnapshots || p.to != C {
+			return []packet{p}
+		}
+		queue = append(queue, p)
+		return nil
+	}
+	w.await("a chunk", func() bool { return len(queue) > 0 })
+	for range 4 { // More than the leader keeps for it.
+		w.submitPadded(A, 8<<10)
+		w.run(200*time.Millisecond, A, B, C)
+	}
+	ahead, snapshots := w.node(A).status().Commit, map[uint64]bool{}
+	w.await("the snapshots", func() bool {
+		s := w.node(C).status()
+		if s.Checkpoint > 100 {
+			snapshots[s.Checkpoint] = true
+		}
+		if s.Ready && len(snapshots) > 0 && s.Applied < ahead {
+			t.Fatalf("C is ready at %d of %d", s.Applied, ahead)
+		}
+		if len(queue) > 0 && w.node(C).now%(10*pace) == 0 {
+			w.node(C).Receive(queue[0].from, queue[0].frame)
+			queue = queue[1:]
+		}
+		return s.Ready && s.Applied >= ahead
+	})
+	if len(snapshots) < 2 {
+		t.Fatalf("C needed only the snapshots %v", snapshots)
+	}
+}

@@ -52,10 +52,10 @@ func writePairs(w store.Writer, pairs []byte) (rest []byte) {
 func (receiver *snapshotReceiver) tick() {
 	r := receiver.replica
 	if in := receiver.current; in != nil && !receiver.storing &&
-		(r.log.has(in.of) || r.leader != 0 && r.leader != in.from || r.now-in.heard > 2*transferTimeout) {
+		(r.canSkip(in.of) || r.leader != 0 && r.leader != in.from || r.now-in.heard > 2*transferTimeout) {
 		receiver.discard()
 	}
-	if s := receiver.shortage; s != nil && r.log.has(s.of) {
+	if s := receiver.shortage; s != nil && r.canSkip(s.of) {
 		receiver.shortage = nil
 	}
 }
@@ -92,7 +92,7 @@ func (receiver *snapshotReceiver) onChunk(from topology.NodeID, e envelope, c *c
 	if !r.admit(from, e) || r.raft == nil || r.stopsAtFork(from, c.of) {
 		return
 	}
-	if r.log.has(c.of) {
+	if r.canSkip(c.of) {
 		receiver.ack(from, chunkAck{transfer: c.transfer, verdict: verdictInstalled})
 		return
 	}
@@ -164,12 +164,17 @@ func (receiver *snapshotReceiver) install(in *incomingSnapshot, of position) {
 	r := receiver.replica
 	installed := func() { receiver.ack(in.from, chunkAck{transfer: in.transfer, verdict: verdictInstalled}) }
 	r.advance()
-	if r.log.has(of) {
+	if r.canSkip(of) {
 		installed()
 		return
 	}
+	if r.log.has(of) {
+		// This log is replaced for want of proof. If it was the group's, what follows the snapshot may be committed.
+		r.restart.floor = later(r.restart.floor, r.log.last())
+	}
 	r.reopen(r.stores.install, func() {
 		r.logger.Info("installed a snapshot", "from", in.from, "index", of.index)
+		r.prove()
 		r.startRaft()
 		installed()
 	})

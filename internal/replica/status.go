@@ -37,8 +37,12 @@ type Status struct {
 	// Incomplete reports that it is empty, or knows that it has lost committed entries.
 	Incomplete bool
 	LowOnDisk  bool
+	// Damaged reports that it waits for entries which its own disk had, and that no leader is bringing them.
+	Damaged bool
 	// LacksRoom reports that it needs a snapshot, and that the last one did not fit on the disk.
 	LacksRoom bool
+	// Doubted reports that its disk names no cluster, and that it cannot lead until an operator vouches for it.
+	Doubted bool
 	// Suspect is Leader.Suspect.
 	Suspect bool
 	// WaitingFor has the members whose answers the restart rule still needs.
@@ -73,7 +77,7 @@ func (r *replica) publish() {
 	}
 	s := &Status{
 		Group: r.id, Role: r.role(), Leader: r.liveLeader(), Term: r.term, Applied: r.applied.index, Commit: r.commit,
-		Version: r.version, Suspect: !r.restart.cleared,
+		Version: r.version, Suspect: !r.restart.cleared, Doubted: r.proof.alone,
 		Checkpoint: r.saved.index, LowOnDisk: r.node.writer.lowOnDisk.Load(), Voters: r.members.voters,
 		Learners: r.members.learners,
 	}
@@ -81,7 +85,11 @@ func (r *replica) publish() {
 		s.Incomplete, s.WaitingFor, s.Witnesses = r.incomplete(), r.restart.awaited(), r.restart.silentWitnesses()
 		// An entry of this term shows that the commit index is the leader's, not one left from before.
 		current := r.applied.term == r.term && r.applied.index+maxApplyLag >= r.commit
-		s.Ready = s.Leader != 0 && current && !r.restart.underFloor(r.log.last())
+		if s.Leader != 0 && s.Leader != r.node.self && r.peer(s.Leader).health&healthOutran != 0 {
+			current = false // A heartbeat's commit index stops at what this replica has.
+		}
+		s.Ready = s.Leader != 0 && current && !r.proof.pending && !r.restart.underFloor(r.log.last())
+		s.Damaged = r.short || s.Leader == 0 && (r.hidesEntries() || r.log.last().less(r.committed))
 		s.LacksRoom = r.receiver.shortage != nil
 	}
 	if r.leadership != nil {

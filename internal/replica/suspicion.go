@@ -34,7 +34,9 @@ func (rule *restartRule) clear() { rule.cleared, rule.restarted = true, nil }
 // been cut off while those committed more, and they may have forgotten that.
 func (rule *restartRule) meet(p *peer, g greeting) (fresh bool) {
 	r, before := rule.replica, p.run
-	fresh = rule.greet(p, g)
+	if fresh = rule.greet(p, g); p.run != before {
+		rule.ledWithout = false // It may have been this peer, and one that still leads is soon confirmed again.
+	}
 	if p.run == before || !rule.cleared || !slices.Contains(r.members.voters, p.id) {
 		return fresh
 	}

@@ -25,14 +25,18 @@ type writer struct {
 	mailbox Mailbox
 	log     *wal.Log
 	broken  bool
-	// short says that the log had lost its end at the start.
-	short bool
+	// unsummarized says that the log has lost its end, and that no summary says what it had.
+	unsummarized bool
+	// replacing asks for replaceLog.
+	replacing bool
 
 	queue   []write
 	buffer  []byte
+	summary []byte
 	groups  map[topology.GroupID]*footprint
 	segment wal.Segment // the last one appended to, in this run
 
+	nextReread     Instant
 	nextSpaceCheck Instant
 	lowOnDisk      atomic.Bool
 	free           atomic.Int64
@@ -55,6 +59,7 @@ type footprint struct {
 	// state is repeated in each new segment, so that it holds no old one back.
 	state record
 	spans []span
+	extent
 }
 
 // span says that a segment holds a group's entries up to an index.
@@ -63,47 +68,23 @@ type span struct {
 	through uint64
 }
 
-// openWriter reads the log and returns the records of the groups that are wanted.
-func openWriter(n *Node, wanted []topology.GroupID) (*writer, map[topology.GroupID][]record, error) {
-	w := &writer{node: n, groups: map[topology.GroupID]*footprint{}}
-	recovered := map[topology.GroupID][]record{}
-	marks, found := n.config.Marks, false
-	var err error
-	w.log, err = wal.Open(n.config.Disk, n.config.Tuning.SegmentBytes, n.shell.Random, func(batch wal.Batch) error {
-		found = found || marks != nil && batch.Number == marks.Lost()
-		if batch.AfterGap {
-			n.config.Log.Error("the log is damaged; replicas that lost entries will get them from their peers",
-				"segment", batch.Segment)
-		}
-		records, err := decodeRecords(batch.Payload)
-		for _, rec := range records {
-			if slices.Contains(wanted, rec.group) {
-				recovered[rec.group] = append(recovered[rec.group], rec)
-				w.note(&rec, batch.Segment)
-			}
-		}
-		return err
-	})
-	if err == nil && marks != nil {
-		if w.short, err = findLostEnd(marks, w.log, found); w.short {
-			n.config.Log.Error("the log has lost its end; each replica waits for a member whose log is whole")
-		}
+func (w *writer) footprint(group topology.GroupID) *footprint {
+	if w.groups[group] == nil {
+		w.groups[group] = &footprint{state: record{group: group}}
 	}
-	return w, recovered, err
+	return w.groups[group]
 }
 
 func (w *writer) note(rec *record, segment wal.Segment) {
-	f := w.groups[rec.group]
-	if f == nil {
-		f = &footprint{}
-		w.groups[rec.group] = f
-	}
+	f := w.footprint(rec.group)
 	f.state = record{
 		group: rec.group, term: rec.term, committed: rec.committed, farewell: cmp.Or(rec.farewell, f.state.farewell),
 	}
+	f.committed = later(f.committed, rec.committed)
 	if len(rec.entries) == 0 {
 		return
 	}
+	f.last = positionOf(rec.entries[len(rec.entries)-1])
 	for i := len(f.spans) - 1; i >= 0 && f.spans[i].through > rec.previous.index; i-- {
 		f.spans[i].through = rec.previous.index
 	}
@@ -128,6 +109,7 @@ func (n *Node) TryDisk(synced func()) {
 func (w *writer) release(group topology.GroupID, through uint64) {
 	w.mailbox.Post(Quiet, func() {
 		if f := w.groups[group]; f != nil {
+			f.saved = through
 			f.spans = slices.DeleteFunc(f.spans, func(s span) bool { return s.through <= through })
 		}
 	})
@@ -157,8 +139,12 @@ func (w *writer) step() Instant {
 		return Never
 	}
 	err := w.flush()
+	if err == nil && w.replacing && !w.log.Busy() {
+		err = w.replaceLog()
+	}
 	if now := w.node.shell.Now(); err == nil && now >= w.nextSpaceCheck {
 		w.nextSpaceCheck = nextMultiple(now, spaceCheckInterval)
+		w.reread(now)
 		err = w.tidy()
 	}
 	if err != nil {
@@ -223,19 +209,29 @@ func (w *writer) append() (err error) {
 	}
 	w.buffer = b
 	w.node.shell.Block(func() {
-		if w.segment, err = w.log.Append(b); err == nil && w.node.config.Marks != nil {
-			err = w.node.config.Marks.Synced(w.log.LastBatch())
+		if w.segment, err = w.log.Append(b); err == nil {
+			err = w.noteSynced()
 		}
 	})
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+func (w *writer) noteSynced() error {
 	for _, job := range w.queue {
 		if job.record != nil {
 			w.note(job.record, w.segment)
 		}
 	}
-	return nil
+	marks := w.node.config.Marks
+	if marks == nil {
+		return nil
+	}
+	// A summary of what is left would tell the next start that no more was lost.
+	w.summary, w.unsummarized = w.summary[:0], w.unsummarized && w.node.shortReplicas.Load() > 0
+	if !w.unsummarized {
+		w.summary = w.appendSummary(w.summary)
+	}
+	return marks.Synced(w.log.LastBatch(), w.summary)
 }
 
 // tidy gives up the segments that no group needs, and looks at the free space.
@@ -247,7 +243,7 @@ func (w *writer) tidy() error {
 			needed = min(needed, f.spans[0].segment)
 		}
 	}
-	if w.node.shortReplicas.Load() == 0 { // Until then, a segment that could not be read may be the only copy.
+	if !w.node.keepsOldSegments() {
 		w.log.Trim(needed)
 	}
 	free, err := w.node.config.Disk.Free()

@@ -1,6 +1,7 @@
 package automation
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/rsa"
 	"encoding/json"
@@ -130,7 +131,7 @@ func about(subject any) object {
 
 // post returns the status and the body, or 0 if the node does not answer.
 func (p *provider) post(node int, endpoint, bearer, body string) (int, string) {
-	url := p.Cluster.File.Nodes[node].URL + "/providers/corp/" + endpoint
+	url := p.Cluster.File.Nodes[node].URL + "/providers/" + p.settings.Name + "/" + endpoint
 	request, err := http.NewRequestWithContext(p.Ctx, http.MethodPost, url, strings.NewReader(body))
 	p.Must(err)
 	request.Header.Set("Authorization", "Bearer "+bearer)
@@ -166,6 +167,23 @@ func (p *provider) root(name string, labels ...string) *apiv1.SpawnedCarrier {
 	carriers, err := p.TryRoot(request, 1)
 	p.Must(err)
 	return carriers[0]
+}
+
+// rootAt has one node create the root.
+func (p *provider) rootAt(node int, name, owner string) {
+	url := p.Cluster.File.Nodes[node].URL + apiv1.Authority_CreateRoot_FullMethodName
+	body, err := json.Marshal(object{"root": name, "services": []string{"tickets"}, "labels": object{"owner": owner}})
+	p.Must(err)
+	p.Until("the root is created", func() bool {
+		request, err := http.NewRequestWithContext(p.Ctx, http.MethodPost, url, bytes.NewReader(body))
+		p.Must(err)
+		request.Header.Set("Authorization", "Bearer "+p.Cluster.File.OperatorKey)
+		request.Header.Set("Content-Type", "application/json")
+		answer, err := http.DefaultClient.Do(request)
+		p.Must(err)
+		defer answer.Body.Close()
+		return answer.StatusCode == http.StatusOK
+	})
 }
 
 // wantLive takes the roots in order, with spaces between them.

@@ -157,15 +157,29 @@ func TestInDoubtASignalStopsMore(t *testing.T) {
 func TestASignalsReportNamesWhatStillActs(t *testing.T) {
 	p := newProvider(t)
 	p.root("other")
-	carrier := p.root("run", "owner", "alice@example.com")
-	_, err := p.Client.Rebind(p.Ctx, &apiv1.RebindRequest{Carriers: []string{carrier.Id}, ToRoot: "other", ToEpoch: 1})
-	p.Must(err)
-	p.deliver(0, "revoke", p.sign(revocationType), revokeAlice, http.StatusNoContent, "")
-	// The revoke may be pending or acknowledged.
-	named := regexp.MustCompile(`alice@example.com": . of 1 .*\(run/1/1\) .*other/1`)
-	if got := p.audited("signal-revoked"); len(got) != 1 || !named.MatchString(got[0]) {
-		t.Errorf("the audit log has %q", got)
+	// On a slow machine a revoke may still be pending. Its report must name the carrier too, and another is tried.
+	const tries = 20
+	for try := range tries {
+		root, owner := fmt.Sprint("run-", try), fmt.Sprintf("owner-%d@example.com", try)
+		carrier := p.root(root, "owner", owner)
+		p.Must(p.Rebind(carrier, "other"))
+		body, err := json.Marshal(object{"sub_id": email(owner)})
+		p.Must(err)
+		p.deliver(0, "revoke", p.sign(revocationType), string(body), http.StatusNoContent, "")
+		says := func(summary string) func(string) bool {
+			return regexp.MustCompile(owner + `": ` + summary + `; .*\(` + root + `/1/1\) .*other/1`).MatchString
+		}
+		got := p.audited("signal-revoked")
+		acknowledged := slices.ContainsFunc(got, says("1 of 1 acknowledged"))
+		pending := slices.ContainsFunc(got, says("0 of 1 acknowledged, 1 cut and pending"))
+		if len(got) != try+1 || !acknowledged && !pending {
+			t.Fatalf("the audit log has %q", got)
+		}
+		if acknowledged {
+			return
+		}
 	}
+	t.Errorf("none of %d reports has an acknowledged revoke", tries)
 }
 
 // Each kill comes once the first cuts are in, so that some attempts end between their cuts and their reports.
@@ -258,6 +272,64 @@ func TestARepeatChangesNothingOnAnyNodeAfterAFailover(t *testing.T) {
 		p.Must(p.Cluster.WaitReady(p.Ctx))
 	}
 	p.wantLive("alice bob")
+}
+
+func TestARepeatChangesNothingAfterNewLabels(t *testing.T) {
+	p := newProvider(t)
+	event := p.sign(eventType, about(email("ada@example.com")))
+	p.root("before", "owner", "ada@example.com")
+	p.root("other", "mail", "ada@example.com")
+	p.deliver(0, "events", "", event, http.StatusAccepted, "")
+	p.settings.EmailLabel = "mail"
+	p.set()
+	p.root("later", "mail", "ada@example.com")
+	p.deliver(1, "events", "", event, http.StatusAccepted, "")
+	p.wantLive("later other")
+}
+
+func TestARetryAfterMissingKeysSparesLaterRoots(t *testing.T) {
+	p := newProvider(t)
+	p.root("event-before", "owner", "ada@example.com")
+	p.root("request-before", "owner", "alice@example.com")
+	p.locked(func() { p.key, p.down = newKey(p.Fleet, "2", 2048), true })
+	event, bearer := p.sign(eventType, about(email("ada@example.com"))), p.sign(revocationType)
+	for _, sent := range [][3]string{{"events", "", event}, {"revoke", bearer, revokeAlice}} {
+		if status, text := p.post(0, sent[0], sent[1], sent[2]); status != http.StatusServiceUnavailable {
+			t.Fatalf("while the key was out of reach, it got %d %s", status, text)
+		}
+	}
+	// On a slow machine the other nodes may not have heard of the deliveries yet.
+	p.rootAt(0, "event-later", "ada@example.com")
+	p.rootAt(0, "request-later", "alice@example.com")
+	p.locked(func() { p.down = false })
+	p.deliver(1, "events", "", event, http.StatusAccepted, "")
+	p.deliver(2, "revoke", bearer, revokeAlice, http.StatusNoContent, "")
+	p.wantLive("event-later request-later")
+}
+
+func TestEachProviderOfAnIssuerActsOnAnEvent(t *testing.T) {
+	p := newProvider(t)
+	event := p.sign(eventType, about(email("ada@example.com")))
+	p.root("owned", "owner", "ada@example.com")
+	p.root("approved", "approver", "ada@example.com")
+	p.deliver(0, "events", "", event, http.StatusAccepted, "")
+	p.settings.Name, p.settings.EmailLabel = "approvers", "approver"
+	p.set()
+	p.deliver(0, "events", "", event, http.StatusAccepted, "")
+	p.wantLive("")
+}
+
+func TestAnEventOfAnotherTypeIsNoRepeat(t *testing.T) {
+	p := newProvider(t)
+	p.root("laptop", "owner", "ada@example.com", "session", "laptop")
+	p.root("phone", "owner", "ada@example.com", "session", "phone")
+	claims := about(object{"user": email("ada@example.com"), "session": object{"format": "opaque", "id": "laptop"}})
+	claims["jti"] = "1"
+	p.deliver(0, "events", "", p.sign(eventType, claims), http.StatusAccepted, "")
+	p.wantLive("phone")
+	claims["events"] = object{"https://schemas.openid.net/secevent/risc/event-type/account-disabled": object{}}
+	p.deliver(0, "events", "", p.sign(eventType, claims), http.StatusAccepted, "")
+	p.wantLive("")
 }
 
 func TestOfCopiesThatReachTheNodesTogetherOnlyOneRevokes(t *testing.T) {

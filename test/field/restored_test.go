@@ -41,6 +41,10 @@ func awaitKnown(s *archivestory.Story) {
 // loseAndRestore leaves the story with the next generation.
 func loseAndRestore(s *archivestory.Story) {
 	awaitKnown(s)
+	loseAndRestoreAtOnce(s)
+}
+
+func loseAndRestoreAtOnce(s *archivestory.Story) {
 	trust := s.Cluster.File.TrustFile
 	s.Must(s.Cluster.Stop())
 	location := s.Spec.Archive
@@ -114,11 +118,75 @@ func TestAnAmendmentUnderALiveRootReachesTheArchiveUnasked(t *testing.T) {
 	if got := s.Certificate("small"); got.Revision != 1 {
 		t.Errorf("the restored certificate is revision %d", got.Revision)
 	}
+	page := must.Get(s.Client.ListAcceptances(s.Ctx, &apiv1.ListAcceptancesRequest{Root: "small", Epoch: 1}))
+	if len(page.Amended) != 1 {
+		t.Errorf("the amended rows are %q", page.Amended)
+	}
 	_, err = s.Client.AmendOutcome(s.Ctx, &apiv1.AmendOutcomeRequest{
 		Service: "billing", Carrier: s.Small.Id, Key: "bill", Outcome: "failed", Note: "once more",
 	})
 	if err == nil || !strings.Contains(err.Error(), "was restored") {
 		t.Errorf("an amendment after the restore got %v", err)
+	}
+}
+
+// The cluster is lost as soon as it has copied a certificate, which may be before an amendment's revision is due.
+func TestARestoredCertificateHasTheAmendmentsFromBeforeTheKnownTime(t *testing.T) {
+	t.Parallel()
+	s := archivestory.Begin(t, t.TempDir())
+	var roots []string
+	for n := range 40 {
+		root := fmt.Sprint("run", n)
+		job := s.Root(root, 1, "billing")[0]
+		settleBill(s, admitBill(s, job, root), "unknown")
+		must.Get(s.Client.AmendOutcome(s.Ctx, &apiv1.AmendOutcomeRequest{
+			Service: "billing", Carrier: job.Id, Key: root, Outcome: "committed", Note: "it is there",
+		}))
+		roots = append(roots, root)
+	}
+	awaitKnown(s)
+	next := roots
+	s.Until("a restore point has a certificate", func() bool {
+		if len(next) > 0 {
+			s.Acknowledge(next[0])
+			next = next[1:]
+		}
+		return s.Check().Certificates > 0
+	})
+	loseAndRestoreAtOnce(s)
+	whole := 0
+	for _, root := range roots {
+		if got := s.Certificate(root); got.Incomplete == nil {
+			if whole++; len(got.Amendments) != 1 {
+				t.Errorf("the certificate of %s is whole, and has the amendments %v", root, got.Amendments)
+			}
+		}
+	}
+	if whole == 0 {
+		t.Error("the restore has no whole certificate")
+	}
+}
+
+// Only the first amendment in a while gets a revision for the sake of lists, and the node may not live to its tick.
+func TestAConfirmedAmendmentOfACopiedCertificateIsOwedToTheArchive(t *testing.T) {
+	t.Parallel()
+	s := archivestory.Begin(t, t.TempDir())
+	s.Restart()
+	const bills = 6
+	for n := range bills {
+		settleBill(s, admitBill(s, s.Small, fmt.Sprint("bill", n)), "unknown")
+	}
+	s.Acknowledge("small")
+	for n := range uint32(bills) {
+		must.Get(s.Client.AmendOutcome(s.Ctx, &apiv1.AmendOutcomeRequest{
+			Service: "billing", Carrier: s.Small.Id, Key: fmt.Sprint("bill", n), Outcome: "failed", Note: "not there",
+		}))
+		awaitKnown(s)
+		// Unlike a request for the newest, this makes no revision.
+		stored := &apiv1.GetCertificateRevisionRequest{Root: "small", Epoch: 1, Revision: n + 1}
+		if _, err := s.Client.GetCertificateRevision(s.Ctx, stored); err != nil {
+			t.Fatalf("the archive is said to know amendment %d: %v", n+1, err)
+		}
 	}
 }
 

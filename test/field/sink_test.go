@@ -54,6 +54,11 @@ func TestDeposedLeader(t *testing.T) {
 					return g.Name == "authority.0" && slices.Contains(others, g.Leader)
 				})
 			})
+			if told { // It goes on hearing of its successor, but cannot pass the sinks' calls on to it.
+				s.proxy.Route(func(from, to string) bool {
+					return to == old || slices.Contains(others, from) == slices.Contains(others, to)
+				})
+			}
 			s.revokeUnheard("r", carrier, old)
 		})
 	}

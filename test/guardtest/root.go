@@ -146,6 +146,15 @@ func (r *Root) CheckCertified(effects int) {
 	}
 }
 
+// CheckIndeterminate checks that the certificate leaves the carrier indeterminate, with so many of each outcome.
+func (r *Root) CheckIndeterminate(effects, unknown int) {
+	r.t.Helper()
+	if c := r.certified(); c.Bucket != "indeterminate" || int(c.Accepted) != effects || int(c.Unknown) != unknown {
+		r.t.Errorf("the carrier of %s is %s with %d effects and %d unknown, want it indeterminate with %d and %d",
+			r.Name, c.Bucket, c.Accepted, c.Unknown, effects, unknown)
+	}
+}
+
 func (r *Root) certified() certificate.Carrier {
 	r.t.Helper()
 	issued, issueErr := r.operator.GetCertificate(r.t.Context(), r.epoch())

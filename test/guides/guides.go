@@ -122,7 +122,9 @@ func run(ctx context.Context, steps []step, dir, logs string, env []string) erro
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-c", script)
-	shell.Dir, shell.Env = dir, slices.Concat(os.Environ(), env, []string{"GUIDE_LOGS=" + logs})
+	shell.Dir, shell.Env = dir, slices.Concat(os.Environ(), env, []string{
+		"GUIDE_LOGS=" + logs, "XDG_STATE_HOME=" + logs + ".state",
+	})
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := shell.Start(); err != nil {
 		return err

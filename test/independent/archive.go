@@ -141,8 +141,12 @@ type archiveReport struct {
 }
 
 func (s *site) checkArchive(ctx context.Context) (report archiveReport, status int, err error) {
+	return s.checkArchiveBy(ctx, "--trust", s.firstTrust(), "--follow-keys")
+}
+
+func (s *site) checkArchiveBy(ctx context.Context, trust ...string) (report archiveReport, status int, err error) {
 	command := exec.CommandContext(ctx, s.binary,
-		"archive", "check", s.archive.link, "--trust", s.firstTrust(), "--follow-keys", "--json")
+		append([]string{"archive", "check", s.archive.link, "--json"}, trust...)...)
 	output, err := command.Output()
 	if json.Unmarshal(output, &report) == nil {
 		err = nil
@@ -167,6 +171,13 @@ func (s *site) awaitArchive(ctx context.Context, ledgers int) {
 			errors.Join(err, fmt.Errorf("it has %+v, and %d ledgers are due", report, ledgers))
 	})
 	s.count(archivedLedgersCount, report.Ledgers)
+	s.persist(ctx, "checking the archive by the newest keys alone", func() (bool, error) {
+		report, status, err := s.checkArchiveBy(ctx, "--trust", s.cluster.File.TrustFile)
+		if err == nil && status != 0 {
+			s.flag(archiveIsSound, "with the newest trust file, archive check exits %d: %q", status, report.Problems)
+		}
+		return err == nil, err
+	})
 }
 
 // spoilArchive changes one bit of one object, which the offline check must find.

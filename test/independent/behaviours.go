@@ -122,12 +122,12 @@ var (
 			message: `"result":{"contents":[{"uri":"check:a","text":"ANSWER"}]}`,
 		},
 		{
-			name: "isError", status: 200, lands: landsAtOnce, outcome: committed,
+			name: "isError", status: 200, lands: landsAtOnce, outcome: unknown,
 			message: `"result":{"isError":true,"content":[{"type":"text","text":"ANSWER"}]}`,
 		},
 		{name: "-32022", status: 200, outcome: refused, message: `"error":{"code":-32022,"message":"ANSWER"}`},
 		{
-			name: "-32602", status: 200, lands: landsAtOnce, outcome: committed,
+			name: "-32602", status: 200, lands: landsAtOnce, outcome: unknown,
 			message: `"error":{"code":-32602,"message":"ANSWER"}`,
 		},
 		{name: noAnswer, lands: landsLate, outcome: open},

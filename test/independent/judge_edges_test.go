@@ -154,6 +154,24 @@ func TestARestoreThatIsNotWholeIsFound(t *testing.T) {
 	})
 }
 
+func TestAPermitThatARestoreAbandonsWronglyIsFound(t *testing.T) {
+	// The third call was admitted in the archive, and confirmed after the time that it knows.
+	openAtTheLoss := func() *loss {
+		l := newLoss()
+		l.epochs[0].ledger, l.next = l.epochs[0].ledger[:3], nil
+		row := l.epochs[0].ledger[2]
+		row.Outcome, row.SettledBy = abandoned, "restore"
+		return l
+	}
+	findsEach(t, restoreIsWhole, openAtTheLoss, map[string]func(*loss){
+		"one that was confirmed before the stated time": func(l *loss) { l.knownUntil = at(35) },
+		"one that somebody else gave up":                func(l *loss) { l.epochs[0].ledger[2].SettledBy = "operator" },
+		"one of an acknowledged epoch": func(l *loss) {
+			l.state, l.missing = &apiv1.Revocation{Acknowledged: true}, []string{"some"}
+		},
+	})
+}
+
 // nodesRecord is what was seen of some nodes themselves.
 type nodesRecord struct {
 	rollback

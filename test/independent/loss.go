@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -194,6 +195,11 @@ func judgeLoss(l *loss, f *findings) {
 					route, key, clock(k.confirmed), clock(due))
 			case r.Receipt == nil:
 				continue
+			case r.Outcome == abandoned && r.SettledBy == "restore":
+				if k.origin == never || l.state.Acknowledged || endedBefore(route, uint32(key), due) {
+					f.flag(restoreIsWhole, "%s, key %d was not open at %s, and is abandoned: %v",
+						route, key, clock(due), r.Receipt)
+				}
 			case k.origin == never || k.revoked || k.confirmed != never && !isRowOf(r.Receipt, k.receipt):
 				f.flag(restoreIsWhole, "%s, key %d has a row that its calls rule out: %v", route, key, r.Receipt)
 			}
@@ -206,4 +212,11 @@ func judgeLoss(l *loss, f *findings) {
 			f.flag(restoreIsWhole, "%s has %d rows at %s, which counts on with %d", e, counted[service], service, next)
 		}
 	}
+}
+
+// endedBefore reports that a key had its receipt or its REVOKED by then, and so had no open permit afterwards.
+func endedBefore(l *route, key uint32, then instant) bool {
+	return slices.ContainsFunc(l.calls, func(c call) bool {
+		return c.key == key && !c.altered && c.got < then && (c.answer.isReceipt() || c.answer == gotRevoked)
+	})
 }

@@ -162,12 +162,8 @@ func (s *story) order(epochs ...*epoch) *order {
 	request := &apiv1.RevokeRequest{Reason: revokeReason,
 		WaitMs: proto.Uint32(uint32(pick(s.random, []int{0, 20, 500, 2000})))}
 	exact := s.random.oneIn(3)
-	if !exact {
+	if !exact || len(epochs) == 1 {
 		request.RequestId = requestID(epochs[0])
-	} else if len(epochs) == 1 {
-		// Exact epochs mean themselves, also under the id that fixed the first wave's set.
-		request.RequestId = requestID(s.epochs[0])
-		s.count("revokes of a live exact epoch under the first wave's id", 1)
 	}
 	if !exact && len(epochs) > 1 && !s.random.oneIn(4) {
 		request.Labels = s.labels("first")
@@ -285,9 +281,9 @@ func (s *story) repeatLate(ctx context.Context, o *order, second *epoch) {
 			Reason: revokeReason}
 		s.expectRefusal("a request id with another selector", second, gotKeyReused,
 			s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
-		// Exact epochs mean themselves, whatever set the id was used for.
-		exact := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{o.epochs[0].ref()}, RequestId: id, Reason: revokeReason}
-		s.revoke(ctx, &order{exact, o.epochs[:1]})
+		other.Roots = []*apiv1.RootEpoch{second.ref()}
+		s.expectRefusal("a request id with other exact epochs", second, gotKeyReused,
+			s.askAuthority(ctx, "Revoke", other, &apiv1.RevokeResponse{}))
 	}
 	s.look(ctx, second)
 }

@@ -82,6 +82,15 @@ func (s *Server) Crash(ctx context.Context) error {
 	return s.start(ctx)
 }
 
+// Detach starts a standby's files as a primary with no promotion, as if they were a snapshot of its source's disk.
+func (s *Server) Detach(ctx context.Context) error {
+	s.halt()
+	if err := os.Remove(filepath.Join(s.dir, "data", "standby.signal")); err != nil {
+		return err
+	}
+	return s.start(ctx)
+}
+
 // Stop ends the server and deletes its data.
 func (s *Server) Stop() error {
 	s.halt()

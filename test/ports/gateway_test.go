@@ -33,7 +33,7 @@ func (r *rig) startGateway(t *testing.T) (url string) {
 	gateway := exec.Command("sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(4*connections),
 		r.nodes[0].Argv[0], "mcp", "--cluster", r.Cluster.Path, "--service", toolService,
 		"--listen", "127.0.0.1:0", "--upstream", upstream.URL)
-	gateway.Stderr = os.Stderr
+	gateway.Env, gateway.Stderr = append(os.Environ(), "XDG_STATE_HOME="+t.TempDir()), os.Stderr
 	output := must.Get(gateway.StdoutPipe())
 	r.Must(gateway.Start())
 	t.Cleanup(func() { _, _ = gateway.Process.Kill(), gateway.Wait() })

@@ -24,15 +24,14 @@ func grow(f *fleet.Fleet, partitions uint32) {
 
 // The roots of the traffic are in layout 0 and in added partitions, and the successor adopts carriers of them all.
 // The services grow again under it, and then each of their nodes loses its disk in turn.
-func TestPromisesHoldWhileServicesGrow(t *testing.T) {
-	f := fleet.Start(t, local.Spec{
-		Shards: 2, Partitions: 1, Isolate: true, Services: fleet.StandIns(fleet.Services...),
-	})
+func TestPromisesHoldWhileServicesGrow(t *testing.T) { inBothLayouts(t, 2, 1, growAndWipe) }
+
+func growAndWipe(t *testing.T, f *fleet.Fleet) {
 	grow(f, 3)
 	traffic := f.Traffic(12, 5*time.Millisecond)
 	grow(f, 4)
 	for round := range 3 {
-		victims := []string{f.Nodes("tickets")[round], f.Nodes("mail")[round]}
+		victims := distinct(f.Nodes("tickets")[round], f.Nodes("mail")[round])
 		f.Each(f.Cluster.Kill, victims...)
 		traffic.Revoke(3)
 		for _, n := range f.Cluster.File.Nodes {

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,15 +13,32 @@ import (
 	"github.com/rootfence/rootfence/test/fleet"
 )
 
+// start isolates the services, so that one can fail alone.
 func start(t *testing.T) *fleet.Fleet {
-	return fleet.Start(t, local.Spec{
-		Shards: 3, Partitions: 2, Isolate: true, Services: fleet.StandIns(fleet.Services...),
-	})
+	return startWith(t, local.Spec{Shards: 3, Partitions: 2, Isolate: true})
 }
 
+func startWith(t *testing.T, spec local.Spec) *fleet.Fleet {
+	spec.Services = fleet.StandIns(fleet.Services...)
+	return fleet.Start(t, spec)
+}
+
+// inBothLayouts runs a test on shared sinks, which is the default, and on isolated services.
+func inBothLayouts(t *testing.T, shards, partitions int, test func(*testing.T, *fleet.Fleet)) {
+	for name, isolate := range map[string]bool{"shared": false, "isolated": true} {
+		t.Run(name, func(t *testing.T) {
+			test(t, startWith(t, local.Spec{Shards: shards, Partitions: partitions, Isolate: isolate}))
+		})
+	}
+}
+
+// distinct names each node once, since services may share them.
+func distinct(nodes ...string) []string { return slices.Compact(slices.Sorted(slices.Values(nodes))) }
+
 // Each node is paused in turn, so one of them leads the carrier's partition when it is.
-func TestP1APausedSinkCommitsNothingWhenItWakes(t *testing.T) {
-	f := start(t)
+func TestP1APausedSinkCommitsNothingWhenItWakes(t *testing.T) { inBothLayouts(t, 3, 2, pauseEachSink) }
+
+func pauseEachSink(t *testing.T, f *fleet.Fleet) {
 	for _, node := range f.Nodes("tickets") {
 		root := "paused-" + node
 		carrier := f.Root(root, 1, "tickets")[0]
@@ -45,7 +63,10 @@ func TestP1APausedSinkCommitsNothingWhenItWakes(t *testing.T) {
 }
 
 func TestP2SinksRefuseALeaseAfterLosingTheAuthority(t *testing.T) {
-	f := start(t)
+	inBothLayouts(t, 3, 2, pauseTheAuthority)
+}
+
+func pauseTheAuthority(_ *testing.T, f *fleet.Fleet) {
 	carrier := f.Root("run", 1, fleet.Services...)[0]
 	f.Each(f.Cluster.Pause, f.Nodes("authority")...)
 	time.Sleep(f.Lease())
@@ -60,8 +81,9 @@ func TestP2SinksRefuseALeaseAfterLosingTheAuthority(t *testing.T) {
 	}
 }
 
-func TestP3NothingIsLostWhenEveryNodeIsKilled(t *testing.T) {
-	f := start(t)
+func TestP3NothingIsLostWhenEveryNodeIsKilled(t *testing.T) { inBothLayouts(t, 3, 2, killEveryNode) }
+
+func killEveryNode(t *testing.T, f *fleet.Fleet) {
 	var carriers []*apiv1.SpawnedCarrier
 	receipts := map[string]string{}
 	for i := range 8 {
@@ -76,7 +98,7 @@ func TestP3NothingIsLostWhenEveryNodeIsKilled(t *testing.T) {
 	f.Acknowledge("run-0")
 	envelope := f.Envelope("run-0")
 
-	all := append(append(f.Nodes("authority"), f.Nodes("tickets")...), f.Nodes("mail")...)
+	all := distinct(slices.Concat(f.Nodes("authority"), f.Nodes("tickets"), f.Nodes("mail"))...)
 	f.Each(f.Cluster.Kill, all...)
 	f.Each(f.Cluster.Restart, all...)
 

@@ -31,6 +31,27 @@ func TestSeedsThatChangeWhatARestoreNeeds(t *testing.T) {
 	})
 }
 
+// Each recall takes longer than a recalled epoch stays, and a repeated Reauthorize needs two epochs at once.
+func TestSlowRecallScripts(t *testing.T) {
+	t.Parallel()
+	inTinyPieces := func(s script) plan {
+		p := s.plan()
+		p.archive.after, p.archive.batchBytes, p.syncTime = 100*ms, 1, 10*ms
+		return p
+	}
+	runScriptsOn(t, inTinyPieces, []script{{"a request needs two archived epochs", three, func(w *world) {
+		first := w.rootIn(0)
+		w.archive(first)
+		second := w.createRoot(first.ID.Name(), 1, w.plan.services)
+		for range 8 {
+			w.child(second.Self, w.name("agent"))
+		}
+		w.archive(second)
+		w.sleep(3 * time.Second)
+		w.createRoot(first.ID.Name(), 1, w.plan.services)
+	}}})
+}
+
 func TestArchiveScripts(t *testing.T) {
 	t.Parallel()
 	for _, s := range []script{

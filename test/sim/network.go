@@ -60,6 +60,9 @@ func (n *network) heal() {
 
 func (n *network) send(leaves time.Duration, from, to topology.NodeID, lane replica.Lane, frame []byte) {
 	w := n.w
+	if w.plan.noDetours && replica.IsDetour(frame) {
+		return
+	}
 	w.trace.add(leaves, uint64(from)<<32|uint64(to), frame)
 	if l := n.links[from][to]; l.cutUntil > leaves {
 		if !l.buffers {

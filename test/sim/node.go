@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/disk"
+	"github.com/rootfence/rootfence/internal/replica/replicatest"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -36,11 +37,14 @@ type media struct {
 	log    *disk.Memory
 	volume *store.Memory
 	state  *pb.ControlState
+	marks  replicatest.Marks
 }
 
-func (w *world) blankMedia() media { return media{disk.NewMemory(), store.NewMemory(), w.initial} }
+func (w *world) blankMedia() media {
+	return media{log: disk.NewMemory(), volume: store.NewMemory(), state: w.initial}
+}
 
-func (m media) clone() media { return media{m.log.Clone(), m.volume.Clone(), m.state} }
+func (m media) clone() media { return media{m.log.Clone(), m.volume.Clone(), m.state, m.marks} }
 
 func (n *node) start() {
 	if n.process != nil || n.gone {
@@ -61,7 +65,7 @@ func (n *node) start() {
 		Self: n.id, Map: mapOf(n.state), Shell: p, Disk: n.log, Volume: failingVolume{n.volume, n},
 		Open: p.spyOn(w.machinesWith(archived)), Log: slog.New(logHandler{node: n}), Tuning: w.plan.tuning,
 		Peers:          access.Peers{Map: func() *topology.Map { return p.Map() }, Certified: w.certified},
-		HighestVersion: highestVersion,
+		HighestVersion: highestVersion, Marks: &n.marks,
 	})
 	must(err)
 	p.followControl()

@@ -30,6 +30,8 @@ type objects struct {
 	faultyUntil time.Duration
 	// A script may have the store refuse to write any name that has refused in it, and most that have slow.
 	refused, slow string
+	// unlisted has every listing fail.
+	unlisted bool
 }
 
 // change has nil data for an object that the store has forgotten.
@@ -177,7 +179,7 @@ func (o *objects) Get(name string, offset, length int64) ([]byte, error) {
 }
 
 func (o *objects) List(folder string) (names []string, err error) {
-	if o.meets("down") {
+	if o.unlisted || o.meets("down") {
 		return nil, errStore
 	}
 	for name := range maps.Keys(o.data) {

@@ -28,6 +28,7 @@ func TestRestorePointScripts(t *testing.T) {
 		{"the store loses its last seconds", three, storeLosesItsLastSeconds},
 		{"a leader with a new key misreads a batch that a point names", three, newKeyMeetsABadRead},
 		{"an idle group sweeps", three, idleGroupSweeps},
+		{"the store vanishes after a point could not be written", three, storeVanishes},
 	})
 }
 
@@ -120,6 +121,26 @@ func storeLosesItsLastSeconds(w *world) {
 			history.Violate(history.P3, "the mended archive lacks %s or its rows: %v", root, err)
 		}
 	}
+}
+
+// A directory that is not mounted takes no write, gives no listing, and has no object.
+func storeVanishes(w *world) {
+	w.awaitPoint()
+	claimsAPoint := func() bool {
+		w.sleep(16 * time.Second)
+		return insist(w, topology.Control, &pb.GetGauges{}).RestorePoint.Number != 0
+	}
+	w.objects.refused, w.objects.unlisted = "/", true
+	if !claimsAPoint() {
+		history.Violate(history.Progress, "a point that the store still has is not counted")
+	}
+	mounted := w.objects.data
+	w.objects.data = map[string][]byte{}
+	if claimsAPoint() {
+		history.Violate(history.P3, "a point that the store has lost is said to be whole")
+	}
+	w.objects.data, w.objects.refused, w.objects.unlisted = mounted, "", false
+	w.awaitPoint()
 }
 
 // If it took the batch for damaged and replaced it, the point would lack the key.

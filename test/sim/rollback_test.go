@@ -22,12 +22,12 @@ import (
 
 func TestRollbackScripts(t *testing.T) {
 	t.Parallel()
-	plan := func(s script) plan {
+	shortlyArchived := func(s script) plan {
 		p := s.plan()
 		p.archive.after = 100 * ms
 		return p
 	}
-	runScriptsOn(t, plan, []script{
+	runScriptsOn(t, shortlyArchived, []script{
 		{"every disk is rolled back", three, everyDiskIsRolledBack(false)},
 		{"every disk is rolled back while the store is down", three, everyDiskIsRolledBack(true)},
 		{"the store comes back, and garbles what it reads", three, newestBatchIsUnreadable},
@@ -45,6 +45,14 @@ func TestRollbackScripts(t *testing.T) {
 		{"an idle group is cleared", three, idleGroupIsCleared},
 		{"an idle group runs on old disks for a minute", three, idleGroupRunsOnOldDisks},
 		{"a group changes without a note while another is down", three, changesWhileAnotherIsDown},
+	})
+	fourth := func(s script) plan {
+		p := shortlyArchived(s)
+		p.version = topology.FourthVersion
+		return p
+	}
+	runScriptsOn(t, fourth, []script{
+		{"a group of version 4 changes without a note while another is down", three, changesWhileAnotherIsDown},
 	})
 }
 
@@ -324,14 +332,18 @@ func (w *world) rollBackInTurn(overlap func(old []media)) {
 	facts, group := w.groups[w.paymentService().ID], w.paymentService().ID
 	third, confirmed := w.node(3).clone(), w.statusOf(3).Commit
 	w.groups[group] = &groupFacts{renewedAt: maps.Clone(facts.renewedAt)}
+	check := func(id topology.NodeID) {
+		if s := w.statusOf(id); !s.Suspect && s.Commit < confirmed {
+			history.Violate(history.P3, "node %d trusts a log that lacks confirmed effects: %+v", id, s)
+		}
+	}
 	overlap(old)
+	check(3) // The restart of the other two makes it suspect again, whatever it is now.
 	newest := append(w.restartAll(nodes(1, 2), old[:2]), third)
 	w.network.heal()
 	w.sleep(3 * time.Second)
 	for _, id := range members {
-		if s := w.statusOf(id); !s.Suspect && s.Commit < confirmed {
-			history.Violate(history.P3, "node %d trusts a log that lacks confirmed effects: %+v", id, s)
-		}
+		check(id)
 		w.node(id).crash(false)
 	}
 	w.sleep(time.Second)
@@ -406,7 +418,7 @@ func idleGroupRunsOnOldDisks(w *world) {
 	w.sleep(3 * time.Second)
 }
 
-// An open permit is in no batch, so only an empty one shows that a backup lacks it.
+// Below version 5 an open permit is in no batch, so only an empty one shows that a backup lacks it.
 func changesWhileAnotherIsDown(w *world) {
 	_, carrier := w.agent()
 	w.sleep(time.Second)

@@ -39,7 +39,7 @@ func (s script) plan() plan {
 		nodes: 7, control: []uint64{6}, shards: [][]uint64{{6}, {7}},
 		services: []string{mail, payments}, partitions: map[string][][]uint64{mail: {{7}}, payments: {s.sinks}},
 		lease: 3 * time.Second, manifestLimit: 40, ledgerMemory: 1 << 20, tuning: tuning, latency: ms / 2,
-		syncTime: ms / 2,
+		syncTime: ms / 2, noDetours: true,
 	}
 }
 

@@ -137,6 +137,7 @@ func (reader) Round() bool                                                      
 func (reader) Suspect() bool                                                            { return false }
 func (reader) ClearSuspicion()                                                          {}
 func (reader) CheckpointSoon()                                                          {}
+func (reader) NearReserve() bool                                                        { return false }
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}
 func (reader) Read(ready func())                                                        { ready() }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/token"
@@ -43,15 +42,16 @@ func LacksToken(header http.Header) bool {
 }
 
 // Pass runs a request without a token, within the bounds of effects, if the service is in observe mode.
-// Otherwise it returns refusal.
+// Otherwise it returns refusal. run is told whether the service allows only some calls.
 func (g *Gate) Pass(
-	ctx context.Context, refusal error, size int, run func(context.Context, guard.Attempt) error,
+	ctx context.Context, refusal error, call string, size int, run func(ctx context.Context, limited bool) error,
 ) error {
 	if err := g.enter(Nobody, int64(size)); err != nil {
 		return err
 	}
 	defer g.leave(Nobody, int64(size))
-	if pass, err := g.guard.PassUnfenced(ctx, false); err != nil {
+	pass, limited, err := g.guard.PassUnfencedCall(ctx, call)
+	if err != nil {
 		return err
 	} else if !pass {
 		return refusal
@@ -61,5 +61,5 @@ func (g *Gate) Pass(
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), g.timeout)
 		defer cancel()
 	}
-	return run(ctx, guard.Attempt{Carrier: Nobody})
+	return run(ctx, limited)
 }

@@ -77,7 +77,7 @@ func (u *Upstream) secure(c net.Conn, server *url.URL) (net.Conn, error) {
 func (u *Upstream) tunnel(c net.Conn) (net.Conn, error) {
 	connect := &http.Request{Method: http.MethodConnect, URL: &url.URL{Host: u.address}, Header: http.Header{}}
 	if user := u.proxy.User; user != nil {
-		connect.Header.Set("Proxy-Authorization", basic(user))
+		connect.Header.Set("Proxy-Authorization", basic(user).value)
 	}
 	if err := connect.Write(c); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -67,7 +68,7 @@ func (s *Secrets) credential(user *url.Userinfo, inURL ...entry) (*Credential, e
 		if s.file.authorizes() {
 			return nil, errTwoAuthorizations
 		}
-		c.add(entry{"Authorization", basic(user), secret})
+		c.add(basic(user))
 	}
 	for _, e := range s.file.headers {
 		c.add(e)
@@ -81,7 +82,7 @@ func (s *Secrets) credential(user *url.Userinfo, inURL ...entry) (*Credential, e
 	}
 	for _, e := range s.former {
 		// A short one may be from a file that was cut off, and would withhold honest answers from then on.
-		if !c.public[e.name] {
+		if !c.public[e.name] && s.file.markOf(e.value) != public && !slices.Contains(inURL, e) {
 			c.conceal(e, minSecret)
 		}
 	}
@@ -108,32 +109,10 @@ func (c *Credential) latest() *Credential {
 	return cmp.Or(c.newest, c)
 }
 
-// keysInQuery returns the values that are keys, by their names or their looks.
-func keysInQuery(u *url.URL) (keys []entry) {
-	for name, values := range u.Query() {
-		for _, value := range values {
-			kind := secrecyOf(name)
-			if len(value) >= minSecret && (kind == secret || kind == unmarked && looksRandom(value)) {
-				keys = append(keys, entry{name, value, secret})
-			}
-		}
-	}
-	return keys
-}
-
-// keysInPath returns the segments that look like keys.
-func keysInPath(u *url.URL) (keys []entry) {
-	for segment := range strings.SplitSeq(u.Path, "/") {
-		if len(segment) >= minRandomRun && looksRandom(segment) && strings.ContainsAny(segment, digits) {
-			keys = append(keys, entry{"the URL", segment, secret})
-		}
-	}
-	return keys
-}
-
-func basic(user *url.Userinfo) string {
+func basic(user *url.Userinfo) entry {
 	password, _ := user.Password()
-	return "Basic " + base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password))
+	encoded := base64.StdEncoding.EncodeToString([]byte(user.Username() + ":" + password))
+	return entry{"Authorization", "Basic " + encoded, secret}
 }
 
 // isPastedMark reports a character that an editor or a web page slips into a value, and no upstream expects.
@@ -217,6 +196,8 @@ func (c *Credential) conceal(e entry, shortest int) {
 		var doubt error
 		if len(part) < shortest || kind == unmarked && len(part) < minBare {
 			continue // Such as "1" or "true".
+		} else if kind == unmarked && name == inPath {
+			doubt = errPathInDoubt
 		} else if kind == unmarked {
 			doubt = fmt.Errorf(`it quotes the value of %s in the credential file; `+
 				`the service's owner must begin that line with "public" or "secret"`, name)
@@ -239,4 +220,11 @@ func (c *Credential) Sets(name string) (value string, isPublic bool) {
 		return values[0], c.public[name]
 	}
 	return "", false
+}
+
+// CallersOwn returns those of a caller's headers that stand where the credential would.
+func (c *Credential) CallersOwn(header http.Header) http.Header {
+	own := header.Clone()
+	maps.DeleteFunc(own, func(name string, _ []string) bool { return name != "Authorization" && c.header[name] == nil })
+	return own
 }

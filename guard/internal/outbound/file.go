@@ -49,9 +49,12 @@ type entry struct {
 type file struct {
 	headers  []entry
 	settings map[string]string
+	// marked has the texts that the owner calls secret or public. They are not sent.
+	marked []entry
 }
 
-// readFile reads lines of "[secret|public] Name: value" and "setting = value". Its errors never quote the file.
+// readFile reads lines of "[secret|public] Name: value", "setting = value" and "secret|public = text".
+// Its errors never quote the file.
 func readFile(path string) (file, error) {
 	f := file{settings: map[string]string{}}
 	if path == "" {
@@ -86,6 +89,8 @@ func (f *file) addLine(line string) (problem string) {
 	case remark.MatchString(line):
 	case strings.ContainsFunc(value, isPastedMark):
 		return "has a curly quote, a non-breaking space or an invisible character; type it again"
+	case match != nil && marks[name] != unmarked && value != "":
+		f.marked = append(f.marked, entry{`a line "` + name + ` ="`, value, marks[name]})
 	case value == "" || value == "Bearer",
 		!httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value),
 		match != nil && !slices.Contains(awsSettings, name) && !slices.Contains(oauthSettings, name):
@@ -118,7 +123,7 @@ func withoutRemark(line string) string {
 }
 
 func (f *file) check() (problem string) {
-	if len(f.headers)+len(f.settings) == 0 {
+	if len(f.headers)+len(f.settings)+len(f.marked) == 0 {
 		return `is empty; write a header in it, such as "Authorization: Bearer SECRET"`
 	}
 	has := func(name string) bool { return f.settings[name] != "" }
@@ -148,13 +153,27 @@ func (f *file) sets(header string) bool {
 func (f *file) authorizes() bool { return len(f.settings) > 0 || f.sets("Authorization") }
 
 func (f *file) equal(other file) bool {
-	return slices.Equal(f.headers, other.headers) && maps.Equal(f.settings, other.settings)
+	return slices.Equal(f.headers, other.headers) && maps.Equal(f.settings, other.settings) &&
+		slices.Equal(f.marked, other.marked)
+}
+
+// markOf returns what the owner has called a text.
+func (f *file) markOf(text string) secrecy {
+	if at := slices.IndexFunc(f.marked, func(e entry) bool { return e.value == text }); at >= 0 {
+		return f.marked[at].kind
+	}
+	return unmarked
 }
 
 func (f *file) secretSettings() (found []entry) {
 	for _, name := range []string{awsSecret, awsSession, oauthSecret} {
 		if value := f.settings[name]; value != "" {
 			found = append(found, entry{name, value, secret})
+		}
+	}
+	for _, e := range f.marked {
+		if e.kind == secret {
+			found = append(found, e)
 		}
 	}
 	return found

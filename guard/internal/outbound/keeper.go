@@ -3,8 +3,10 @@ package outbound
 import (
 	"log/slog"
 	"maps"
+	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,8 @@ const (
 	stillFor = 500 * time.Millisecond
 	// maxFormerValues and maxFormerTokens bound what is still masked, since each is searched for in every answer.
 	maxFormerValues, maxFormerTokens = 16, 8
+	// maxHeardValues bounds the peers' secrets for which the former ones have no room.
+	maxHeardValues = 32
 )
 
 // Secrets is one state of a credential. A request is sent by a single state.
@@ -25,30 +29,51 @@ type Secrets struct {
 	// token is the OAuth access token, and rejected is set when an upstream answers it with 401.
 	token    string
 	rejected *atomic.Bool
-	// former has the secrets that these have replaced, which may still be valid, and other proxies' tokens.
+	// former has the secrets that these have replaced, which may still be valid, other proxies' tokens,
+	// and the secrets in the present URL, which an answer from an earlier one may quote.
 	former []entry
+	// uninformed means that neither a store nor a peer has said what the former secrets are.
+	uninformed bool
 	// next is the state that has replaced this one.
 	next atomic.Pointer[Secrets]
 }
 
-// Keeper follows a credential file, and keeps the OAuth token that the file asks for.
+// MayLackFormer reports that an answer could quote a former secret which only other proxies know.
+func (s *Secrets) MayLackFormer() bool { return s.uninformed }
+
+// Keeper follows a credential file and the upstream's URL, and keeps the OAuth token that the file asks for.
 // It works only when it is called, so it need not be closed.
 type Keeper struct {
 	log *slog.Logger
-	// peers may be nil.
+	// peers and store may be nil.
 	peers Peers
+	store Store
 
 	mu      sync.Mutex
 	path    string
 	current *Secrets
 	looked  time.Time
+	// inURL has what may be secret in the upstream's URL.
+	upstream url.URL
+	inURL    []entry
+	// isEndpoint says that the URL is no API's base. See keysInURL.
+	isEndpoint bool
 	// complaint is what was last logged about a file that cannot be used.
 	complaint                  string
 	formerValues, formerTokens []entry
-	grant                      *grant
-	live                       liveTokens
-	// tellAt is set while some peer may not know this proxy's token.
+	// heardValues are masked and stored, but not told, or those that all have dropped would go round for good.
+	heardValues []entry
+	uninformed  bool
+	grant       *grant
+	live        liveTokens
+	// tellAt is set while some peer may not know this proxy's secrets.
 	tellAt time.Time
+	// Until it has heard from a peer, requests wait for catchingUp, which is closed when a round of tries ends.
+	heard, hasTried bool
+	catchingUp      chan struct{}
+	// saved is the state that the store has, and failedAt when it last could not be written.
+	saved    *Secrets
+	failedAt time.Time
 }
 
 // NewKeeper returns a Keeper that has no file yet.
@@ -56,19 +81,26 @@ func NewKeeper(log *slog.Logger, peers Peers) *Keeper {
 	return &Keeper{log: log, peers: peers, current: &Secrets{}, grant: &grant{}, live: liveTokens{}}
 }
 
-// Use follows the file at the path from now on, or none if that is empty. It connects to nothing.
-// After an error it follows what it did before.
-func (k *Keeper) Use(path string) (*Secrets, error) {
+// Use follows the file at the path from now on, or none if that is empty, for the upstream at the URL.
+// It connects to nothing. After an error it follows what it did before.
+func (k *Keeper) Use(rawURL, path string) (*Secrets, error) {
+	upstream, err := ParseURL(rawURL)
+	if err != nil {
+		return nil, err
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	f := k.current.file
 	if path != k.path {
-		f, err := readFile(path)
-		if err != nil {
+		if f, err = readFile(path); err != nil {
 			return nil, err
 		}
-		k.path, k.looked = path, time.Now()
-		k.adopt(f)
+		k.looked = time.Now()
+	} else if upstream.String() == k.upstream.String() {
+		return k.current, nil
 	}
+	k.path, k.upstream = path, *upstream
+	k.adopt(f)
 	return k.current, nil
 }
 
@@ -76,20 +108,24 @@ func (k *Keeper) Use(path string) (*Secrets, error) {
 func (k *Keeper) Current() *Secrets {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.path == "" {
-		return k.current
-	}
-	if time.Since(k.looked) >= lookEvery {
+	if k.path != "" && time.Since(k.looked) >= lookEvery {
 		k.look()
 		k.looked = time.Now()
 	}
 	k.tellIfDue()
-	if fetched := k.renew(); fetched != nil {
+	k.await(k.catchingUp)
+	k.await(k.renew())
+	k.remember()
+	return k.current
+}
+
+// await gives up the lock until a channel is closed, unless that is nil.
+func (k *Keeper) await(done <-chan struct{}) {
+	if done != nil {
 		k.mu.Unlock()
-		<-fetched
+		<-done
 		k.mu.Lock()
 	}
-	return k.current
 }
 
 // look takes the file's content if that is new and good, and otherwise keeps the last that was.
@@ -124,24 +160,33 @@ func isPipe(path string) bool {
 
 func (k *Keeper) adopt(f file) {
 	old, token := k.current.file, k.current.token
-	k.formerValues = retire(k.formerValues, old.hidden(), f.hidden(), maxFormerValues)
+	replaced := append(old.hidden(), k.inURL...)
+	k.inURL = f.secretsInURL(&k.upstream, !k.isEndpoint)
+	k.formerValues = retire(k.formerValues, replaced, append(f.hidden(), k.inURL...), maxFormerValues)
 	if !maps.Equal(old.settings, f.settings) {
 		k.grant, token = &grant{}, ""
 	}
+	k.tellAt = time.Now()
 	k.publish(f, token)
 }
 
 // publish replaces the current state.
 func (k *Keeper) publish(f file, token string) {
 	old := k.current
-	next := &Secrets{file: f, token: token, rejected: old.rejected}
+	next := &Secrets{file: f, token: token, rejected: old.rejected, uninformed: k.uninformed}
 	if token != old.token {
 		next.rejected = new(atomic.Bool)
 		if old.token != "" {
 			k.formerTokens = retire(k.formerTokens, []entry{bearer(old.token)}, nil, maxFormerTokens)
 		}
 	}
-	next.former = slices.Concat(k.formerValues, k.formerTokens)
+	// Only the present file says whether a segment of the present path is in doubt.
+	isPresent := func(e entry) bool {
+		return e.name == inPath && e.kind == unmarked && slices.Contains(strings.Split(k.upstream.Path, "/"), e.value)
+	}
+	k.formerValues = slices.DeleteFunc(k.formerValues, isPresent)
+	k.heardValues = slices.DeleteFunc(k.heardValues, isPresent)
+	next.former = slices.Concat(k.inURL, k.formerValues, k.heardValues, k.formerTokens)
 	for other := range k.live {
 		if e := bearer(other); other != token && !slices.Contains(next.former, e) {
 			next.former = append(next.former, e)

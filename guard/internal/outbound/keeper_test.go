@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rootfence/rootfence/test/must"
@@ -20,7 +22,7 @@ import (
 func keeperOf(t *testing.T, text string) *Keeper {
 	k, path := NewKeeper(slog.New(slog.DiscardHandler), nil), filepath.Join(t.TempDir(), "credential")
 	must.Do(t, os.WriteFile(path, []byte(text), 0o600))
-	must.Get(k.Use(path))
+	must.Get(k.Use("http://127.0.0.1", path))
 	return k
 }
 
@@ -64,7 +66,7 @@ func TestBadSettings(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "credential")
 		must.Do(t, os.WriteFile(path, []byte(text), 0o600))
-		_, err := New("http://127.0.0.1", path, nil)
+		_, err := New("http://127.0.0.1", path, nil, nil)
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "sesame") {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
@@ -139,7 +141,7 @@ func TestASlowAnswerIsMaskedByNewerSecretsToo(t *testing.T) {
 	k := keeperOf(t, "X-Key: 4eC39HqLyjWDarjt")
 	sentWith := must.Get(k.Current().credential(nil))
 	buffer := make([]byte, sentWith.LongestSecret()+1)
-	k.Hear(liveTokens{later: time.Now().Add(time.Hour)}.note())
+	k.Hear(fmt.Appendf(nil, "{%q: %d}", later, time.Hour))
 	var got strings.Builder
 	must.Do(t, sentWith.CopyMasked(&got, strings.NewReader("4eC39HqLyjWDarjt "+later), buffer))
 	if whole := sentWith.Mask([]byte(later)); strings.Trim(got.String()+string(whole), "* ") != "" {
@@ -201,5 +203,42 @@ func TestProvoked401sPushNoValidTokenOutOfTheMask(t *testing.T) {
 	}
 	if issued.Load() < 2 {
 		t.Error("a 401 brought no new token")
+	}
+}
+
+func TestANewProxyWaitsForALinkThatIsNotUpYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const former = "the-former-secret"
+		peer, k := keeperOf(t, "X-Key: "+former), keeperOf(t, "X-Key: the-present-secret")
+		up := time.Now().Add(time.Second)
+		k.peers = func(_ context.Context, note []byte) ([][]byte, bool) {
+			if time.Now().Before(up) {
+				return nil, false
+			}
+			return [][]byte{peer.Hear(note)}, true
+		}
+		if got := must.Get(k.Current().credential(nil)).Mask([]byte(former)); string(got) == former {
+			t.Error("its first answer showed a secret that another proxy knows")
+		}
+	})
+}
+
+func TestTheSecretsOfAnotherURLAreHidden(t *testing.T) {
+	const key, password, next = "9f8e7d6c5b4a39281706", "the-former-password", "0a1b2c3d4e5f60718293"
+	k := NewKeeper(slog.New(slog.DiscardHandler), nil)
+	at := func(rawURL, path string) *Upstream {
+		return must.Get(NewWith(rawURL, must.Get(k.Use(rawURL, path)), nil))
+	}
+	shows := func(u *Upstream, text string) bool { return string(u.Mask([]byte(text))) == text }
+	before := at("http://ada:"+password+"@127.0.0.1/"+key, "")
+	if after := at("http://127.0.0.1/"+next, ""); shows(after, key) || shows(after, password) {
+		t.Error("a secret of the former URL is shown")
+	}
+	if shows(before, next) {
+		t.Error("a slow answer shows the key of the next URL")
+	}
+	store := keeperOf(t, "aws_access_key_id = A\naws_secret_access_key = sesame\nregion = r")
+	if !shows(at("http://127.0.0.1/"+next, store.path), next) {
+		t.Error("a segment that has turned out to be a bucket is still in doubt")
 	}
 }

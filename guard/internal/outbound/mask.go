@@ -93,6 +93,7 @@ func (c *Credential) MayBeInSecret(b byte) bool {
 func (c *Credential) LongestSecret() int { return c.longest }
 
 // find returns where text has secrets, and the doubt of one that is no part of a certain one.
+// A span's third number, if it has one, is where the text begins that it is known by.
 func (c *Credential) find(text []byte) (spans [][]int, err error) {
 	var joined joinedLines
 	// The patterns with a doubt come last.
@@ -117,7 +118,7 @@ func (p pattern) spansIn(text []byte, joined *joinedLines) (spans [][]int) {
 		// A pattern with a group hides only that.
 		for _, match := range p.FindAllSubmatchIndex(text, -1) {
 			if span := match[len(match)-2:]; p.isData == nil || !p.isData(text[span[0]:span[1]]) {
-				spans = append(spans, span)
+				spans = append(spans, []int{span[0], span[1], match[0]})
 			}
 		}
 	}
@@ -168,6 +169,30 @@ func (c *Credential) endOfSafe(text []byte) int {
 	return max(end, min(earliest, len(text)))
 }
 
+// endOfJudged returns where a JWT begins whose claims go on after the text, since they decide whether it is data.
+func (c *Credential) endOfJudged(text []byte) int {
+	for _, p := range c.hidden {
+		if p.isData == nil {
+			continue
+		}
+		if at := bytes.LastIndex(text, p.anchor); at >= 0 && mayBeUnfinishedClaims(text[at+len(p.anchor):]) {
+			return at
+		}
+	}
+	return len(text)
+}
+
+// keepTogether moves the end back so that it does not part a secret from the text that it is known by.
+func keepTogether(spans [][]int, end int) int {
+	for {
+		at := slices.IndexFunc(spans, func(span []int) bool { return len(span) > 2 && span[2] < end && end <= span[0] })
+		if at < 0 {
+			return end
+		}
+		end = spans[at][2]
+	}
+}
+
 // CopyMasked copies src to its end through MaskSecrets, however its reads divide a secret. It delays only bytes that
 // could begin a secret, and drops them if src fails. buffer must be longer than LongestSecret.
 func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) error {
@@ -176,12 +201,12 @@ func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) err
 		n, readErr := src.Read(buffer[held:])
 		text, end := buffer[:held+n], held+n
 		latest := c.latest()
-		if readErr != io.EOF {
-			end = latest.endOfSafe(text)
-		}
 		spans, err := latest.find(text)
 		if err != nil {
 			return err
+		}
+		if readErr != io.EOF {
+			end = keepTogether(spans, min(latest.endOfSafe(text), latest.endOfJudged(text)))
 		}
 		spans, owed = append(spans, []int{0, owed}), 0
 		for _, span := range spans {
@@ -196,8 +221,8 @@ func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) err
 		if readErr != nil {
 			return readErr
 		}
-		if len(buffer) <= latest.longest {
-			buffer = make([]byte, 2*latest.longest)
+		if need := max(latest.longest, len(text)-end); len(buffer) <= need {
+			buffer = make([]byte, 2*need)
 		}
 		held = copy(buffer, text[end:])
 	}

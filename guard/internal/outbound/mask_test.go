@@ -219,3 +219,52 @@ func BenchmarkMask(b *testing.B) {
 		})
 	}
 }
+
+func TestAReadsEndDoesNotChangeWhatATokenIsTakenFor(t *testing.T) {
+	const header = "eyJhbGciOiJSUzI1NiJ9."
+	jwt := func(claims string) string {
+		return header + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".Zr9Lx4Vb"
+	}
+	words := strings.Repeat(" and so on", 20)
+	for own, quoted := range map[string]struct{ text, secret string }{
+		"4eC39HqLyjWDarjt": {"a Bearer Zr9Lx4Vb8Nc3Jd7Q" + words, "Zr9Lx4Vb8Nc3Jd7Q"},
+		"at_4eC39HqLyjWD":  {"an at_Zr9Lx4Vb8Nc3" + words, "Zr9Lx4Vb8Nc3"},
+		jwt(`{"sub":"a"}`): {text: `["` + jwt(`{"path":"`+words+`"}`) + `"]`},
+		jwt(`{"sub":"b"}`): {jwt(`{"sub":"b","n":1}`) + words, jwt(`{"sub":"b","n":1}`)[len(header):]},
+	} {
+		credential := must.Get((&Secrets{token: own}).credential(nil))
+		want := strings.Replace(quoted.text, quoted.secret, strings.Repeat("*", len(quoted.secret)), 1)
+		for at := range len(quoted.text) {
+			var got bytes.Buffer
+			src := io.MultiReader(strings.NewReader(quoted.text[:at]), strings.NewReader(quoted.text[at:]))
+			must.Do(t, credential.CopyMasked(&got, src, make([]byte, credential.LongestSecret()+1+at)))
+			if got.String() != want {
+				t.Errorf("divided at %d, it came as %s, want %s", at, &got, want)
+				break
+			}
+		}
+	}
+}
+
+func TestAKeyInABasesPath(t *testing.T) {
+	const key, id = "123456:ABC-DEF1234ghIkl", "AC0123456789abcdef0123456789abcdef"
+	for _, c := range []struct{ path, file, want string }{
+		{"/bot" + key, "X-A: 1", "withheld"},
+		{"/v3/" + id, "X-A: 1", "withheld"},
+		{"/hooks/" + id, "X-Key: the-other-secret", "withheld"},
+		{"/v3/" + id, "public = " + id, "/v3/" + id},
+		{"/bot" + key, "secret = " + key, "/" + strings.Repeat("*", len("bot"+key))},
+		{"/plain-words-only", "secret = plain-words-only", "/****************"},
+		{"/2010-04-01/Accounts/" + id, "X-A: 1", "/2010-04-01/Accounts/" + id},
+		{"/api/2024-02-15-preview", "X-A: 1", "/api/2024-02-15-preview"},
+	} {
+		upstream := must.Get(NewWith("http://127.0.0.1"+c.path, keeperOf(t, c.file).Current(), nil))
+		got := []byte(c.path)
+		if upstream.MaskSecrets(got) != nil {
+			got = []byte("withheld")
+		}
+		if isOpen := upstream.CheckURLIsOpen() == nil; string(got) != c.want || isOpen != (c.want == c.path) {
+			t.Errorf("with %q, %s came as %s, and is open to all: %v", c.file, c.path, got, isOpen)
+		}
+	}
+}

@@ -71,16 +71,23 @@ func ParseURL(rawURL string) (*url.URL, error) {
 }
 
 // New is for a single endpoint, which may have its key in its path. It reads a credential file of headers once.
-func New(rawURL, credentialFile string, log *slog.Logger) (*Upstream, error) {
-	file, err := readFile(credentialFile)
+// The store, which may be nil, has the secrets of earlier starts masked too.
+func New(rawURL, credentialFile string, store Store, log *slog.Logger) (*Upstream, error) {
+	k := NewKeeper(cmp.Or(log, slog.Default()), nil)
+	k.isEndpoint = true
+	if err := k.Recall(store); err != nil {
+		return nil, err
+	}
+	secrets, err := k.Use(rawURL, credentialFile)
 	if err != nil {
 		return nil, err
 	}
-	if len(file.settings) > 0 {
+	if len(secrets.file.settings) > 0 {
 		return nil, fmt.Errorf("%s has AWS or OAuth settings, which only the HTTP proxy takes; write headers in it",
 			credentialFile)
 	}
-	return upstreamAt(rawURL, &Secrets{file: file}, true, log)
+	k.remember()
+	return upstreamAt(rawURL, secrets, false, log)
 }
 
 // Check returns what is wrong with a credential file, as it is now, for the upstream at the URL.
@@ -97,21 +104,16 @@ func Check(rawURL, credentialFile string) error {
 }
 
 // NewWith checks the URL. A user and password in it become Basic authentication.
-// Its path is not masked: an API's base often has an account's id, which its answers and links need.
 func NewWith(rawURL string, secrets *Secrets, log *slog.Logger) (*Upstream, error) {
-	return upstreamAt(rawURL, secrets, false, log)
+	return upstreamAt(rawURL, secrets, true, log)
 }
 
-func upstreamAt(rawURL string, secrets *Secrets, masksPath bool, log *slog.Logger) (*Upstream, error) {
+func upstreamAt(rawURL string, secrets *Secrets, isBase bool, log *slog.Logger) (*Upstream, error) {
 	target, err := ParseURL(rawURL)
 	if err != nil {
 		return nil, err
 	}
-	keys := keysInQuery(target)
-	if masksPath {
-		keys = append(keys, keysInPath(target)...)
-	}
-	credential, err := secrets.credential(target.User, keys...)
+	credential, err := secrets.credential(target.User, secrets.file.keysInURL(target, isBase)...)
 	if err != nil {
 		return nil, err
 	}

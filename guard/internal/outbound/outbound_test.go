@@ -30,7 +30,7 @@ func send(transport http.RoundTripper, method, url, body string) error {
 
 func newUpstream(t testing.TB, url string) *Upstream {
 	t.Helper()
-	upstream, err := New(url, "", nil)
+	upstream, err := New(url, "", nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,7 +116,7 @@ func TestCredentials(t *testing.T) {
 		if err := os.WriteFile(path, []byte(c.file), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		switch upstream, err := New(c.url, path, nil); {
+		switch upstream, err := New(c.url, path, nil, nil); {
 		case err != nil && (c.problem == "" || !strings.Contains(err.Error(), c.problem) ||
 			strings.Contains(err.Error(), "sesame")):
 			t.Errorf("%v: %v", c, err)

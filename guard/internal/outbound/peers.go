@@ -10,12 +10,17 @@ import (
 
 // An upstream may quote a token that another proxy of the service has sent it, and a bare one looks like any id.
 // So a proxy tells the others of its token before it uses it, and learns theirs from their answers.
+// They exchange their files' secrets too, since a new node has not seen the former ones.
 
 const (
 	// tellTimeout is how long a first token waits for a peer that does not answer.
 	tellTimeout = time.Second
 	// tellAgain is the pause before another try, if one did not.
 	tellAgain = 2 * time.Second
+	// firstPatience is how long a proxy that has just started goes on trying to hear from any other.
+	firstPatience = 3 * time.Second
+	// valuesKey stands among a note's tokens. It can be none, and earlier releases pass over it.
+	valuesKey = "\nvalues"
 	// maxLiveTokens bounds what is searched for in every answer.
 	maxLiveTokens = 32
 )
@@ -27,9 +32,11 @@ type Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
 type liveTokens map[string]time.Time
 
 // note gives each token's remaining life, since clocks differ.
-func (l liveTokens) note() []byte {
-	lives := map[string]time.Duration{}
-	for token, expiry := range l {
+func (k *Keeper) note() []byte {
+	// A header in doubt may be another node's name, and would withhold its answers.
+	isHeaderInDoubt := func(v value) bool { return !v.Secret && v.Name != inPath }
+	lives := map[string]any{valuesKey: slices.DeleteFunc(k.values(), isHeaderInDoubt)}
+	for token, expiry := range k.live {
 		lives[token] = time.Until(expiry)
 	}
 	text, _ := json.Marshal(lives) // Its types cannot fail.
@@ -51,18 +58,31 @@ func (l liveTokens) add(token string, life time.Duration) bool {
 	return kept
 }
 
-// Hear takes a note from another proxy, and returns the answer. From then on its tokens are masked.
+// Hear takes a note from another proxy, and returns the answer. From then on its secrets are masked.
 func (k *Keeper) Hear(note []byte) []byte {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.learn(note)
-	return k.live.note()
+	return k.note()
 }
 
 func (k *Keeper) learn(note []byte) {
 	var lives map[string]time.Duration
-	_ = json.Unmarshal(note, &lives) // A proxy of an earlier release answers with nothing.
+	var lists map[string][]value
+	// Each takes the members of its own type. A proxy of an earlier release answers with nothing.
+	_, _ = json.Unmarshal(note, &lives), json.Unmarshal(note, &lists)
 	isNews := false
+	var excess []entry
+	for _, v := range lists[valuesKey] {
+		switch {
+		case slices.Contains(k.values(), v):
+		case len(k.formerValues) < maxFormerValues:
+			k.formerValues, isNews = append(k.formerValues, v.entry()), true
+		default:
+			excess, isNews = append(excess, v.entry()), isNews || !slices.Contains(k.heardValues, v.entry())
+		}
+	}
+	k.heardValues = retire(k.heardValues, excess, nil, maxHeardValues)
 	for token, life := range lives {
 		isNews = k.live.add(token, life) || isNews
 	}
@@ -71,12 +91,12 @@ func (k *Keeper) learn(note []byte) {
 	}
 }
 
-// tell exchanges tokens with the other proxies. It gives up the lock meanwhile.
+// tell exchanges secrets with the other proxies. It gives up the lock meanwhile.
 func (k *Keeper) tell() {
 	if k.peers == nil {
 		return
 	}
-	note := k.live.note()
+	note := k.note()
 	k.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), tellTimeout)
 	answers, all := k.peers(ctx, note)
@@ -85,20 +105,37 @@ func (k *Keeper) tell() {
 	for _, answer := range answers {
 		k.learn(answer)
 	}
+	k.heard = k.heard || all || len(answers) > 0
+	if k.heard && k.uninformed {
+		k.uninformed = false
+		k.publish(k.current.file, k.current.token)
+	}
 	if !all {
 		k.tellAt = time.Now().Add(tellAgain)
 	}
 }
 
-// tellIfDue tries again in the background.
+// tellIfDue works in the background.
 func (k *Keeper) tellIfDue() {
-	if k.tellAt.IsZero() || time.Now().Before(k.tellAt) {
+	if k.peers == nil || k.catchingUp != nil || k.tellAt.IsZero() || time.Now().Before(k.tellAt) {
 		return
 	}
 	k.tellAt = time.Time{}
+	done := make(chan struct{})
+	if !k.heard {
+		k.catchingUp = done
+	}
 	go func() {
+		defer close(done)
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		k.tell()
+		// Its links may not be up yet.
+		began := time.Now()
+		for k.tell(); !k.heard && !k.hasTried && time.Since(began) < firstPatience; k.tell() {
+			k.mu.Unlock()
+			time.Sleep(lookEvery)
+			k.mu.Lock()
+		}
+		k.hasTried, k.catchingUp = true, nil
 	}()
 }

@@ -133,7 +133,9 @@ func (c *Credential) hideTokensLike(token string) {
 		add(prefix, regexp.QuoteMeta(prefix)+`(`+atLeast(len(token)-end)+`)`)
 		// A header such as {"alg":"HS256","typ":"JWT"} is every issuer's, so the claims must fit too.
 		own := claimsOf([]byte(token[end:]))
-		c.hidden[len(c.hidden)-1].isData = func(rest []byte) bool { return own.exclude(claimsOf(rest)) }
+		c.hidden[len(c.hidden)-1].isData = func(rest []byte) bool {
+			return lengthOfClaims(rest) > maxToken || own.exclude(claimsOf(rest))
+		}
 	} else if rest := len(token) - end; end > 1 && end <= maxPrefix && rest >= minSerial {
 		// Other words may begin so, but few have this length as well.
 		length := fmt.Sprintf("%s{%d,%d}", letter, rest-1, rest+1)
@@ -151,7 +153,19 @@ func (c *Credential) hideTokensLike(token string) {
 // claims is nil for a JWT that cannot be read.
 type claims map[string]json.RawMessage
 
-// claimsOf takes what follows a JWT's header.
+// lengthOfClaims takes what follows a JWT's header, as the next two do.
+func lengthOfClaims(rest []byte) int {
+	end := bytes.IndexFunc(rest, func(r rune) bool { return isPunctuation(r) && r != '-' && r != '_' })
+	if end < 0 {
+		return len(rest)
+	}
+	return end
+}
+
+func mayBeUnfinishedClaims(rest []byte) bool {
+	return len(rest) <= maxToken && lengthOfClaims(rest) == len(rest)
+}
+
 func claimsOf(rest []byte) (c claims) {
 	encoded, _, _ := bytes.Cut(rest, []byte("."))
 	text, err := base64.RawURLEncoding.AppendDecode(nil, encoded)

@@ -192,8 +192,9 @@ func (f *Folder) Saved(set Epochs) []*Saved {
 }
 
 // ConfirmedIn returns the list of every epoch of the cluster that a revoke has confirmed in the directory.
-func ConfirmedIn(dir, cluster string) (*List, error) {
-	records, damaged, err := readRecords(dir, cluster)
+// With the lost clusters that it was restored from, the list has theirs too, and needs CheckRestored.
+func ConfirmedIn(dir, cluster string, lost ...string) (*List, error) {
+	records, damaged, err := readRecords(dir, append([]string{cluster}, lost...)...)
 	if len(damaged) > 0 {
 		err = errDamaged(damaged[0])
 	}
@@ -202,18 +203,46 @@ func ConfirmedIn(dir, cluster string) (*List, error) {
 	}
 	var refs []Ref
 	var unreached []string
+	restored := map[string][]Ref{}
 	for _, r := range records {
+		if r.Cluster != cluster {
+			restored[r.Cluster] = append(restored[r.Cluster], r.everyEpoch()...)
+		}
 		refs, unreached = append(refs, r.everyEpoch()...), append(unreached, r.Unreached...)
 	}
 	if len(refs) == 0 {
-		return nil, fmt.Errorf("%s holds no revoke of this cluster; "+
-			"give the directory that was `rootfence revoke`'s --out, or a list of roots", dir)
+		return nil, fmt.Errorf("%s holds no revoke of this cluster; give the directory that was `rootfence revoke`'s "+
+			"--out, or a list of roots; only `rootfence bundle` takes a directory from before a restore", dir)
 	}
 	list := listOf(dir, refs)
+	list.restored = restored
 	if slices.Sort(unreached); len(unreached) > 0 {
 		list.incomplete = fmt.Errorf("%s lacks the roots at %s, which its revoke did not reach, so they may still "+
 			"be live; run that revoke again", dir, strings.Join(slices.Compact(unreached), ", "))
 		list.Notes = append(list.Notes, list.incomplete.Error()+".")
 	}
 	return list, nil
+}
+
+// CheckRestored makes sure that each epoch which a lost cluster revoked is still that one. The list may be nil.
+// A restore forgets the newest epochs, and their ids can then be used again.
+func (l *List) CheckRestored(ctx context.Context, c *client.Client, trust *certificate.Trust) error {
+	if l == nil {
+		return nil
+	}
+	for cluster, refs := range l.restored {
+		err := each(ctx, len(refs), func(ctx context.Context, i int) error {
+			epoch := &apiv1.Revocation{Root: refs[i].Root, Epoch: refs[i].Epoch, State: "cut"}
+			_, got, err := Fetch(ctx, c, trust, epoch)
+			if err != nil || got.Cluster == cluster || got.Incomplete != nil && got.Incomplete.Cluster == cluster {
+				return err
+			}
+			return fmt.Errorf("%s is another root now: the restore lost the one that %s names; "+
+				"give a list of the roots that you want", Name(epoch), l.source)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -27,6 +27,9 @@ var separatorHint = regexp.MustCompile(`^"?sep=[,;\t|]"?$`)
 
 // List is roots as a person named them. Resolve finds what they mean.
 type List struct {
+	// restored has the epochs that it names in each lost cluster.
+	restored map[string][]Ref
+
 	// Notes say which columns were read and, after Resolve, which lines were taken for no root.
 	Notes []string
 	// source is the file's name, or empty for ids that were given one by one.

@@ -208,8 +208,8 @@ func errDamaged(path string) error {
 		"delete it, or give another --out", path)
 }
 
-// readRecords returns the cluster's records by path, and the paths of those that cannot be read.
-func readRecords(dir, cluster string) (records map[string]record, damaged []string, err error) {
+// readRecords returns the clusters' records by path, and the paths of those that cannot be read.
+func readRecords(dir string, clusters ...string) (records map[string]record, damaged []string, err error) {
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
@@ -227,7 +227,7 @@ func readRecords(dir, cluster string) (records map[string]record, damaged []stri
 		}
 		if err != nil || json.Unmarshal(text, &r) != nil || r.Version != recordVersion || len(r.Epochs) == 0 {
 			damaged = append(damaged, path)
-		} else if r.Cluster == cluster {
+		} else if slices.Contains(clusters, r.Cluster) {
 			r.Reason = revocation.Reason(r.Reason) // An older program kept any secret in it.
 			records[path] = r
 		}

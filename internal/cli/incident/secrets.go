@@ -105,10 +105,10 @@ func (l *List) CheckStopped(report stopreport.Report) (goesOn, mayLand error) {
 func checkKeeper(carrier ident.Carrier, birth *apiv1.Revocation, shared *apiv1.SharedCarrier, whole bool) error {
 	keeper := shared.GetKeeper()
 	switch {
-	// An epoch is archived only when all that were born under it have ended.
-	case shared == nil && !whole && carrier.Ordinal > 0 && revocation.MayShare(birth) && !birth.Brief:
-		return fmt.Errorf("the token of %s may still act, since its root shares carriers with others, "+
-			"and the cluster did not say which; see `rootfence root tree`", carrier)
+	// An archived epoch is no exception: its carriers have ended, but perhaps with a permit that was abandoned.
+	case shared == nil && !whole && carrier.Ordinal > 0 && revocation.MayShare(birth):
+		return fmt.Errorf("the token of %s may still act, or have a call land, since its root shares carriers with "+
+			"others, and the cluster did not say which; see `rootfence status` and `rootfence root tree`", carrier)
 	case keeper == nil, IsLive(birth) && !stopreport.Acts(shared):
 		return nil
 	}

@@ -61,8 +61,11 @@ func stateAt(c *client.Client) Lookup {
 // whyNothing is the error for labels and an issuer that match no unfinished epoch. It says who came first, if anyone.
 func (s Selection) whyNothing(ctx context.Context, c *client.Client) error {
 	const nothing = "no root that matches is still to be revoked"
-	page, _ := Patiently(ctx, c.ListRoots, &apiv1.ListRootsRequest{Labels: s.Labels, Issuer: s.Issuer})
-	if len(page.GetRoots()) == 0 {
+	page, err := Patiently(ctx, c.ListRoots, &apiv1.ListRootsRequest{Labels: s.Labels, Issuer: s.Issuer})
+	if err != nil {
+		return reason.NotFound.Errorf("%s, and those that have ended could not be listed (%v)", nothing, err)
+	}
+	if len(page.Roots) == 0 {
 		return reason.NotFound.Errorf("%s; check the labels and the issuer with `rootfence root list`", nothing)
 	}
 	last := slices.MaxFunc(page.Roots, func(a, b *apiv1.Root) int {

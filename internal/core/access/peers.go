@@ -72,6 +72,8 @@ func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Me
 		return p.hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.FirstUpstream:
 		return p.hosts(from, request.Service) || p.IsAuthority(from)
+	case *pb.NoteToolServer:
+		return p.hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.Deliver:
 		return p.IsAuthority(from)
 	}

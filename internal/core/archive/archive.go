@@ -114,3 +114,8 @@ func (f Folder) path(format string, args ...any) string {
 }
 
 func damaged(name, how string) error { return fmt.Errorf("%s: %w: %s", name, ErrDamaged, how) }
+
+// unverified counts as damage, but does not say so, since it may be the trust file that is old.
+func unverified(name, why string) error {
+	return fmt.Errorf("%s: the object cannot be verified%.0w: %s", name, ErrDamaged, why)
+}

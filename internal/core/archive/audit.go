@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"bytes"
 	"fmt"
 	"path"
 	"slices"
 	"time"
 
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -16,9 +19,11 @@ const (
 	// minAuditPause and periodsPerAudit bound the listings that an audit costs.
 	minAuditPause   = 250 * time.Millisecond
 	periodsPerAudit = 2
-	// A leader remembers its last keptPacks packs, and looks for packsPerAudit at a time.
+	// A leader remembers up to keptPacks packs, and looks for packsPerAudit at a time.
 	keptPacks     = 4096
 	packsPerAudit = 4
+	// It learns those of the leaders before it from rootsPerAudit roots at a time.
+	rootsPerAudit = 1024
 )
 
 type auditor struct {
@@ -32,16 +37,20 @@ type auditor struct {
 	// doubts counts the calls of auditAll.
 	doubts int
 	packs  []uint64
+	// learnFrom is the next key whose root may have a copy from an earlier leader, or nil when all have been read.
+	learnFrom []byte
 }
 
 func (a *auditor) notePack(pack uint64) {
 	a.packs = append(a.packs[max(len(a.packs)+1-keptPacks, 0):], pack)
 }
 
-// probe is one look at the store. It lists some batches, reads one whole, and looks for some packs.
+// probe is one look at the store. It lists some batches, looks for some packs, and reads one of each whole.
 type probe struct {
 	first, last, whole uint64
 	packs              []uint64
+	// wholePack is set if packs is.
+	wholePack uint64
 }
 
 // auditAll holds the group's position back until all the batches that a restore reads have been looked for.
@@ -64,8 +73,50 @@ func (w *Worker) nextProbe() *probe {
 	}
 	for i := range min(len(a.packs), packsPerAudit) {
 		p.packs = append(p.packs, a.packs[(int(a.turn)*packsPerAudit+i)%len(a.packs)])
+		p.wholePack = a.packs[int(a.turn)%len(a.packs)]
 	}
 	return p
+}
+
+// learnPacks reads which packs have copies of the roots that the group still has, and could upload again.
+func (w *Worker) learnPacks(then func()) {
+	host, from, sealedBefore, generation := w.host, w.auditor.learnFrom, w.sealedBefore, w.folder.Generation
+	var packs []uint64
+	next := from
+	host.Leader.Offload(replica.Background, func() {
+		if storedState(host.State).Sealed <= sealedBefore {
+			return // The last checkpoint lacks some of what the earlier leaders did.
+		}
+		var roots []ident.Root
+		next = nil
+		host.State.Scan(from, []byte{host.AgainPrefix + 1}, func(key, _ []byte) bool {
+			if len(roots) == rootsPerAudit {
+				next = bytes.Clone(key)
+			} else {
+				roots = append(roots, ident.Root(key[1:]))
+			}
+			return next == nil
+		})
+		for _, root := range roots {
+			for _, at := range host.CopiesOf(root, generation) {
+				if at.GetGeneration() == generation {
+					packs = append(packs, at.Pack)
+				}
+			}
+		}
+	}, func() {
+		a := &w.auditor
+		for _, pack := range packs {
+			if len(a.packs) < keptPacks && !slices.Contains(a.packs, pack) {
+				a.notePack(pack)
+			}
+		}
+		if bytes.Equal(next, from) {
+			host.Leader.CheckpointSoon()
+		}
+		a.learnFrom = next
+		then()
+	})
 }
 
 func (w *Worker) auditStore() {
@@ -75,6 +126,15 @@ func (w *Worker) auditStore() {
 		w.end(&w.audit, min(period, firstPointPause), nil)
 		return
 	}
+	if a.learnFrom != nil && a.passed && s.Sealed > w.sealedBefore {
+		w.learnPacks(w.probeStore)
+	} else {
+		w.probeStore()
+	}
+}
+
+func (w *Worker) probeStore() {
+	a, period := &w.auditor, w.config.period()
 	p, doubts, again := w.nextProbe(), a.doubts, a.failed != nil
 	folder := w.folder
 	var err error
@@ -102,6 +162,11 @@ func (f Folder) probe(p *probe) error {
 	}
 	for _, pack := range p.packs {
 		if err := f.has(f.packName(pack)); err != nil {
+			return err
+		}
+	}
+	if len(p.packs) > 0 {
+		if err := f.checkPack(p.wholePack); err != nil {
 			return err
 		}
 	}

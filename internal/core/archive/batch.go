@@ -66,7 +66,7 @@ func (f Folder) OpenBatch(number uint64) (*Batch, error) {
 func (b *Batch) Verify(trust *certificate.Trust, signer string) error {
 	if b.Cluster != trust.Cluster ||
 		!isSigned(trust.Keys, signer, b.signed.KeyId, signedAs, b.signed.Header, b.signed.Signature) {
-		return damaged(b.name, fmt.Sprintf("no key of %q in the trust file has signed it", signer))
+		return unverified(b.name, fmt.Sprintf("no key of %q in the trust file has signed it", signer))
 	}
 	return nil
 }

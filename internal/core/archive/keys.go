@@ -56,3 +56,15 @@ func follow(trust *certificate.Trust, changes []*pb.KeyChange) *certificate.Trus
 	}
 	return trust
 }
+
+const givenUpSignedAs = "rootfence accepted loss v1\x00"
+
+// SignGivenUp signs a list of lost objects, or whoever can write to the store could hide what they delete.
+func SignGivenUp(signer certificate.Signer, list []byte) []byte {
+	return ed25519.Sign(signer.Key, append([]byte(givenUpSignedAs), list...))
+}
+
+// HasGivenUp reports that a key of the authority has signed the list.
+func HasGivenUp(trust *certificate.Trust, keyID string, list, signature []byte) bool {
+	return isSigned(trust.Keys, certificate.Authority, keyID, givenUpSignedAs, list, signature)
+}

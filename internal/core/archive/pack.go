@@ -60,6 +60,15 @@ func nameOf(data []byte) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// checkPack reads a pack, whose name is its hash.
+func (f Folder) checkPack(pack uint64) error {
+	data, err := f.Store.Get(f.packName(pack), 0, MaxObject)
+	if err == nil && nameOf(data) != pack {
+		return damaged(f.packName(pack), "its content has another name")
+	}
+	return err
+}
+
 // freeName pads the pack until no other has its name. An object whose content has another name is a damaged one.
 func (f Folder) freeName(p *Pack, nameOf func([]byte) uint64) (uint64, error) {
 	for ; ; p.data = append(p.data, 0) {

@@ -41,6 +41,9 @@ const UnlistedAdvice = "give --trust the cluster's newest trust.json, or add --f
 
 func (ps Points) series() string { return GenerationFolder(ps.Generation) + "/" + PointsFolder }
 
+// Name returns that of a point's object.
+func (ps Points) Name(number uint64) string { return numberedName(ps.series(), number) }
+
 // Newest returns the highest number that a point has, or 0.
 func (ps Points) Newest() (uint64, error) { return newestIn(ps.Store, ps.series()) }
 
@@ -58,7 +61,7 @@ type Point struct {
 // Open reads a point, which must be signed by a key that the pinned ones lead to.
 // Without any, it believes the point's own.
 func (ps Points) Open(number uint64, pinned *certificate.Trust) (*Point, error) {
-	name := numberedName(ps.series(), number)
+	name := ps.Name(number)
 	data, err := ps.Store.Get(name, 0, maxPointBytes)
 	if err != nil {
 		return nil, err
@@ -74,15 +77,16 @@ func (ps Points) Open(number uint64, pinned *certificate.Trust) (*Point, error) 
 	believed, exact := listed, ps.Exact && pinned != nil
 	if pinned != nil {
 		if believed = pinned.Of(listed.Cluster); believed == nil {
-			return nil, damaged(name, fmt.Sprintf("the trust file has no keys of its cluster, %.40q", listed.Cluster))
+			return nil, unverified(name,
+				fmt.Sprintf("the trust file has no keys of its cluster, %.40q", listed.Cluster))
 		}
 	}
 	followed := follow(believed, p.KeyChanges)
 	if !isSigned(followed.Keys, certificate.Authority, signed.KeyId, pointSignedAs, signed.Point, signed.Signature) {
-		return nil, damaged(name, "no key that the trust file has, or leads to, has signed it")
+		return nil, unverified(name, "no key that the trust file has, or leads to, has signed it")
 	}
 	if exact && !hasKey(believed, certificate.Authority, signed.KeyId) {
-		return nil, damaged(name, fmt.Sprintf("the trust file lacks the key %.80q, which has signed it; %s",
+		return nil, unverified(name, fmt.Sprintf("the trust file lacks the key %.80q, which has signed it; %s",
 			signed.KeyId, UnlistedAdvice))
 	}
 	if err := store.Decode(signed.Point, &pb.RestorePoint{}); err != nil {
@@ -109,7 +113,7 @@ func (ps Points) write(p *pb.RestorePoint, signer certificate.Signer, trust *cer
 		Signature: ed25519.Sign(signer.Key, append([]byte(pointSignedAs), encoded...)),
 	})
 	// A deposed leader must not put an older point in the place of its successor's.
-	if err := ps.Store.Create(numberedName(ps.series(), p.Number), signed); err != nil {
+	if err := ps.Store.Create(ps.Name(p.Number), signed); err != nil {
 		return nil, err
 	}
 	return ps.Open(p.Number, trust)

@@ -176,10 +176,28 @@ func (m *pointMaker) load() {
 		}
 	}, func() {
 		if _, unusable := errors.AsType[*NotWholeError](err); err != nil && !unusable {
-			m.end(err)
+			m.endUnlisted(err)
 			return
 		}
 		m.ruleOutRollback(found, func() { m.adopt(found, newest) })
+	})
+}
+
+// endUnlisted ends an attempt that could not read the points. The store may have lost the last one as well.
+func (m *pointMaker) endUnlisted(failure error) {
+	if !m.whole {
+		m.end(failure)
+		return
+	}
+	last, groups := m.last, archiving(m.last.Layout)
+	m.each(groups, func(i int) error {
+		if err := last.checkPosition(groups[i]); IsLoss(err) {
+			return err
+		}
+		return nil
+	}, func(lost error) {
+		m.whole = lost == nil
+		m.end(failure)
 	})
 }
 

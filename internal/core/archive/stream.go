@@ -82,8 +82,16 @@ func partKey(part byte, number uint64) string {
 }
 
 func storedState(state store.Reader) *pb.StreamState {
-	value, _ := state.Get(append([]byte{streamPrefix}, stateKey...))
-	return decodeStored[pb.StreamState](value)
+	return Stored[pb.StreamState](state, streamPrefix, stateKey)
+}
+
+// Stored returns a table's message as of the last checkpoint. It is empty if there is none.
+func Stored[M any, V interface {
+	*M
+	proto.Message
+}](state store.Reader, prefix byte, key string) V {
+	value, _ := state.Get(append([]byte{prefix}, key...))
+	return decodeStored[M, V](value)
 }
 
 func decodeStored[M any, V interface {
@@ -215,6 +223,9 @@ func (s *Stream) BeginEntry(version topology.Version) {
 	s.version = version
 	s.sealIfFull()
 }
+
+// Version returns that of the entry that is being applied.
+func (s *Stream) Version() topology.Version { return s.version }
 
 // Touch says that an entry has changed the group, perhaps without a note. Disks that lack the next batch are then old,
 // even if it is empty.

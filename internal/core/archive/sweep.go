@@ -39,6 +39,9 @@ type sweeper struct {
 	after []byte
 	// listed says that no key is left.
 	listed bool
+	// queued is the end of the queue Again after the sweep's last entry. A root that is put back behind it may wait for
+	// a partition that is down. It is still owed, so the sweep ends without it.
+	queued uint64
 	// unsealed says that a sweep has ended since the last batch.
 	unsealed bool
 }
@@ -53,15 +56,18 @@ func (w *Worker) sweepIsDue() bool {
 func (w *Worker) sweepKeys() {
 	s, fourth := w.host.Stream, w.host.Leader.Version() >= topology.FourthVersion
 	full := fourth && s.state.WholeFrom == 0
+	// Once this leader has sealed a batch, any other disks lack it. To wait for the other groups then saves nothing.
+	idle := s.state.Sealed == w.sealedBefore
 	switch {
-	case w.census.restarted && (w.auditor.lacks != nil || w.sweeper.from == 0 && w.sweepIsDue()) && w.holdsBack():
+	case w.census.restarted && idle && (w.auditor.lacks != nil || w.sweeper.from == 0 && w.sweepIsDue()) &&
+		w.holdsBack():
 		w.end(&w.sweep, w.config.period(), nil)
 	case w.auditor.lacks != nil:
 		w.Propose(&pb.ArchiveEntry{Lacks: true, Seal: true}, func() {
 			w.sweeper, w.auditor = sweeper{}, auditor{}
 			w.end(&w.sweep, 0, nil)
 		})
-	case w.sweeper.listed && s.waiting(Again) > 0:
+	case w.sweeper.listed && s.waiting(Again) > 0 && s.state.Taken[Again] < w.sweeper.queued:
 		w.end(&w.sweep, w.config.period()/4, nil)
 	case w.sweeper.listed:
 		// Only a partition's rows outlast a sweep in older batches.
@@ -131,6 +137,9 @@ func (w *Worker) sweepSome(full bool) {
 		}
 		w.Propose(entry, func() {
 			next.unsealed = w.sweeper.unsealed
+			if stream := w.host.Stream; stream.waiting(Again) > 0 {
+				next.queued = stream.state.Added[Again]
+			}
 			w.sweeper = next
 			w.end(&w.sweep, sweepPause, nil)
 		})

@@ -35,6 +35,8 @@ type Host struct {
 	RootsPrefix byte
 	// AgainPrefix is that of a table by root, which has all the roots that a full sweep must copy.
 	AgainPrefix byte
+	// CopiesOf returns where the stored state has a copy of a root in that table. It runs off the group's goroutine.
+	CopiesOf func(root ident.Root, generation uint32) []*pb.Location
 	// Move archives roots that are due. It calls done with an entry that says what became of the first few of them.
 	// After an error it is given the same roots again.
 	Move func(from Queue, roots []ident.Root, done func(entry *pb.ArchiveEntry, moved int, err error))
@@ -77,6 +79,9 @@ type task struct {
 func NewWorker(config *Config, host Host) *Worker {
 	w := &Worker{host: host, uploaded: host.Stream.state.Shipped, sealedAt: host.Leader.Now()}
 	w.config, w.sealedBefore = config, host.Stream.state.Sealed
+	if host.CopiesOf != nil && host.Stream.state.WholeFrom != 0 {
+		w.auditor.learnFrom = []byte{host.AgainPrefix}
+	}
 	if w.census.restarted = host.Leader.Suspect(); w.census.restarted {
 		host.Stream.touched = false // Newer disks have all that these were started with.
 	}
@@ -229,7 +234,8 @@ func (w *Worker) moveRoots() {
 		}
 		entry.Queue, entry.Taken = uint32(q), w.host.Stream.state.Taken[q]+uint64(moved)
 		pause := w.config.period() / 4
-		if moved < len(roots) || moved == rootsPerEntry || entry.AuditBlock != nil {
+		goesRound := q == Again && len(entry.Again) > 0
+		if !goesRound && (moved < len(roots) || moved == rootsPerEntry) || entry.AuditBlock != nil {
 			pause = 0
 		}
 		w.Propose(entry, func() { w.end(&w.move, pause, nil) })

@@ -3,10 +3,12 @@ package audit
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -83,8 +85,13 @@ func (l *Log) Read(from *archive.Worker, request *pb.ListAudit, reply replica.An
 	if err := proto.Unmarshal(l.counts.Get(blockKey+string(encode(after/pageSize))), at); err != nil {
 		panic(&store.ReadError{Err: err})
 	}
+	newest := l.newest[after/pageSize]
 	l.counts.Trim()
 	from.ReadMessage(at, block, func(err error) {
+		if archive.IsGivenUp(err) {
+			reply(lostBlock(after, newest, count), nil)
+			return
+		}
 		if err != nil {
 			reply(nil, err)
 			return
@@ -93,6 +100,16 @@ func (l *Log) Read(from *archive.Worker, request *pb.ListAudit, reply replica.An
 		page := &pb.AuditPage{After: after, Events: events, More: after+uint64(len(events)) < count}
 		reply(matchesOf(page, request), nil)
 	})
+}
+
+// lostBlock has one event for the rest of a block, whatever was asked for, since any of its events may have matched.
+func lostBlock(after uint64, newestMs int64, count uint64) *pb.AuditPage {
+	end := (after/pageSize + 1) * pageSize
+	event := &apiv1.AuditEvent{
+		TimeMs: newestMs, Actor: "archive", Action: Lost,
+		Detail: fmt.Sprintf("the archive has lost %d events up to this time", end-after),
+	}
+	return &pb.AuditPage{After: after, Events: []*apiv1.AuditEvent{event}, Numbers: []uint64{end}, More: end < count}
 }
 
 // matchesOf returns a page of consecutive events as listMatches would have it.

@@ -91,8 +91,11 @@ func (l *Log) skipLostBlocks(block uint64) {
 	}
 }
 
+// Lost is the action of an event that stands for missing ones.
+const Lost = "lost"
+
 func lostEvent() *apiv1.AuditEvent {
-	return &apiv1.AuditEvent{Actor: "restore", Action: "lost", Detail: "the archive did not have this event"}
+	return &apiv1.AuditEvent{Actor: "restore", Action: Lost, Detail: "the archive did not have this event"}
 }
 
 // IsEmpty reports that it has never had an event.

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
@@ -63,7 +64,13 @@ func (r *amendables) list(reply replica.Answer[*pb.AmendablePage]) {
 		r.search("")
 	}
 	page, now := &pb.AmendablePage{}, r.leader.Now()
-	for range amendablePerPage {
+	// A restore's known time stands still for these, so they do not wait for their turn.
+	unrevised := r.archivist.unrevised
+	r.archivist.unrevised = nil
+	for _, root := range unrevised {
+		page.Roots = append(page.Roots, []byte(root))
+	}
+	for range amendablePerPage - len(unrevised) {
 		from := &r.fresh
 		if len(r.fresh) == 0 {
 			if from = &r.named; len(r.named) == 0 || now < r.named[0].since+amendableEvery {
@@ -76,7 +83,9 @@ func (r *amendables) list(reply replica.Answer[*pb.AmendablePage]) {
 			delete(r.queued, root)
 			continue
 		}
-		page.Roots, r.named = append(page.Roots, []byte(root)), append(r.named, watched{root, now})
+		if r.named = append(r.named, watched{root, now}); !slices.Contains(unrevised, root) {
+			page.Roots = append(page.Roots, []byte(root))
+		}
 	}
 	reply(page, nil)
 }

@@ -62,6 +62,10 @@ func (m *machine) checkHere(root ident.Root, record *pb.RootRecord) error {
 	if len(m.wanted) < maxWanted && !slices.Contains(m.wanted, root) {
 		m.wanted = append(m.wanted, ident.Root(strings.Clone(string(root))))
 	}
+	if slices.Contains(m.givenUp, root) {
+		return reason.Unavailable.Errorf("%s has ended, and was in an archive that is lost and has been given up; "+
+			"use a new root id, since trying again helps only if an operator puts its objects back", root)
+	}
 	return reason.Unavailable.Errorf("%s is in the archive, which has not given it back yet; try again", root)
 }
 
@@ -79,7 +83,8 @@ func (m *machine) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 		t.Survivors = &pb.Survivors{Rebound: s.Rebound, Indeterminate: s.Indeterminate}
 	}
 	for _, h := range record.Holdings {
-		if h.Abandoned {
+		// Only a restore makes a tombstone of an epoch that is held, and it ends the holders without their evidence.
+		if h.Abandoned || m.version >= topology.FifthVersion && len(h.Holders) > 0 {
 			t.Holdings = append(t.Holdings, &pb.Holding{Ordinal: h.Ordinal, Abandoned: true})
 		}
 	}

@@ -33,13 +33,22 @@ type archivist struct {
 	reporter reporter
 	// recalls has what waits for each epoch that is being recalled.
 	recalls map[ident.Root][]func()
+	// needed counts the waiting requests that need each epoch. One may be back long before the others.
+	needed map[ident.Root]int
+	// asked has the epochs in the copy that is under way whose partitions have been asked for amendments.
+	asked map[ident.Root]bool
+	// unrevised has a few of the epochs whose copy waits for a revision, until they are named to the node.
+	unrevised []ident.Root
 }
 
 func newArchivist(l *leadership, r reporter) *archivist {
-	a := &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}}
+	a := &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}, needed: map[ident.Root]int{}}
 	a.Worker = archive.NewWorker(l.config.Archive, archive.Host{
 		Leader: l.leader, Group: l.group, State: l.stored, Stream: l.stream, Move: a.move,
 		RootsPrefix: rootsPrefix, AgainPrefix: evidencePrefix,
+		CopiesOf: func(root ident.Root, _ uint32) []*pb.Location {
+			return []*pb.Location{archive.Stored[pb.RootRecord](l.stored, rootsPrefix, string(root)).Archive}
+		},
 		Propose: func(e *pb.ArchiveEntry, applied func()) {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Archive{Archive: e}}
 			l.submit(entry, len(e.Roots)+len(e.Sweep)+len(e.Again), archiveDelay, func(result) { applied() })
@@ -66,11 +75,12 @@ type copying struct {
 
 func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.ArchiveEntry, int, error)) {
 	c, moved := &copying{entry: &pb.ArchiveEntry{}}, 0
+	a.asked = map[ident.Root]bool{}
 	var gather func()
 	gather = func() {
 		for range copiesPerStep {
 			if moved == len(roots) || c.bytes >= archive.PackBytes {
-				a.upload(c, moved, done)
+				a.holdAmended(c, func() { a.upload(c, moved, done) })
 				return
 			}
 			a.consider(c, roots[moved], from)
@@ -87,7 +97,7 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	if hasLeft(record) {
 		switch {
 		case !waited || !isRecalled(record):
-		case a.recalls[root] != nil:
+		case a.recalls[root] != nil || a.needed[root] > 0:
 			c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 		default:
 			c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: []byte(root), Drop: true})

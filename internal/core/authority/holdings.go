@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -147,7 +148,7 @@ func (m *machine) checkAdoption(root ident.Root, record *pb.RootRecord, a *pb.Ad
 
 // mayHold checks that a root can be added to a carrier, or has been. A refusal is for good,
 // so it also speaks for every earlier try whose answer was lost.
-func mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error {
+func (m *machine) mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error {
 	switch h := holdingOf(birth, carrier.Ordinal); {
 	case wasRebound(h, []byte(root)):
 	case ended(birth, h):
@@ -158,8 +159,38 @@ func mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error
 	case h.GetGrants() >= limits.RebindsPerCarrier:
 		return reason.TooLarge.Errorf(
 			"carrier %s has been rebound %d times, which is the limit; spawn a new one", carrier, h.Grants)
+	case m.version >= topology.FifthVersion && m.grants.areSpent(birth):
+		return reason.TooLarge.Errorf(
+			"the carriers of %s have been rebound %d times in all, which is the limit; spawn under a new root",
+			carrier.Birth, limits.RebindsPerRoot)
 	}
 	return nil
+}
+
+// grantCount bounds a birth root's holdings, which are all in its record, and which each of their releases rewrites.
+// It remembers the sum for the last large record, since a rebind asks for each of its carriers.
+type grantCount struct {
+	of  *pb.RootRecord
+	sum int
+}
+
+func (c *grantCount) areSpent(birth *pb.RootRecord) bool {
+	if len(birth.Holdings)*limits.RebindsPerCarrier < limits.RebindsPerRoot {
+		return false
+	}
+	if c.of != birth {
+		*c = grantCount{of: birth}
+		for _, h := range birth.Holdings {
+			c.sum += int(h.Grants)
+		}
+	}
+	return c.sum >= limits.RebindsPerRoot
+}
+
+func (c *grantCount) add(birth *pb.RootRecord, h *pb.Holding) {
+	if h.Grants++; c.of == birth {
+		c.sum++
+	}
 }
 
 // planHold reports whether step 2 of a rebind changes anything, and otherwise returns its result.
@@ -174,7 +205,7 @@ func (m *machine) planHold(command *pb.Hold) (errs []error, writes bool) {
 // checkHold reports whether the root is to be added to the carrier.
 func (m *machine) checkHold(carrier ident.Carrier, root ident.Root) (missing bool, err error) {
 	birth := m.root(carrier.Birth)
-	err = cmp.Or(m.checkHere(carrier.Birth, birth), mayHold(carrier, birth, root))
+	err = cmp.Or(m.checkHere(carrier.Birth, birth), m.mayHold(carrier, birth, root))
 	return err == nil && !wasRebound(holdingOf(birth, carrier.Ordinal), []byte(root)), err
 }
 
@@ -196,7 +227,7 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 			continue
 		}
 		h.Holders = append(h.Holders, command.Root)
-		h.Grants++
+		m.grants.add(birth, h)
 		grant := &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}
 		m.feeds.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
 		m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())

@@ -59,7 +59,9 @@ func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.An
 	case hasLeft(r.root(root)):
 		r.archivist.inspect(r.root(root), request, reply)
 	case v == nil || !request.Evidence:
-		reply(r.rootDetail(root, request), nil)
+		d := r.rootDetail(root, request)
+		d.CopyWillAsk = r.archivist.willAsk(root)
+		reply(d, nil)
 	case r.archivist.Suspicion() != nil:
 		// On old disks the manifest may be short, so that even a provisional certificate would leave carriers out.
 		reply(nil, r.archivist.Suspicion())

@@ -86,12 +86,15 @@ type machine struct {
 	recalledParts *store.Table[[]byte]
 	// wanted has tombstones that requests have met. It is a hint for the leader, and decides nothing.
 	wanted []ident.Root
+	// givenUp has those whose last recall has met an accepted loss. It changes only the words of a refusal.
+	givenUp []ident.Root
 	// serviceLists has the lists of services that records share.
 	serviceLists map[string][]string
 
 	// version and manifestLimit are those of the entry that is being applied, or that the leader would propose.
 	version       topology.Version
 	manifestLimit int
+	grants        grantCount
 }
 
 // Open returns the constructor of shards.
@@ -129,7 +132,8 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 	m.roots.Passing(isTombstone)
 	m.fitCaches()
 	m.openReserve()
-	mirrored := append(m.audit.Tables(), m.history.Terms, m.blocks, m.observed.table)
+	mirrored := append(m.audit.Tables(), m.history.Terms, m.blocks, m.observed.table,
+		archive.SinceFifth{Table: m.signals.table})
 	mirrored = append(mirrored, m.outbox.Tables()...)
 	m.stored, m.stream = state, archive.OpenStream(state, mirrored...)
 	return m
@@ -181,6 +185,8 @@ type result struct {
 	unsigned []ident.Root
 	// pin is the one that is stored under a Pin's request id.
 	pin *pb.Pin
+	// fixed answers a FixSignal.
+	fixed *pb.FixSignal
 	// renewed answers a RenewRoot.
 	renewed *apiv1.RenewResponse
 	// block is the state of the labels that a SetBlock or a BlockRecord names.
@@ -255,6 +261,8 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{}
 	case *pb.ShardEntry_ClaimSignal:
 		return result{refusal: m.signals.claim(c.ClaimSignal, timeMs)}
+	case *pb.ShardEntry_FixSignal:
+		return result{fixed: m.signals.fix(c.FixSignal, timeMs)}
 	case *pb.ShardEntry_MarkObserved:
 		m.observed.apply(c.MarkObserved)
 		return result{}

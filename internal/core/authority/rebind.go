@@ -216,7 +216,7 @@ func (r *rebinder) checkRebind(carrier ident.Carrier, request *pb.Rebind) error 
 	if err := r.mayUse(request, carrier.Birth, birth); err != nil {
 		return err
 	}
-	return mayHold(carrier, birth, viewRoot(request.To))
+	return r.mayHold(carrier, birth, viewRoot(request.To))
 }
 
 // adoption describes a carrier to the root that is to adopt it.

@@ -41,6 +41,10 @@ func (a *archivist) recall(root ident.Root, then func()) {
 		}
 	}
 	a.read(record, func(epoch *pb.ArchivedEpoch, err error) {
+		a.givenUp = slices.DeleteFunc(a.givenUp, func(other ident.Root) bool { return other == root })
+		if archive.IsGivenUp(err) {
+			a.givenUp = append(a.givenUp[max(len(a.givenUp)+1-maxWanted, 0):], root)
+		}
 		if err != nil {
 			finish()
 			return
@@ -96,11 +100,21 @@ func (a *archivist) recallFor(request proto.Message, reply replica.Reply, r *rol
 	if !a.stream.Started() {
 		return false
 	}
-	roots := slices.DeleteFunc(rootsNeededBy(request), func(root ident.Root) bool { return !isTombstone(a.root(root)) })
-	if len(roots) == 0 {
+	roots := rootsNeededBy(request)
+	if !slices.ContainsFunc(roots, func(root ident.Root) bool { return isTombstone(a.root(root)) }) {
 		return false
 	}
-	recalled := archive.Gather(len(roots), func(error) { r.serve(request, reply) })
+	for _, root := range roots {
+		a.needed[root]++
+	}
+	recalled := archive.Gather(len(roots), func(error) {
+		for _, root := range roots {
+			if a.needed[root]--; a.needed[root] == 0 {
+				delete(a.needed, root)
+			}
+		}
+		r.serve(request, reply)
+	})
 	for _, root := range roots {
 		a.recall(root, func() { recalled(nil) })
 	}

@@ -88,6 +88,10 @@ func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, a
 	h.Holders = slices.DeleteFunc(h.Holders, func(holder []byte) bool { return ident.Root(holder) == root })
 	h.Abandoned = h.Abandoned || abandoned
 	h.Released = append(h.Released, &pb.RootRelease{Root: []byte(root)})
+	if birth := m.root(carrier.Birth); birth.Archive != nil && m.version >= topology.FifthVersion &&
+		len(h.Holders) == 0 {
+		m.noteRecord(carrier.Birth, birth)
+	}
 	hadAuthority := granted || root == carrier.Birth
 	if hadAuthority && h.Grants > 0 && len(m.remainingRoots(carrier)) == 0 {
 		m.feeds.enqueue(m.bornPartitions(carrier, m.root(carrier.Birth)), &pb.FeedItem{Ended: carrier.Key()})

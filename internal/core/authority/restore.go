@@ -93,7 +93,7 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 	return archive.Save(db, m.Checkpoint())
 }
 
-const restoreActor = "restore"
+const restoreActor = revocation.ByRestore
 
 var errMalformedNote = errors.New("a note of a root is malformed")
 
@@ -115,7 +115,7 @@ func (p *past) take(note archive.Note) error {
 	if note.Kind == marksPrefix {
 		return proto.Unmarshal(note.Value, p.observed.ObservedMarks)
 	}
-	if note.Kind < 'A' || note.Kind > 'Z' || outbox.Owns(note) {
+	if note.Kind < 'A' || note.Kind > 'Z' || note.Kind == signalsPrefix || outbox.Owns(note) {
 		return p.Write(note)
 	}
 	if !archive.IsRoot(note.Key) {

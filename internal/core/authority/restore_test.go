@@ -232,3 +232,43 @@ func TestALostEpochNamesTheServicesThatWereObserved(t *testing.T) {
 		t.Errorf("the new generation has the marks %v", marks)
 	}
 }
+
+func TestARootThatWasGivenUpWithItsArchiveSaysSo(t *testing.T) {
+	g := newArchivingRig(t)
+	g.config.After = time.Second
+	g.beginArchiving()
+	root, _ := g.certify("gone")
+	g.storeRevision(root, 0)
+	g.pass(5 * time.Second)
+	store := g.config.Store.(objects)
+	kept := maps.Clone(store)
+	maps.DeleteFunc(store, func(name string, _ []byte) bool { return strings.Contains(name, "/packs/") })
+	store[archive.GivenUpName(1)] = []byte("{}")
+	for _, epoch := range []ident.Root{root, nextEpoch(root)} {
+		err := g.authorize(issuer, epoch)
+		if g.want(err, reason.Unavailable); !strings.Contains(err.Error(), "given up") {
+			t.Errorf("%s gets %v", epoch, err)
+		}
+	}
+	maps.Copy(store, kept)
+	g.want(g.authorize(issuer, nextEpoch(root)), "")
+}
+
+// The root stays on the shard for an hour, or for good with an unknown outcome, and a restore has only this copy.
+func TestAPackThatDecaysIsUploadedAgainWhileTheShardHasItsRoot(t *testing.T) {
+	g := newArchivingRig(t)
+	g.beginArchiving()
+	root, _ := g.certify("run")
+	g.storeRevision(root, 0)
+	g.pass(5 * time.Second)
+	for name, data := range g.config.Store.(objects) {
+		if strings.Contains(name, "/packs/") {
+			data[len(data)/2] ^= 1
+		}
+	}
+	g.pass(30 * time.Second)
+	restored, _ := g.restore(root)
+	if _, err := ReadEpoch(g.past(g.shardOf(root)).Folder, restored.root(root).Archive); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
@@ -80,6 +81,21 @@ func TestARestoreKnowsEveryKeyThatUsedALiveRoot(t *testing.T) {
 		return func() {
 			g.replace(root)
 			g.finds(root, &apiv1.ListRootsRequest{Issuer: operator.name})
+		}
+	})
+}
+
+func TestARestoreKnowsTheSignalsThatAreDone(t *testing.T) {
+	atBothVersions(t, func(g archivingRig) func() {
+		g.beginArchiving()
+		near, digest := g.nameIn("run", 0), sha256.Sum256(nil)
+		_, err := g.ask(near, &pb.SignalDone{Digest: digest[:]})
+		g.want(err, "")
+		return func() {
+			g.certify("run")
+			if restored, _ := g.restore(near); !restored.signals.isDone(digest[:]) {
+				g.t.Fatal("the signal is forgotten")
+			}
 		}
 	})
 }

@@ -39,6 +39,10 @@ type rig struct {
 	reads int
 	// confirms has the partitions confirm every fence.
 	confirms bool
+	// gaugesError is what the partitions answer to GetGauges.
+	gaugesError error
+	// amendments answers the shards' GetAmendments.
+	amendments func(done replica.Reply)
 }
 
 func newRig(t testing.TB, moreServices ...string) *rig {
@@ -81,6 +85,7 @@ type shard struct {
 	spec    *topology.Group
 	machine *machine
 	role    replica.Role
+	suspect bool
 }
 
 func (s *shard) open() {
@@ -109,9 +114,10 @@ func (s *shard) Map() *topology.Map        { return s.rig.layout }
 func (s *shard) Version() topology.Version { return s.rig.version }
 func (s *shard) Hurry()                    {}
 func (s *shard) Round() bool               { return true }
-func (s *shard) Suspect() bool             { return false }
-func (s *shard) ClearSuspicion()           {}
+func (s *shard) Suspect() bool             { return s.suspect }
+func (s *shard) ClearSuspicion()           { s.suspect = false }
 func (s *shard) CheckpointSoon()           {}
+func (s *shard) NearReserve() bool         { return false }
 func (s *shard) LowOnDisk() bool           { return false }
 func (s *shard) Read(ready func())         { s.rig.work = append(s.rig.work, ready) }
 
@@ -136,7 +142,9 @@ func (s *shard) Call(to topology.GroupID, request proto.Message, _ replica.CallO
 			}
 			done(out, nil)
 		} else if _, ok := request.(*pb.GetGauges); ok && s.rig.shards[to] == nil {
-			done(&pb.Gauges{}, nil)
+			done(&pb.Gauges{}, s.rig.gaugesError)
+		} else if _, ok := request.(*pb.GetAmendments); ok {
+			s.rig.amendments(done)
 		} else {
 			s.rig.shards[to].role.Request(request, done)
 		}

@@ -241,7 +241,7 @@ func (m *machine) pin(p *pb.Pin) result {
 	switch {
 	case stored != nil && !bytes.Equal(stored.Selector, p.Selector):
 		return result{refusal: reason.KeyReused.Errorf(
-			"the request id %q was used to revoke something else; choose a new one", p.RequestId)}
+			"the request id %q was used for other roots; choose a new one", strings.Split(p.RequestId, "\n")[0])}
 	case stored != nil:
 		return result{pin: stored}
 	case len(p.Roots) > 0:

@@ -27,15 +27,16 @@ const (
 	signalMemory = limits.SignalAge + 24*time.Hour
 	// forgottenPerSignal is above 1, so that the table shrinks after a burst.
 	forgottenPerSignal = 4
+	signalsPrefix      = 'I'
 	// The keys of the table: the queue's span, the queue, and each digest.
 	signalSpanKey, signalQueue, signalDigest = "s", "q", "d"
 )
 
-// signals has the digests of those that are done, and of claimed tokens, and a queue of their times and digests.
+// signals has the digests of those that are done or fixed, and of claimed tokens, and a queue of times and digests.
 type signals struct{ table *store.Table[[]byte] }
 
 func openSignals(state store.Reader) signals {
-	return signals{store.NewBytesTable(state, 'I', 1024)}
+	return signals{store.NewBytesTable(state, signalsPrefix, 1024)}
 }
 
 func (s signals) isDone(digest []byte) bool { return s.table.Has(signalDigest + string(digest)) }
@@ -46,6 +47,16 @@ func (s signals) claim(c *pb.ClaimSignal, timeMs int64) error {
 		return reason.KeyReused.Errorf("the token has been used for another subject; send a new one")
 	}
 	return nil
+}
+
+// fix keeps the first bound that a signal comes with.
+func (s signals) fix(f *pb.FixSignal, timeMs int64) *pb.FixSignal {
+	s.add(f.Digest, store.Encode(&pb.FixSignal{BeforeMs: f.BeforeMs}), timeMs)
+	first := &pb.FixSignal{}
+	if err := store.Decode(s.table.Get(signalDigest+string(f.Digest)), first); err != nil {
+		return f // The digest is of another kind.
+	}
+	return first
 }
 
 func (s signals) add(digest, value []byte, timeMs int64) {
@@ -82,24 +93,28 @@ func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb
 
 func (r *leadership) takeSignalDone(request *pb.SignalDone, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_SignalDone{SignalDone: request}}
-	r.submitSignal(entry, request.Digest, topology.LowestVersion, reply)
+	r.submitSignal(entry, request.Digest, topology.LowestVersion, func(res result) { reply(&pb.Empty{}, res.refusal) })
 }
 
 func (r *leadership) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_ClaimSignal{ClaimSignal: request}}
-	r.submitSignal(entry, request.Token, topology.FourthVersion, reply)
+	r.submitSignal(entry, request.Token, topology.FourthVersion, func(res result) { reply(&pb.Empty{}, res.refusal) })
+}
+
+func (r *leadership) takeFixSignal(request *pb.FixSignal, reply replica.Answer[*pb.FixSignal]) {
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_FixSignal{FixSignal: request}}
+	r.submitSignal(entry, request.Digest, topology.FifthVersion, func(res result) { reply(res.fixed, res.refusal) })
 }
 
 // submitSignal hurries the entry, since a claim comes before the cuts.
-func (r *leadership) submitSignal(
-	entry *pb.ShardEntry, digest []byte, needs topology.Version, reply replica.Answer[*pb.Empty],
-) {
+func (r *leadership) submitSignal(entry *pb.ShardEntry, digest []byte, needs topology.Version, done func(result)) {
 	if len(digest) != sha256.Size {
-		reply(nil, reason.Invalid.Errorf("shard %s got a malformed digest; check the nodes' versions", r.group.Name))
+		done(result{refusal: reason.Invalid.Errorf(
+			"shard %s got a malformed digest; check the nodes' versions", r.group.Name)})
 	} else if err := r.checkVersion(needs); err != nil {
-		reply(nil, err)
+		done(result{refusal: err})
 	} else {
-		r.submitNow(entry, 1, func(res result) { reply(&pb.Empty{}, res.refusal) })
+		r.submitNow(entry, 1, done)
 	}
 }
 
@@ -110,6 +125,7 @@ func (r *leadership) selectSubject(request *pb.SelectSubject, reply replica.Answ
 		page := &pb.SubjectPage{}
 		for _, root := range candidates {
 			record := r.peek(root)
+			page.NewestMs = max(page.NewestMs, record.GetCreatedMs())
 			matches := func(l *pb.SubjectLabel) bool { return isOfSubject(record.Labels, l) }
 			early := request.BeforeMs == 0 || record.GetCreatedMs() < request.BeforeMs
 			if isLive(record) && early && slices.ContainsFunc(request.Labels, matches) {

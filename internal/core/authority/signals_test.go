@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -68,6 +70,32 @@ func TestAnOldSignalReachesOnlyOlderRoots(t *testing.T) {
 	request := &pb.SelectSubject{Labels: []*pb.SubjectLabel{{Name: "user", Value: "bob"}}, BeforeMs: issued.UnixMilli()}
 	if roots := g.tell(request).(*pb.SubjectPage).Roots; len(roots) != 1 || string(roots[0]) != string(older) {
 		t.Errorf("it reaches %q", roots)
+	}
+}
+
+func TestASignalsFirstBoundStands(t *testing.T) {
+	g := newRig(t)
+	digest := sha256.Sum256(nil)
+	for i := range 2 {
+		g.now += time.Second
+		g.tell(&pb.Authorize{Root: g.nameIn(fmt.Sprint(i), 0).Name(), Services: mail})
+		newest := g.tell(&pb.SelectSubject{}).(*pb.SubjectPage).NewestMs
+		bound := g.tell(&pb.FixSignal{Digest: digest[:], BeforeMs: newest + 1}).(*pb.FixSignal).BeforeMs
+		if reaches := newest < bound; newest == 0 || reaches != (i == 0) {
+			t.Errorf("root %d began at %d, and the bound is %d", i, newest, bound)
+		}
+		g.restart()
+	}
+}
+
+// Old disks may lack a root, so the provider must not be told of success.
+func TestASuspectShardTakesEachStepOfASignalButTheLast(t *testing.T) {
+	for _, step := range []proto.Message{
+		&pb.ClaimSignal{}, &pb.FindSignal{}, &pb.SelectSubject{}, &pb.FixSignal{}, &pb.Cut{}, &pb.SignalDone{},
+	} {
+		if _, last := step.(*pb.SignalDone); servedWhileSuspect(step) == last {
+			t.Errorf("a %T is served: %t", step, last)
+		}
 	}
 }
 

@@ -219,15 +219,16 @@ func (r *notary) watch(root ident.Root) {
 }
 
 func (r *notary) listUnsigned(request *pb.ListUnsigned, reply replica.Answer[*pb.UnsignedPage]) {
-	now := r.leader.Now()
+	now, missing := r.leader.Now(), time.Duration(request.MissingMs)*time.Millisecond
 	if !r.loaded {
 		r.loaded = true
+		// These are due at once. If each new leader waited, none might lead for long enough.
 		r.unsigned.Scan("", func(root string, _ []byte) bool {
-			r.watch(ident.Root(root))
+			r.queue = append(r.queue, watched{ident.Root(root), now - missing})
 			return true
 		})
 	}
-	due, missing := 0, time.Duration(request.MissingMs)*time.Millisecond
+	due := 0
 	for due < min(len(r.queue), unsignedPerPage) && r.queue[due].since+missing <= now {
 		due++
 	}

@@ -43,6 +43,7 @@ func TestAShardAsksForASignatureUntilItIsStored(t *testing.T) {
 	for round := range 3 {
 		if round == 2 {
 			w.Restart()
+			w.Check(unsigned(w, r) == 1, "a new leader began the wait again")
 		}
 		w.Check(unsigned(w, r) == 0, "it was named before its time")
 		w.Run(time.Second)

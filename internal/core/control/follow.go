@@ -98,7 +98,8 @@ func (c *Cache) keepSaved(ctx context.Context, announced uint64, onMap func(*top
 	}
 }
 
-// Ask calls a group's leader, and waits for its reply.
+// Ask calls a group's leader, and waits for its reply. It sends nothing once ctx has ended: the checks before a
+// change then got no answers, and took every node for silent.
 func Ask[R proto.Message](
 	ctx context.Context, caller replica.Caller, to topology.GroupID, request replica.Request[R],
 	options replica.CallOptions,
@@ -106,6 +107,9 @@ func Ask[R proto.Message](
 	type answer struct {
 		reply R
 		err   error
+	}
+	if err := ctx.Err(); err != nil {
+		return reply, err
 	}
 	answered := make(chan answer, 1)
 	replica.Call(caller, to, request, options, func(reply R, err error) { answered <- answer{reply, err} })

@@ -19,11 +19,12 @@ const maxFormerHeaders = 256 << 10
 
 // LacksHeaders reports lists of a node's configuration that the service's settings do not have yet.
 func LacksHeaders(state *pb.ControlState, configured *pb.ConfiguredHeaders) bool {
-	isSame := func(lists *apiv1.ProxySettings) bool { return proto.Equal(lists, listsOf(configured)) }
+	isSame := func(lists *apiv1.ProxySettings) bool { return proto.Equal(lists, ListsOf(configured)) }
 	return !slices.ContainsFunc(FindSettings(state, configured.GetService()).GetConfiguredHeaders(), isSame)
 }
 
-func listsOf(configured *pb.ConfiguredHeaders) *apiv1.ProxySettings {
+// ListsOf returns the lists of a node's configuration as settings keep them.
+func ListsOf(configured *pb.ConfiguredHeaders) *apiv1.ProxySettings {
 	return &apiv1.ProxySettings{
 		AllowHeaders: configured.GetAllowHeaders(), VaryingHeaders: configured.GetVaryingHeaders(),
 	}
@@ -52,7 +53,12 @@ func (d *draft) noteHeaders(configured *pb.ConfiguredHeaders) error {
 	if len(settings.ConfiguredHeaders) > 0 {
 		keepLists(settings, settings)
 	}
-	settings.ConfiguredHeaders = append(settings.ConfiguredHeaders, listsOf(configured))
+	for _, then := range settings.FormerHeaders {
+		if len(then.ConfiguredHeaders) == 0 { // An operator replaced it before any node had reported.
+			then.ConfiguredHeaders = []*apiv1.ProxySettings{ListsOf(configured)}
+		}
+	}
+	settings.ConfiguredHeaders = append(settings.ConfiguredHeaders, ListsOf(configured))
 	return checkKeptLists(settings)
 }
 

@@ -75,11 +75,15 @@ func (d *draft) setAddress(wanted *apiv1.Node) (*apiv1.AuditEvent, error) {
 		return nil, err
 	}
 	n, err := d.liveNode(wanted.Name)
-	if err != nil || n.Url == wanted.Url && n.PeerAddress == wanted.PeerAddress {
+	if err != nil {
 		return nil, err
 	}
+	zone := cmp.Or(wanted.Zone, n.Zone)
+	if n.Url == wanted.Url && n.PeerAddress == wanted.PeerAddress && n.Zone == zone {
+		return nil, nil
+	}
 	// Another node may still be listed at the address, as when two swap. Certificates tell them apart.
-	n.Url, n.PeerAddress = wanted.Url, wanted.PeerAddress
+	n.Url, n.PeerAddress, n.Zone = wanted.Url, wanted.PeerAddress, zone
 	return &apiv1.AuditEvent{Action: "set-address", Target: n.Name, Detail: n.Url}, nil
 }
 

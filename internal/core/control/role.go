@@ -48,6 +48,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.FirstUpstream:
 		edit := func(d *draft) error { return d.noteFirstUpstream(request) }
 		r.note(request.Service, edit, replica.AnswerTo(request, reply))
+	case *pb.NoteToolServer:
+		r.noteToolServer(request, replica.AnswerTo(request, reply))
 	case *pb.Observation:
 		r.advanceObservation(request, replica.AnswerTo(request, reply))
 	case *pb.RecordEvent:
@@ -73,6 +75,9 @@ func (r *role) watch(request *pb.WatchControl, reply replica.Answer[*pb.ControlS
 // rest on a proposal that is not yet committed.
 func (r *role) change(change *pb.ChangeControl, reply replica.Answer[*pb.ControlState]) {
 	next, event, err := Decide(r.proposed, change, r.leader.WallTime())
+	if err == nil && change.GetRevokeKey() == nil {
+		err = r.checkRoom(next)
+	}
 	if err != nil {
 		r.propose(&pb.ControlEntry{}, func() { reply(nil, err) })
 		return
@@ -82,6 +87,18 @@ func (r *role) change(change *pb.ChangeControl, reply replica.Answer[*pb.Control
 		entry.State, r.proposed = next, next
 	}
 	r.propose(entry, func() { reply(next, nil) })
+}
+
+// maxState leaves half of an entry, which has the whole state, for the small changes that are never refused.
+const maxState = replica.MaxFrame / 2
+
+// checkRoom is needed since each service's limits, times the number of services, are far more than an entry.
+func (r *role) checkRoom(next *pb.ControlState) error {
+	if size := proto.Size(next); size > maxState && size > proto.Size(r.proposed) {
+		return reason.TooLarge.Errorf("the cluster's settings would take over %d MiB, which is the limit; "+
+			"shorten the services' patterns, declarations or lists of headers", maxState>>20)
+	}
+	return nil
 }
 
 func (r *role) propose(entry *pb.ControlEntry, applied func()) {

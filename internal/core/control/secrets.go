@@ -16,6 +16,9 @@ import (
 // key may be retired at any moment, so it is honoured only under the lease on the state.
 // A node that has had no lease since it started honours none, since its keys and its map may both be old.
 func (c *Cache) CheckTokenKey(id, active uint16) error {
+	if c.lease.Load().asked.IsZero() {
+		c.awaitLease() // No call is held up that would have been served.
+	}
 	// The lease is read first: the state that it covers was stored before it.
 	unconfirmed := c.lease.Load().asked.IsZero() || id < active && !c.Current()
 	if uint32(id) < c.Map().Proto.Retired.GetOldestTokenKey() {

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -32,4 +33,14 @@ func TestANodeThatHasNotHeardFromTheControlGroupHonoursNoTokenKey(t *testing.T) 
 	if err := c.CheckTokenKey(1, 1); !errors.Is(err, reason.StaleView) {
 		t.Errorf("its own active key, which may be from before a rotation, gave %v", err)
 	}
+}
+
+func TestATokenWaitsForTheFirstLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := must.Get(NewCache(testState(), t.TempDir(), topology.HighestVersion))
+		time.AfterFunc(renewalWait/2, func() { close(c.lease.Swap(&lease{asked: time.Now()}).replaced) })
+		if err := c.CheckTokenKey(1, 1); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -70,7 +70,7 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 			request.GetService())
 	}
 	settings := FindSettings(d.ControlState, service.Name)
-	place := declared.Place(settings.GetUpstream())
+	place := cmp.Or(declared.Place(settings.GetUpstream()), d.toolServersPlace(service.Name))
 	// After a restore the declarations may be about an upstream that has not been set again.
 	present := declared.Move(service.Declarations, place, place)
 	wanted := &apiv1.Declarations{}

@@ -49,6 +49,9 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	for _, list := range []*[]string{&after.AllowHeaders, &after.VaryingHeaders, &after.AllowParameters} {
 		*list = slices.Compact(slices.Sorted(slices.Values(*list)))
 	}
+	if err := d.parseJobless(after.Jobs); err != nil {
+		return nil, err
+	}
 	allowedBefore := service.Allow
 	if err := d.setAllowed(service, after, request); err != nil {
 		return nil, err
@@ -84,6 +87,15 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 		detail += fmt.Sprintf("; declared: %s (before: %s)", now, declaredBefore)
 	}
 	return &apiv1.AuditEvent{Action: "set-service", Target: name, Detail: detail}, nil
+}
+
+// parseJobless checks the patterns of the calls that start no job, and spells them as they are matched.
+func (d *draft) parseJobless(jobs *apiv1.Jobs) (err error) {
+	if len(jobs.GetNever()) == 0 {
+		return nil
+	}
+	jobs.Never, err = callpattern.ParseAll(jobs.Never)
+	return cmp.Or(d.clusterVersion().Require(topology.FifthVersion, "--job-never"), err)
 }
 
 // setAllowed keeps the patterns in the map, where sinks read them. A restore brings back the map without
@@ -171,6 +183,9 @@ func SpellSettings(s *apiv1.ProxySettings) string {
 	add("job-committed", s.GetJobs().GetCommitted()...)
 	add("job-refused", s.GetJobs().GetRefused()...)
 	add("job-unknown", s.GetJobs().GetUnknown()...)
+	for _, pattern := range s.GetJobs().GetNever() {
+		add("job-never", "'"+pattern+"'")
+	}
 	if parts == nil {
 		return "nothing"
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -179,5 +181,49 @@ func TestTheVaryingHeadersCannotChangeInAnUpgrade(t *testing.T) {
 	change := by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
 	if _, _, err := Decide(withProxy(t, topology.FourthVersion), change, time.Time{}); !errors.Is(err, reason.Invalid) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestCallsThatStartNoJobNeedTheFifthVersionAndGoodPatterns(t *testing.T) {
+	for pattern, version := range map[string]topology.Version{
+		"POST /orders": topology.FourthVersion, "/orders": topology.FifthVersion,
+	} {
+		settings := &apiv1.ProxySettings{Jobs: &apiv1.Jobs{Never: []string{pattern}}}
+		request := &apiv1.SetServiceRequest{Service: "crm", Settings: settings}
+		change := by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
+		if _, _, err := Decide(withProxy(t, version), change, time.Time{}); !errors.Is(err, reason.Invalid) {
+			t.Errorf("%q got %v", pattern, err)
+		}
+	}
+}
+
+func TestListsThatWereReplacedBeforeAProxyReportedGetItsPart(t *testing.T) {
+	request := &apiv1.SetServiceRequest{Service: "crm", Settings: &apiv1.ProxySettings{VaryingHeaders: []string{"A"}}}
+	change := by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
+	set := func(d *draft) (err error) {
+		d.ControlState, _, err = Decide(d.ControlState, change, time.Time{})
+		return err
+	}
+	report := func(d *draft) error {
+		return d.noteHeaders(&pb.ConfiguredHeaders{Service: "crm", AllowHeaders: []string{"X-Tenant"}})
+	}
+	early := &draft{ControlState: withProxy(t, topology.FifthVersion)}
+	late := &draft{ControlState: withProxy(t, topology.FifthVersion)}
+	if err := errors.Join(set(early), report(early), report(late), set(late)); err != nil {
+		t.Fatal(err)
+	}
+	got, want := FindSettings(early.ControlState, "crm"), FindSettings(late.ControlState, "crm")
+	if !proto.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestANewAddressMayBeInAnotherZone(t *testing.T) {
+	d := &draft{ControlState: withProxy(t, topology.FifthVersion)}
+	for _, zone := range []string{"far", ""} {
+		moved := &apiv1.Node{Name: d.Map.Nodes[0].Name, Url: "https://h" + zone + ":1", PeerAddress: "h:2", Zone: zone}
+		if _, err := d.setAddress(moved); err != nil || d.Map.Nodes[0].Zone != "far" {
+			t.Errorf("with the zone %q: %v, and %v", zone, err, d.Map.Nodes[0])
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"crypto/sha256"
 
 	"google.golang.org/protobuf/proto"
@@ -25,7 +26,7 @@ func (r *role) note(service string, edit func(*draft) error, reply replica.Answe
 		reply(nil, reason.Unavailable.Errorf("the control group cannot note a configuration yet; try again"))
 		return
 	}
-	if err := edit(d); err != nil {
+	if err := cmp.Or(edit(d), r.checkRoom(d.ControlState)); err != nil {
 		reply(nil, err)
 		return
 	}

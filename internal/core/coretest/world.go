@@ -64,8 +64,9 @@ type World struct {
 	Work  []func()
 	Calls []*call
 	// Hold says which requests between groups stay on their way. A held one still lands after its caller's timeout.
-	Hold      func(from, to *topology.Group, request proto.Message) bool
-	LowOnDisk bool
+	Hold        func(from, to *topology.Group, request proto.Message) bool
+	LowOnDisk   bool
+	NearReserve bool
 	// Intercept may take a reply between groups, to hand it over later.
 	Intercept func(request proto.Message, deliver func()) bool
 	// HoldJob may take a job that a group has offloaded, to run it later.
@@ -262,6 +263,9 @@ func (g *Group) Round() bool { return true }
 
 // CheckpointSoon implements replica.Leader.
 func (g *Group) CheckpointSoon() {}
+
+// NearReserve implements replica.Leader.
+func (g *Group) NearReserve() bool { return g.w.NearReserve }
 
 // LowOnDisk implements replica.Leader.
 func (g *Group) LowOnDisk() bool { return g.w.LowOnDisk }

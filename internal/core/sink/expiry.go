@@ -113,7 +113,7 @@ func (p *permit) declaredEnd(owner *apiv1.Declarations, now replica.Instant) (id
 		return ident.Committed, declared.FinalStatus(p.status)
 	case declared.IsFinal(owner, p.status):
 		return ident.Unknown, declared.FinalStatus(p.status)
-	case p.isJob(): // The declared time is about a request, and this one has finished.
+	case p.mayBeJob(): // The declared time is about a request, which a job outlasts.
 	case declared.Time(owner) > 0 && p.timeLeft(owner, now) == 0:
 		return ident.Unknown, declared.FinishedWithin(declared.Time(owner))
 	}
@@ -133,7 +133,7 @@ func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
 	if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
 		return "", uint64(expiryInterval.Milliseconds())
 	}
-	if declared.Time(owner) > 0 && !p.isJob() {
+	if declared.Time(owner) > 0 && !p.mayBeJob() {
 		endsInMs = uint64(p.timeLeft(owner, now).Milliseconds()) + 1
 	}
 	switch {
@@ -143,7 +143,7 @@ func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
 	case p.isJob(): // Its 202 is known not to be final.
 	case p.status != 0:
 		wouldEnd = declared.FinalStatus(p.status)
-	case endsInMs == 0:
+	case endsInMs == 0 && !p.mayBeJob():
 		wouldEnd = declared.AnyTime
 	}
 	return wouldEnd, endsInMs

@@ -24,6 +24,7 @@ const (
 	Check OpKind = 4
 	// Settle ends Attempt with Outcome, ExternalRef, Declaration and, in Payload, the result. With ident.Open it
 	// only records those, and that the holder has stopped sending. A person's has SettledBy and Note.
+	// SetEmptyAnswer uses its Read.
 	Settle OpKind = 5
 	// Amend corrects the key's unknown row to Outcome, with ExternalRef, SettledBy and Note.
 	Amend OpKind = 6
@@ -80,6 +81,13 @@ type Op struct {
 }
 
 func (o *Op) createsEffect() bool { return o.Kind == Commit || o.Kind == Admit }
+
+// SetEmptyAnswer says of a Settle with ident.Open that the upstream's answer had no body. A permit with no room for
+// its answer has no Payload either. Every release stores this flag, and it changes only what a replay is told.
+func (o *Op) SetEmptyAnswer() { o.Read = true }
+
+// hasAnswer reports whether such a Settle has an answer to replay.
+func (o *Op) hasAnswer() bool { return len(o.Payload) > 0 || o.Read }
 
 func (o *Op) flags() (flags byte) {
 	if o.Voidable {

@@ -279,6 +279,9 @@ func (r *role) shedOps(work []waitingOp) {
 
 // answerNow answers with m.result, and leaves it to the caller to flush the request.
 func (r *role) answerNow(w *waitingOp, status Status) {
+	if status == Replayed && !w.request.takeReplay(len(r.result.Row.Result)) {
+		status = overloaded
+	}
 	r.result.Status = status
 	r.encodedResult = r.result.append(r.encodedResult[:0])
 	w.request.answer(w.position, r.encodedResult)

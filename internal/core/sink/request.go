@@ -26,6 +26,21 @@ type opsRequest struct {
 	finished         bool
 	// parked says that an operation waits for the archive or for a quorum, which no other may wait for.
 	parked bool
+	// replayed counts the bytes of its large replays.
+	replayed int
+}
+
+// A replay is small and its result may be large, so without a bound one request could ask for 264 MiB.
+// Those of up to smallReplay bytes add 4 MiB at most, and are never refused.
+const smallReplay, maxReplayed = 1 << 10, replica.MaxFrame / 2
+
+// takeReplay reports whether the request has room for a replay's result.
+func (q *opsRequest) takeReplay(bytes int) bool {
+	if bytes <= smallReplay {
+		return true
+	}
+	q.replayed += bytes
+	return q.replayed <= maxReplayed
 }
 
 type resultSpan struct{ position, from, to uint32 }

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -10,8 +11,9 @@ import (
 // reserveStep is how far a shard's figure may move before an entry records it. A node's own reserve covers the rest.
 const reserveStep = 256 << 10
 
-// Reserve implements replica.Reserver.
-func (m *machine) Reserve() (total int64) {
+// Reserve implements replica.Reserver. A settlement cannot be refused either, and may bring the largest result.
+func (m *machine) Reserve() int64 {
+	total := int64(m.permits.order.open) * limits.Result
 	for _, size := range m.record.ReserveBytes {
 		total += int64(size)
 	}

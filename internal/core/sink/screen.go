@@ -12,6 +12,8 @@ const (
 	// Live roots share half of it, so that a fence frees its root's share.
 	maxPermitBytes     = 32 << 20
 	maxOpenPermitsRoot = 1 << 13
+	// Each open permit adds to the disk's reserve. Near that, no root may take the room that is left to all.
+	maxOpenPermitsNearReserve = 1 << 8
 )
 
 // conditions are what holds for every operation of one request or turn.
@@ -106,6 +108,9 @@ func (r *role) recall(op *Op, w *waitingOp, s carrierRoots) (status Status, need
 // hasRoomForPermit estimates the root's other permits at this one's size. That matters only to a root near its share.
 func (r *role) hasRoomForPermit(root ident.Root, size int) bool {
 	own := len(r.permits.byRoot.of(root)) + r.reserved.byRoot[root]
+	if own >= maxOpenPermitsNearReserve && r.leader.NearReserve() {
+		return false
+	}
 	used := r.permits.bytes + r.reserved.bytes
 	return own < maxOpenPermitsRoot && share.Fits(size, own*size, used, maxPermitBytes) &&
 		share.Fits(size, own*size, used-r.permits.fencedBytes, maxPermitBytes/2)

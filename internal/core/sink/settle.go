@@ -6,6 +6,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status {
@@ -84,6 +85,9 @@ func (m *machine) close(s carrierRoots, open *permit, row *ledger.Row, out *appl
 	m.noteClosed(open)
 	if last := m.permits.close(open); last && m.fencedFor(s, open.root) {
 		out.drained = append(out.drained, open.root)
+		if m.stream.Version() >= topology.FifthVersion {
+			m.noteIfDrained(open.root) // The row follows in the same batch.
+		}
 	}
 	return m.file(s, open.root, row)
 }

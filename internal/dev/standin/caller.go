@@ -120,6 +120,12 @@ func (c *caller) Start(ctx context.Context, acts []*guard.Act) {
 	})
 }
 
+// VoidScope is what a holder outside the nodes gives to say that it acts at the stand-in's upstream, or nowhere.
+const VoidScope = "stand-in"
+
+// Resolves leaves other outside attempts alone, since a program may guard another upstream under the service's name.
+func (*caller) Resolves(voidScope string) bool { return voidScope == VoidScope }
+
 func (c *caller) Resolve(ctx context.Context, attempt guard.Attempt) (guard.Resolution, error) {
 	switch a := c.ask(ctx, request{Attempt: attempt.ID}); {
 	case a.err != nil:

@@ -50,6 +50,15 @@ func startUpstream(t testing.TB, dir string) *upstream {
 	return u
 }
 
+func TestTheResolverClaimsNoOtherProgramsAttempt(t *testing.T) {
+	resolver := startUpstream(t, t.TempDir()).Upstream.(guard.Selective)
+	for scope, want := range map[string]bool{standin.VoidScope: true, "": false, "outbox": false} {
+		if got := resolver.Resolves(scope); got != want {
+			t.Errorf("Resolves(%q) is %t", scope, got)
+		}
+	}
+}
+
 func attempt(n int) guard.Attempt {
 	return guard.Attempt{
 		ID: fmt.Sprint("c-mail.0-", n+1), Carrier: ident.Carrier{Birth: ident.NewRoot("run", 2), Ordinal: 3},

@@ -20,12 +20,13 @@ const (
 	storesDir = "stores"
 )
 
-// dataDir is a locked data directory.
+// dataDir is a locked data directory, and a replica.Marks.
 type dataDir struct {
-	lock   io.Closer
-	log    disk.FS
-	marks  marks
-	volume store.Volume
+	marks
+	lock    io.Closer
+	log     disk.FS
+	volume  store.Volume
+	lostLog onLostLog
 }
 
 // onLostLog deals with stores whose log is gone. They lack all that followed their last
@@ -37,12 +38,12 @@ func openDataDir(path string, m *topology.Map, options store.Options, lost onLos
 	if err != nil {
 		return nil, err
 	}
-	d := &dataDir{marks: marks{root: root}}
+	d := &dataDir{marks: marks{root: root}, lostLog: lost}
 	if d.lock, err = root.Lock(); err != nil {
 		return nil, err
 	}
-	if err = d.marks.checkOwner(m); err == nil {
-		err = d.ensureLog(root, lost)
+	if err = d.checkOwner(m); err == nil {
+		err = d.ensureLog()
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.close())
@@ -59,22 +60,41 @@ func openDataDir(path string, m *topology.Map, options store.Options, lost onLos
 
 func (d *dataDir) close() error { return errors.Join(d.marks.close(), d.lock.Close()) }
 
+// SetAside moves the log among the stores. From then on they are stores without a log, also after a crash.
+func (d *dataDir) SetAside() error {
+	err := d.marks.close()
+	if d.lastBatch = nil; err == nil {
+		err = d.root.Rename(logDir, filepath.Join(storesDir, logDir))
+	}
+	if err == nil {
+		err = d.ensureLog()
+	}
+	if err == nil {
+		_, err = disk.MakeDir(filepath.Join(string(d.root), storesDir))
+	}
+	if err != nil {
+		return err
+	}
+	return d.Claim()
+}
+
 // ensureLog creates the log before any store, so that stores without one are proof of a loss.
-func (d *dataDir) ensureLog(root disk.Dir, lost onLostLog) (err error) {
+func (d *dataDir) ensureLog() (err error) {
+	root := d.root
 	if d.log, err = disk.MakeDir(filepath.Join(string(root), logDir)); err != nil {
 		return err
 	}
 	if exists, err := wal.Exists(d.log); err != nil {
 		return err
 	} else if exists {
-		return d.marks.open(false)
+		return d.open(false)
 	}
 	names, err := root.List()
 	if err == nil && slices.Contains(names, storesDir) {
-		err = lost(root)
+		err = d.lostLog(root)
 	}
 	if err == nil {
-		err = d.marks.forgetLog()
+		err = d.forgetLog()
 	}
 	if err == nil {
 		err = wal.Create(d.log)
@@ -82,15 +102,15 @@ func (d *dataDir) ensureLog(root disk.Dir, lost onLostLog) (err error) {
 	if err != nil {
 		return err
 	}
-	return d.marks.open(true)
+	return d.open(true)
 }
 
 // setStoresAside makes the disk an empty one, and keeps the stores in case they are the last copy of anything.
 func setStoresAside(logger *slog.Logger) onLostLog {
 	return func(root disk.Dir) error {
 		aside := fmt.Sprintf("%s-without-log-%d", storesDir, time.Now().UnixNano())
-		logger.Error("the log is gone; setting the stores aside to copy everything from the other members; "+
-			"delete them once the node is ready",
+		logger.Error("the log is gone or out of date; setting the stores aside to copy everything from "+
+			"the other members; delete them once the node is ready",
 			"directory", filepath.Join(string(root), aside))
 		return root.Rename(storesDir, aside)
 	}

@@ -2,7 +2,6 @@ package host_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,24 +71,52 @@ func (c *cluster) unmark() *topology.Map {
 	return m
 }
 
-func TestDataThatNamesNoClusterIsRefusedAfterTheUpgrade(t *testing.T) {
+func TestDataThatNamesNoClusterIsRefusedByOneThatNeverHadSuch(t *testing.T) {
 	c := newCluster(t)
-	before := c.unmark()
-	if _, foreign := errors.AsType[*replica.ForeignError](c.startWith(func(*apiv1.ClusterMap) {})); !foreign {
-		t.Error("a node that knows of the upgrade has started")
+	c.unmark()
+	err := c.startWith(func(*apiv1.ClusterMap) {})
+	if err == nil || !strings.Contains(err.Error(), "names no cluster") {
+		t.Errorf("the start ended with %v", err)
 	}
-	c.m = before
-	c.start(1)
-	var failure error
-	c.await("the peers' word", func() bool {
-		select {
-		case failure = <-c.hosts[1].Load().Failed():
-		default:
-		}
-		return failure != nil || c.hosts[1].Load().Status()[0].Ready
-	})
-	if _, foreign := errors.AsType[*replica.ForeignError](failure); !foreign || len(c.glob(1, "cluster-*")) > 0 {
-		t.Errorf("a node that does not know of it ended with %v", failure)
+}
+
+func (c *cluster) append(values ...string) {
+	for _, value := range values {
+		c.await("an append", func() bool {
+			_, err := c.call(1, replicatest.Append(value))
+			return err == nil
+		})
+	}
+}
+
+func TestDataThatNamesNoClusterIsReplacedAfterTheUpgrade(t *testing.T) {
+	for name, knows := range map[string]bool{"the node's map says so": true, "only its peers do": false} {
+		t.Run(name, func(t *testing.T) {
+			other, c := newCluster(t), newCluster(t)
+			other.append("foreign", "and", "longer")
+			c.append("ours")
+			c.m = other.unmark()
+			if knows {
+				c.m = replicatest.Map(2, 3, 1, 2, 3)
+			}
+			c.stop(1)
+			check(t, os.RemoveAll(c.dataDir(1)))
+			check(t, os.Rename(other.dataDir(1), c.dataDir(1)))
+			for range 2 {
+				c.start(1)
+				c.await("node 1 to lead", func() bool {
+					s := c.hosts[1].Load().Status()
+					return len(s) > 0 && s[0].Role == replica.RoleLeader
+				})
+				if values := slices.Compact(c.read(1)); !slices.Equal(values, []string{"ours"}) {
+					t.Fatalf("the list is %q", values)
+				}
+				c.stop(1)
+			}
+			if len(c.glob(1, "cluster-*")) != 1 || len(c.glob(1, "stores-without-log-*/log")) != 1 {
+				t.Errorf("the directory has %q", c.glob(1, "*"))
+			}
+		})
 	}
 }
 
@@ -119,10 +146,7 @@ var logDamage = map[string]func(segment []byte) []byte{
 
 // damageLogs stops the nodes once they all have lastValue, and starts them on damaged logs.
 func (c *cluster) damageLogs(damage func([]byte) []byte, remove string, ids ...topology.NodeID) {
-	c.await("an append", func() bool {
-		_, err := c.call(1, replicatest.Append(lastValue))
-		return err == nil
-	})
+	c.append(lastValue)
 	for _, id := range ids {
 		c.await("the value in a log", func() bool {
 			paths := c.glob(id, "log/*")

@@ -95,7 +95,7 @@ func Start(config Config) (*Host, error) {
 	}
 	node := replica.Config{
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
-		Marks: &data.marks,
+		Marks: data,
 		Open:  h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
 		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}
@@ -117,7 +117,8 @@ func (h *Host) Close() error { return h.close() }
 
 func (h *Host) shutDown() error {
 	h.Resign()
-	for deadline := time.Now().Add(handOverLimit); h.handingOver() && time.Now().Before(deadline); {
+	deadline := time.Now().Add(handOverLimit)
+	for h.Lingers() && h.shell.stopped.Err() == nil && time.Now().Before(deadline) {
 		time.Sleep(handOverPoll)
 	}
 	limit := closeLimit
@@ -135,18 +136,4 @@ func (h *Host) shutDown() error {
 	case <-time.After(limit):
 		return fmt.Errorf("the disk has not finished its writes in %s; to the node's data, this is a crash", limit)
 	}
-}
-
-// handingOver reports that the node still leads a group that another member could lead.
-func (h *Host) handingOver() bool {
-	return slices.ContainsFunc(h.Status(), func(s replica.Status) bool {
-		caughtUp := 0
-		for _, p := range s.Progress {
-			if p.CaughtUp {
-				caughtUp++
-			}
-		}
-		// Without this node, the others must still be a majority. A leader with no Progress is in mid-transfer.
-		return s.Role == replica.RoleLeader && (len(s.Progress) == 0 || caughtUp-1 > len(s.Voters)/2)
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,7 +13,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/disk"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -21,21 +21,25 @@ const (
 	// ownerPrefix begins the name of an empty file that says whose data a directory holds. No damage can change a name
 	// into another cluster's, as it could the content.
 	ownerPrefix = "cluster-"
-	// lastBatchFile has a number and its complement. It is synced only when it is closed, so after a loss of power it
-	// may be behind, but it is never ahead.
+	// lastBatchFile has a number and its complement, and then a summary behind its length and checksum. It is synced
+	// only when it is closed, so after a loss of power it may be behind, but it is never ahead.
 	lastBatchFile = "last-batch"
+	numberSize    = 16
+	summaryAt     = numberSize + 8
 	// lostFormat names an empty file.
 	lostFormat = "lost-batch-%d"
 )
 
-// marks is the replica.Marks of a real directory.
+// marks is the files behind the replica.Marks of a real directory.
 type marks struct {
 	root      disk.Dir
 	owner     string
 	unclaimed atomic.Bool
 
 	lastBatch  *os.File
+	buffer     []byte
 	lastSynced uint64
+	summary    []byte
 	known      bool
 	lost       uint64
 }
@@ -58,10 +62,11 @@ func (k *marks) checkOwner(m *topology.Map) error {
 	case slices.Contains(names, k.owner):
 	case !slices.Contains(names, storesDir):
 		return k.Claim()
-	case m.ClusterVersion() >= topology.FifthVersion:
-		return fmt.Errorf("%s: %w", k.root, &replica.ForeignError{})
+	case m.ClusterVersion() >= topology.FifthVersion && m.Proto.Version == 1:
+		return fmt.Errorf("%s names no cluster, so it is from before release 0.5.0, which this node's cluster began "+
+			"with; give the node its own data directory, or an empty one", k.root)
 	default:
-		k.unclaimed.Store(true) // This node's map may be older than the cluster's, so its peers decide.
+		k.unclaimed.Store(true)
 	}
 	return nil
 }
@@ -105,24 +110,39 @@ func (k *marks) open(newLog bool) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	if k.known = err == nil && len(b) == 16 && order.Uint64(b) == ^order.Uint64(b[8:]); k.known {
-		k.lastSynced = order.Uint64(b)
+	k.lastSynced, k.summary = 0, nil
+	if k.known = err == nil && len(b) >= numberSize && order.Uint64(b) == ^order.Uint64(b[8:]); k.known {
+		k.lastSynced, k.summary = order.Uint64(b), summaryIn(b)
 	} else if err := k.remove(lastBatchFile); err != nil {
 		return err
 	}
 	k.lastBatch, err = os.OpenFile(filepath.Join(string(k.root), lastBatchFile), os.O_CREATE|os.O_WRONLY, 0o600)
 	if err == nil && newLog {
-		err = k.Synced(0)
+		err = k.Synced(0, nil)
 	}
 	return err
 }
 
 var order = binary.LittleEndian
 
-func (k *marks) LastSynced() (uint64, bool) { return k.lastSynced, k.known }
+func summaryIn(b []byte) []byte {
+	if len(b) < summaryAt {
+		return nil
+	}
+	size, checksum, rest := order.Uint32(b[numberSize:]), order.Uint32(b[numberSize+4:]), b[summaryAt:]
+	if int64(size) > int64(len(rest)) || crc32.ChecksumIEEE(rest[:size]) != checksum {
+		return nil
+	}
+	return rest[:size]
+}
 
-func (k *marks) Synced(batch uint64) error {
-	_, err := k.lastBatch.WriteAt(order.AppendUint64(order.AppendUint64(nil, batch), ^batch), 0)
+func (k *marks) LastSynced() (uint64, []byte, bool) { return k.lastSynced, k.summary, k.known }
+
+func (k *marks) Synced(batch uint64, summary []byte) error {
+	b := order.AppendUint64(order.AppendUint64(k.buffer[:0], batch), ^batch)
+	b = order.AppendUint32(order.AppendUint32(b, uint32(len(summary))), crc32.ChecksumIEEE(summary))
+	k.buffer = append(b, summary...)
+	_, err := k.lastBatch.WriteAt(k.buffer, 0)
 	return err
 }
 

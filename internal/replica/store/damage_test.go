@@ -5,9 +5,12 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -46,6 +49,37 @@ func TestAnyFileLostCutOrFlippedIsAReadErrorOrHarmless(t *testing.T) {
 				try("cut", at, slices.Clone(intact[:at]))
 			}
 		})
+	}
+}
+
+// By the errno, a replica knows that its store may be read later, and that old disks must not stand in for it.
+func TestAnErrorOfTheSystemIsKeptWhicheverReadMeetsIt(t *testing.T) {
+	const dir = "/stores/s"
+	t.Parallel()
+	whole := vfs.NewMem()
+	create(t, onDisk(t, whole, "/stores"), "s", version(1))
+	for _, name := range must.Get(whole.List(dir)) {
+		for _, lasts := range []bool{false, true} {
+			for first := int64(1); ; first++ {
+				var reads atomic.Int64
+				disk := vfs.NewMem()
+				must.Get(vfs.Clone(whole, disk, dir, dir))
+				got, err := read(onDisk(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind.ReadOrWrite() == errorfs.OpIsRead && disk.PathBase(op.Path) == name {
+						if n := reads.Add(1); n == first || lasts && n > first {
+							return syscall.EIO
+						}
+					}
+					return nil
+				})), "/stores"), "s")
+				if !errors.Is(err, syscall.EIO) && (err != nil || !maps.Equal(got, version(1))) {
+					t.Errorf("%s, read %d, lasting %t: got %.1q and %v", name, first, lasts, got, err)
+				}
+				if reads.Load() < first {
+					break
+				}
+			}
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package store_test
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,26 +28,36 @@ func TestDeletedChunksGiveTheirSpaceBack(t *testing.T) {
 	t.Run("in a store that has gone quiet", func(t *testing.T) { giveSpaceBack(t, false) })
 }
 
-func giveSpaceBack(t *testing.T, busy bool) {
-	const commits, roots, chunkBytes = 100, 50, 4 << 10
-	disk := vfs.NewMem()
-	v := onDisk(t, disk, "/stores")
-	db := opened(t, v, "s")
-	key := func(root, n int) []byte { return fmt.Appendf(nil, "%c%03d/%03d", store.Permanent, root, n) }
+const roots = 50
+
+func chunkKey(root, n int) []byte { return fmt.Appendf(nil, "%c%03d/%03d", store.Permanent, root, n) }
+
+func deleteMost(w store.Writer) { w.DeleteRange(chunkKey(1, 0), chunkKey(roots, 0)) }
+
+// fillWithChunks returns those that deleteMost leaves.
+func fillWithChunks(t *testing.T, db store.DB) map[string]string {
+	const commits, chunkBytes = 100, 4 << 10
 	kept := map[string]string{}
 	for n := range commits {
 		must.Do(t, db.Commit(func(w store.Writer) {
 			for root := range roots {
 				chunk := make([]byte, chunkBytes)
 				rand.Read(chunk)
-				if w.Set(key(root, n), chunk); root == 0 {
-					kept[string(key(root, n))] = string(chunk)
+				if w.Set(chunkKey(root, n), chunk); root == 0 {
+					kept[string(chunkKey(root, n))] = string(chunk)
 				}
 			}
 		}))
 	}
+	return kept
+}
+
+func giveSpaceBack(t *testing.T, busy bool) {
+	disk := vfs.NewMem()
+	v := onDisk(t, disk, "/stores")
+	db := opened(t, v, "s")
+	kept := fillWithChunks(t, db)
 	full := bytesIn(disk, "/stores/s")
-	deleteMost := func(w store.Writer) { w.DeleteRange(key(1, 0), key(roots, 0)) }
 	must.Do(t, db.Commit(deleteMost))
 	for deadline := time.Now().Add(time.Minute); bytesIn(disk, "/stores/s") > full/4; {
 		if time.Now().After(deadline) {
@@ -60,4 +71,29 @@ func giveSpaceBack(t *testing.T, busy bool) {
 	}
 	must.Do(t, db.Close())
 	expect(t, v, "s", kept)
+}
+
+// Only the rewrite of a blob file reads the bad block.
+func TestARewriteThatMeetsACorruptBlockIsAReadError(t *testing.T) {
+	disk := vfs.NewMem()
+	v := onDisk(t, disk, "/stores")
+	db := opened(t, v, "s")
+	fillWithChunks(t, db)
+	must.Do(t, db.Close())
+	for _, name := range must.Get(disk.List("/stores/s")) {
+		if path := disk.PathJoin("/stores/s", name); strings.HasSuffix(name, ".blob") {
+			content := readFile(t, disk, path)
+			content[100] ^= 1
+			writeFile(t, disk, path, content)
+		}
+	}
+	db = opened(t, v, "s")
+	var err error
+	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); {
+		err = db.Commit(deleteMost)
+	}
+	if !isReadError(err) {
+		t.Errorf("the commits ended with %v", err)
+	}
+	must.Do(t, db.Close())
 }

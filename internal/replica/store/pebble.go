@@ -26,20 +26,26 @@ type pebbleDB struct {
 	filters      *keyFilters
 	pace         *pace
 	reclaimer    *reclaimer
-	// stuck is set once a commit has been left behind in Pebble, which then cannot be closed.
-	stuck atomic.Bool
 	// unwatch ends the reports to Options.Failed.
 	unwatch func() bool
 }
 
 func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 	h, pace := newHealth(v.log.With("store", name)), newPace()
-	options := tunedOptions()
+	h.report = func(err error) {
+		if v.failed != nil && !h.reported.Swap(true) {
+			v.failed(fmt.Errorf("writing %s: %w", v.path(name), err))
+		}
+	}
+	options := tunedOptions(h)
 	options.FS, options.Cache, options.ErrorIfNotExists = pebbleFS{v.fs, h, pace}, v.cache, !create
 	options.Logger, options.FileCache = h, v.files
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: h.stopWrites,
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { h.markCorrupt(info.Details) },
+
+		BlobFileRewriteBegin: h.beginRewrite,
+		BlobFileRewriteEnd:   h.endRewrite,
 	}
 	db, err := openUnlessWritesFail(v.path(name), options, h)
 	if err == nil {
@@ -63,8 +69,8 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		reclaimer:    newReclaimer(db),
 		unwatch: context.AfterFunc(h.stopped, func() {
 			// Damage is for the next read or commit to report, since the replica can repair that.
-			if v.failed != nil && h.corrupt.Load() == nil && !isDamage(context.Cause(h.stopped)) {
-				v.failed(fmt.Errorf("writing %s: %w", v.path(name), context.Cause(h.stopped)))
+			if h.corrupt.Load() == nil && !isDamage(context.Cause(h.stopped)) {
+				h.report(context.Cause(h.stopped))
 			}
 		}),
 	}, nil
@@ -99,7 +105,7 @@ func (p *pebbleDB) Close() error {
 	p.unwatch()
 	p.pace.lifted.Store(true)
 	p.stopPrefetch()
-	if p.stuck.Load() {
+	if p.health.stuck.Load() {
 		return p.health.writeError()
 	}
 	p.reclaimer.close()
@@ -140,7 +146,7 @@ func isDamage(err error) bool {
 // A checkpoint larger than half of memTableBytes is sorted in place instead of being inserted.
 const memTableBytes = 256 << 10
 
-func tunedOptions() *pebble.Options {
+func tunedOptions(h *health) *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		DisableWAL:            true,
@@ -158,12 +164,15 @@ func tunedOptions() *pebble.Options {
 	options.Experimental.LevelMultiplier = 4
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		garbageRatio := 0.25 // Only rows that have left for the archive become garbage.
+		if h.stopped.Err() != nil {
+			garbageRatio = 1 // Or Pebble would try a failed rewrite again and again.
+		}
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
 			MinimumSize:           1 << 10,
 			MaxBlobReferenceDepth: 512,
-			// Only rows that have left for the archive become garbage.
-			TargetGarbageRatio: 0.25,
+			TargetGarbageRatio:    garbageRatio,
 		}
 	}
 	options.Experimental.SpanPolicyFunc = spanPolicy
@@ -218,7 +227,7 @@ func (p *pebbleDB) awaitFailed(written <-chan error) error {
 	case err := <-written:
 		return err
 	case <-time.After(stuckAfter):
-		p.stuck.Store(true)
+		p.health.stuck.Store(true)
 		return nil
 	}
 }
@@ -304,6 +313,13 @@ type health struct {
 	stopped context.Context
 	stop    context.CancelCauseFunc
 	corrupt atomic.Pointer[ReadError]
+	// stuck is set once a commit or a write has been left behind in Pebble, which then cannot be closed.
+	stuck atomic.Bool
+	// report tells Options.Failed, once.
+	report   func(error)
+	reported atomic.Bool
+	// rewriting names the blob file of the last rewrite.
+	rewriting atomic.Pointer[string]
 }
 
 func newHealth(log *slog.Logger) *health {
@@ -319,6 +335,12 @@ func (h *health) stopWrites(err error) {
 		h.log.Error("the store has failed, and takes no more checkpoints", "error", err)
 		h.stop(err)
 	}
+}
+
+// failWrite takes an error that is known to come from a write. In Pebble's own reports, EIO may be a read's.
+func (h *health) failWrite(err error) {
+	h.stopWrites(err)
+	h.report(err)
 }
 
 func (h *health) markCorrupt(err error) {

@@ -227,3 +227,54 @@ func TestChangesToOneKeyKeepTheirOrderAmongOtherPrefixes(t *testing.T) {
 		t.Errorf("the store has %q, want %q", keys, want)
 	}
 }
+
+// A blob file's small content is written and synced as Pebble finishes it.
+func TestAFailureAtTheEndOfADataFileIsReported(t *testing.T) {
+	for _, suffix := range []string{".blob", ".sst"} {
+		for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSyncData} {
+			var broken atomic.Bool
+			disk, reported := vfs.NewCrashableMem(), make(chan error, 1)
+			failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if broken.Load() && op.Kind == kind && strings.HasSuffix(op.Path, suffix) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			db := opened(t, must.Get(store.OpenVolume("/stores", store.Options{
+				FS: failing, Log: slog.New(slog.DiscardHandler), Failed: func(err error) { reported <- err },
+			})), "s")
+			must.Do(t, put(db, version(1)))
+			broken.Store(true)
+			if err := put(db, version(2)); !errors.Is(err, syscall.EIO) || isReadError(err) {
+				t.Fatalf("with %s files failing, the commit gave %v", suffix, err)
+			}
+			select {
+			case err := <-reported:
+				if !errors.Is(err, syscall.EIO) {
+					t.Errorf("the failure is %v", err)
+				}
+			case <-time.After(time.Minute):
+				t.Fatalf("the failure of a %s file was not reported", suffix)
+			}
+			_ = db.Close()
+			expect(t, onDisk(t, disk.CrashClone(vfs.CrashCloneCfg{}), "/stores"), "s", version(1))
+		}
+	}
+}
+
+func TestALostBlobBesideASpareOneIsAReadError(t *testing.T) {
+	dir := t.TempDir()
+	create(t, onDisk(t, nil, dir), "s", version(1))
+	blob := must.Get(filepath.Glob(filepath.Join(dir, "s", "*.blob")))[0]
+	must.Do(t, os.Rename(blob, filepath.Join(dir, "s", "000999.blob")))
+	// Pebble deletes a spare file in the background, so a slow disk still has it.
+	kept := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ".blob") {
+			return syscall.EBUSY
+		}
+		return nil
+	}))
+	if got, err := read(onDisk(t, kept, dir), "s"); !isReadError(err) {
+		t.Fatalf("read %.1q with the error %v, want a ReadError", got, err)
+	}
+}

@@ -1,14 +1,14 @@
 package store
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -41,21 +41,55 @@ func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 			return nil, err
 		}
 	}
+	if category == rewriteCategory {
+		if err := p.checkRewrite(p.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
 	file, err := p.FS.Create(path, category)
 	if err == nil && holdsData(path) {
-		file = newPacedFile(file, p.pace)
+		file = dataFile{newPacedFile(file, p.pace), p.health, strings.HasSuffix(path, blobSuffix)}
 	}
 	return file, err
 }
+
+// dataFile is a table or a blob file that is being written.
+type dataFile struct {
+	vfs.File
+	health *health
+	blob   bool
+}
+
+// check reports a failure. For a blob file it then never returns, because Pebble would panic on its own goroutine.
+// That leaves the store as a crash would.
+func (f dataFile) check(err error) error {
+	if err == nil {
+		return nil
+	}
+	if f.blob {
+		f.health.stuck.Store(true)
+	}
+	if f.health.failWrite(err); f.blob {
+		select {}
+	}
+	return err
+}
+
+func (f dataFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.check(err)
+}
+
+func (f dataFile) Sync() error     { return f.check(f.File.Sync()) }
+func (f dataFile) SyncData() error { return f.check(f.File.SyncData()) }
+func (f dataFile) Close() error    { return f.check(f.File.Close()) }
 
 // Open tries a blob file first, because Pebble panics, on whichever goroutine it
 // is, if one is missing or has a bad footer.
 func (p pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(path, blobSuffix) {
-		if err := p.tryBlob(path); err != nil && isDamage(err) {
-			p.health.markCorrupt(fmt.Errorf("%s: %w", path, err))
-			// Wrapping the cause would let Pebble recognize it.
-			return nil, fmt.Errorf("%s is damaged: %s", path, err.Error())
+		if err := p.readBlob(path, func(*blob.FileReader) error { return nil }); err != nil && isDamage(err) {
+			return nil, p.damaged(path, err)
 		}
 	}
 	file, err := p.FS.Open(path, options...)
@@ -71,34 +105,30 @@ type unreadFile struct{ vfs.File }
 
 func (unreadFile) Read([]byte) (int, error) { return 0, io.EOF }
 
-func (p pebbleFS) tryBlob(path string) error {
-	file, err := p.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	readable, err := sstable.NewSimpleReadable(file)
-	if err == nil {
-		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
-	}
-	return err
-}
-
 // checkBlobs finds a blob file that was missing from the start, for which Pebble
 // would panic without asking the file system.
 func checkBlobs(files vfs.FS, dir string, db *pebble.DB) error {
-	live := db.Metrics().BlobFiles.LiveCount
-	names, err := files.List(dir)
-	var present uint64
-	for _, name := range names {
-		if strings.HasSuffix(name, blobSuffix) {
-			present++
+	for {
+		// An iterator keeps the files of the version that was current when it began.
+		version := db.DebugCurrentVersion()
+		pin, err := db.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		pinned := version == db.DebugCurrentVersion()
+		if pinned {
+			var names []string
+			names, err = files.List(dir)
+			slices.Sort(names)
+			for live := range version.BlobFiles.All() {
+				name := live.Physical.FileNum.String() + blobSuffix
+				if _, found := slices.BinarySearch(names, name); !found && err == nil {
+					err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+				}
+			}
+		}
+		if err = errors.Join(err, pin.Close()); pinned || err != nil {
+			return err
 		}
 	}
-	// A compaction may have ended between the two counts.
-	live = min(live, db.Metrics().BlobFiles.LiveCount)
-	if err == nil && present < live {
-		return fmt.Errorf("only %d of %d blob files are there: %w", present, live, fs.ErrNotExist)
-	}
-	return err
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/rootfence/rootfence/internal/replica/disk"
 )
@@ -35,6 +36,9 @@ func (l *Log) Chore() func() error {
 // ChoreDone reports that the last chore has succeeded.
 func (l *Log) ChoreDone() { l.busy = false }
 
+// Busy reports that a chore is under way.
+func (l *Log) Busy() bool { return l.busy }
+
 // prepareChore begins when the segment is half full, and fills the next one three times as fast as the log grows.
 func (l *Log) prepareChore() func() error {
 	wanted := min(3*(l.offset-l.segmentSize/2), l.segmentSize)
@@ -59,14 +63,20 @@ func (l *Log) prepareChore() func() error {
 	}
 }
 
+// removeChore keeps no segment with a bad sector as a spare.
 func (l *Log) removeChore() func() error {
-	if len(l.segments) <= spareSegments || l.segments[spareSegments].number >= l.needed {
-		return nil
+	at := slices.IndexFunc(l.segments, l.isUnread)
+	if at < 0 || l.segments[at].number >= l.needed {
+		if at = 0; len(l.segments) <= spareSegments || l.segments[spareSegments].number >= l.needed {
+			return nil
+		}
 	}
-	oldest := l.segments[0]
-	l.segments = l.segments[1:]
-	return func() error { return l.fs.Remove(oldest.name()) }
+	name := l.segments[at].name()
+	l.segments = slices.Delete(l.segments, at, at+1)
+	return func() error { return l.fs.Remove(name) }
 }
+
+func (l *Log) isUnread(s segmentFile) bool { return slices.Contains(l.unread, s) }
 
 // planNext chooses the next segment's name and file, once. It does no I/O.
 func (l *Log) planNext() *nextSegment {
@@ -76,7 +86,7 @@ func (l *Log) planNext() *nextSegment {
 	l.next = &nextSegment{segmentFile: segmentFile{1, l.random()}}
 	if len(l.segments) > 0 {
 		l.next.number += l.segments[len(l.segments)-1].number
-		if oldest := l.segments[0]; oldest.number < l.needed {
+		if oldest := l.segments[0]; oldest.number < l.needed && !l.isUnread(oldest) {
 			l.next.recycles, l.segments = oldest.name(), l.segments[1:]
 		}
 	}

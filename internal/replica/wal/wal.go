@@ -7,7 +7,8 @@
 // A damaged batch leaves a gap in the numbers. Open reports the gap and still
 // returns what follows, since that may be the only copy. The reader must not
 // take the two sides of a gap for neighbours.
-// A segment that cannot be read is no gap, since the error may pass: Open fails.
+// A segment with a bad sector is passed over and reported by Unread. It stays until it is trimmed, since the error
+// may pass. Any other error of reading fails Open.
 //
 // Damage to the last batches leaves no gap. Only a record outside the log can tell it from a torn write.
 package wal
@@ -16,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/rootfence/rootfence/internal/replica/disk"
 )
@@ -90,6 +92,9 @@ type Log struct {
 	needed   Segment
 	sequence uint64
 	doubtful bool
+	// unread has the segments that Open could not read, and readError the last of their errors.
+	unread    []segmentFile
+	readError error
 
 	file         disk.File
 	offset, size int64
@@ -118,16 +123,18 @@ func Open(fs disk.FS, segmentSize int64, random func() uint64, visit func(Batch)
 			tail = s
 		}
 	}
-	l.doubtful = l.sequence == 0 &&
+	l.doubtful = l.sequence == 0 && l.unread == nil &&
 		slices.ContainsFunc(l.segments, func(s segmentFile) bool { return s != firstSegment })
 	return l, l.syncTail(tail)
 }
 
 func (l *Log) replay(s segmentFile, visit func(Batch) error) error {
 	content, err := l.fs.ReadFile(s.name())
-	if err != nil {
-		return fmt.Errorf("%w; start the node again, and if the error stays while the other nodes are healthy, "+
-			"give it an empty data directory, which it will fill from them", err)
+	if errors.Is(err, syscall.EIO) {
+		l.unread, l.readError = append(l.unread, s), err
+		return nil
+	} else if err != nil {
+		return err
 	}
 	return scan(content, s.salt, func(sequence uint64, payload []byte) error {
 		gap := l.sequence != 0 && sequence != l.sequence+1
@@ -154,6 +161,19 @@ func (l *Log) LastBatch() uint64 { return l.sequence }
 
 // EndIsDoubtful reports that Open found no batch in a used log.
 func (l *Log) EndIsDoubtful() bool { return l.doubtful }
+
+// Unread returns an error if Open could not read a segment.
+func (l *Log) Unread() error { return l.readError }
+
+// Reread returns a test of whether those segments can all be read by now. It may run beside any method.
+func (l *Log) Reread() func() bool {
+	return func() bool {
+		return !slices.ContainsFunc(l.unread, func(s segmentFile) bool {
+			_, err := l.fs.ReadFile(s.name())
+			return err != nil
+		})
+	}
+}
 
 // SkipPast numbers the next batches far beyond a lost one, so that none can pass for it, or for those just after it.
 func (l *Log) SkipPast(lost uint64) { l.sequence = max(l.sequence, lost+1<<32) }

@@ -137,3 +137,26 @@ func TestAServiceThatIsRefusedForAPortLeavesNoNode(t *testing.T) {
 	r.must(err)
 	r.run(fmt.Sprint("service add notes --handler generic --port ", first+2))
 }
+
+func TestANewNodeGetsNoPortThatAnotherHasForSomethingElse(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	first := r.freePorts()(0)
+	r.run(fmt.Sprint("node add spare --like authority-0 --port ", first+5))
+	// Only the last node's peer port is taken, and it is the spare's client port.
+	r.refused(fmt.Sprint("service add notes --handler generic --port ", first), "already uses")
+	r.refused(fmt.Sprint("node add other --like authority-0 --port ", first+6), "already uses")
+	r.refused(fmt.Sprint("node add other --like authority-0 --port ", first+7), "already uses")
+	r.run(fmt.Sprint("node add other --like authority-0 --port ", first))
+	r.run(fmt.Sprint("node add other --like authority-0 --port ", first))
+}
+
+func TestAWrongAddressCannotStopAService(t *testing.T) {
+	r := newRig(t, local.Spec{Isolate: true, Services: []local.Service{tickets}})
+	token, port := r.carrier("r", "tickets"), r.freePorts()
+	r.commit(token, "first")
+	r.awaitHealthy()
+	// Nothing is restarted, so the new ports are wrong.
+	r.run(fmt.Sprint("node set-address tickets-0 --port ", port(0)))
+	r.refused(fmt.Sprint("node set-address tickets-1 --port ", port(1)), "no answer from tickets-0")
+	r.commit(token, "second")
+}

@@ -71,6 +71,8 @@ type Config struct {
 	Proxy func(service string) *pb.ConfiguredProxy
 	// Hear gives a service's handler a note from TellPeers, and returns its answer. It may be nil.
 	Hear func(service string, note []byte) []byte
+	// Owe takes what another authority node gave to ShareDebt. It must not block, and may be nil.
+	Owe func(*pb.OwedBound)
 	// Archives says that the node has an archive. DiskDaysLeft may be nil, and may return nil.
 	Archives     bool
 	DiskDaysLeft func() *float64
@@ -78,7 +80,10 @@ type Config struct {
 	Unfenced func() map[string]uint64
 	// Stopping reports that the node has been told to stop.
 	Stopping func() bool
-	Log      *slog.Logger
+	// ServiceCalls counts the requests under way at the services' own ports. It may be nil.
+	ServiceCalls func() int32
+
+	Log *slog.Logger
 }
 
 // Server implements apiv1.ClusterServer. Its errors have reasons.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -69,8 +70,8 @@ func (s *Server) ListAuditEvents(
 	}
 	events, more := merge(groups, pages, cursor.Read)
 	reply.Events = slices.DeleteFunc(events, func(e *apiv1.AuditEvent) bool {
-		return e.TimeMs < request.SinceMs || (request.Actor != "" && e.Actor != request.Actor) ||
-			(request.Action != "" && e.Action != request.Action)
+		other := request.Actor != "" && e.Actor != request.Actor || request.Action != "" && e.Action != request.Action
+		return e.TimeMs < request.SinceMs || other && e.Action != audit.Lost
 	})
 	if more {
 		data, err := proto.Marshal(cursor)

@@ -1,16 +1,23 @@
 package admin
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -21,6 +28,8 @@ type machine struct {
 	peers             map[topology.NodeID]*machine
 	stalled, stopping bool
 	cutFrom           topology.NodeID
+	// delay is how long its frames take.
+	delay time.Duration
 }
 
 type machineHost struct {
@@ -40,7 +49,11 @@ func (h machineHost) TryDisk(synced func()) {
 
 func (m *machine) Send(to topology.NodeID, _ replica.Lane, frame []byte) {
 	if peer := m.peers[to]; peer != nil && to != m.cutFrom {
-		peer.Receive(m.config.Self, frame)
+		if m.delay > 0 {
+			time.AfterFunc(m.delay, func() { peer.Receive(m.config.Self, frame) })
+		} else {
+			peer.Receive(m.config.Self, frame)
+		}
 	}
 }
 
@@ -76,6 +89,115 @@ func TestAnInspectionTriesEachDiskAndLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANodeThatMissesAnInspectionIsNotTakenForStopped(t *testing.T) {
+	for _, comesBack := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			machines := authorityMachines(t)
+			asking := machines[1]
+			asking.cutFrom = 3
+			c := asking.inspect(t.Context(), asking.config.Cache.Map())
+			if comesBack {
+				asking.cutFrom = 0
+			}
+			hasNoCalls := func(c *cluster) error { return c.checkHasNoCalls("authority-2") }
+			if err := asking.onceSureOfSilence(t.Context(), "authority-2", hasNoCalls)(c); (err != nil) != comesBack {
+				t.Errorf("the node answers again: %t, and the check says %v", comesBack, err)
+			}
+		})
+	}
+}
+
+func TestANodeThatOnlyOthersReachIsNotTakenForDead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := authorityMachines(t)
+		machines[1].cutFrom = 3
+		c := machines[1].inspect(t.Context(), machines[1].config.Cache.Map())
+		const want = "node authority-2 runs, but does not answer authority-0"
+		replaced := c.checkMove("authority-2", "authority-1", true, func(*apiv1.GroupHealth) bool { return false })
+		for _, said := range []any{c.nodeProblems("authority-2"), replaced, c.checkRemove("authority-2", 0)} {
+			if !strings.Contains(fmt.Sprint(said), want) {
+				t.Errorf("it says %v", said)
+			}
+		}
+		if problems := c.groupProblems(c.groups[0]); slices.Contains(problems, "control has no leader") {
+			t.Errorf("it cannot know %q", problems)
+		}
+
+		machines = authorityMachines(t)
+		machines[1].cutFrom, machines[2].cutFrom = 3, 3
+		began := time.Now()
+		if c = machines[1].inspect(t.Context(), machines[1].config.Cache.Map()); time.Since(began) > statusTimeout {
+			t.Errorf("a silent node costs %v", time.Since(began))
+		}
+		if said := c.nodeProblems("authority-2"); !slices.Equal(said, []string{"node authority-2 does not answer"}) {
+			t.Errorf("of a node that nobody reaches, it says %q", said)
+		}
+	})
+}
+
+func TestANodeThatOthersReachSlowlyIsNotTakenForDead(t *testing.T) {
+	for _, runs := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			machines := authorityMachines(t)
+			asking := machines[1]
+			if asking.cutFrom, machines[3].delay = 3, examinationTime*3/4; !runs {
+				machines[2].cutFrom = 3
+			}
+			remove := func(c *cluster) error { return c.checkRemove("authority-2", 0) }
+			c := asking.inspect(t.Context(), asking.config.Cache.Map())
+			c.groups = nil // Only the node's silence is in question.
+			if err := asking.onceSureOfSilence(t.Context(), "authority-2", remove)(c); (err != nil) != runs {
+				t.Errorf("the node runs: %t, and the check says %v", runs, err)
+			}
+		})
+	}
+}
+
+func TestADeadNodeIsReplacedThoughANewPartitionWaitsForIt(t *testing.T) {
+	up := &apiv1.NodeStatus{Services: []string{"mail"}}
+	c := &cluster{nodes: map[string]*apiv1.NodeStatus{"a": up, "b": up, "new": up}}
+	for _, test := range []struct {
+		starting, allowed bool
+		replicas          []*apiv1.ReplicaStatus
+	}{
+		{true, true, []*apiv1.ReplicaStatus{{Node: "a"}, {Node: "b"}}},
+		{true, false, []*apiv1.ReplicaStatus{{Node: "a"}}},
+		{false, false, []*apiv1.ReplicaStatus{{Node: "a"}, {Node: "b"}}},
+	} {
+		c.groups = []*apiv1.GroupHealth{{
+			Name: "mail.1", Kind: topology.KindSink, Service: "mail", Members: []string{"a", "b", "dead"},
+			Starting: test.starting, Replicas: test.replicas,
+		}}
+		err := c.checkMove("dead", "new", true, func(*apiv1.GroupHealth) bool { return true })
+		if (err == nil) != test.allowed {
+			t.Errorf("with %v, it gives %v", c.groups[0], err)
+		}
+	}
+}
+
+// countingHost answers no call.
+type countingHost struct {
+	machineHost
+	calls *int
+}
+
+func (h countingHost) Call(topology.GroupID, proto.Message, replica.CallOptions, replica.Reply) {
+	*h.calls++
+}
+
+// Once a caller has hung up, every node seems silent, and some checks pass for a silent node.
+func TestAChangeIsNotProposedAfterItsCallerHasHungUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asked, proposals := authorityMachines(t)[1], 0
+		asked.config.Host = countingHost{machineHost{m: asked}, &proposals}
+		ctx, hangUp := context.WithCancel(t.Context())
+		hangUp()
+		if _, _, err := asked.commit(ctx, &pb.ChangeControl{}); !errors.Is(err, context.Canceled) || proposals > 0 {
+			t.Errorf("%d changes were proposed, and the call got %v", proposals, err)
+		}
+	})
 }
 
 // The wiped node's map has no address that is still good, so it asks nobody.

@@ -97,13 +97,22 @@ func reportedProblems(nodes []*apiv1.NodeHealth) (problems []string) {
 type cluster struct {
 	// nodes has those that answered, by name.
 	nodes map[string]*apiv1.NodeStatus
+	// hidden has those that answered only other nodes, each with the node that asked.
+	hidden map[string]string
 	// groups is in the order of the map's.
 	groups []*apiv1.GroupHealth
+	// formerMembers has the nodes that the map has moved each group off.
+	formerMembers map[uint32][]string
 }
 
 // assemble moves the replicas from their nodes to their groups.
 func assemble(m *topology.Map, statuses []*apiv1.NodeStatus) *cluster {
-	c := &cluster{nodes: map[string]*apiv1.NodeStatus{}}
+	c := &cluster{nodes: map[string]*apiv1.NodeStatus{}, formerMembers: map[uint32][]string{}}
+	for _, g := range m.Proto.Groups {
+		for _, id := range g.FormerMembers {
+			c.formerMembers[g.Id] = append(c.formerMembers[g.Id], m.NodeName(topology.NodeID(id)))
+		}
+	}
 	replicas := map[uint32][]*apiv1.ReplicaStatus{}
 	for _, status := range statuses {
 		c.nodes[status.Name] = status
@@ -161,7 +170,12 @@ func (c *cluster) nodeProblems(name string) []string {
 }
 
 func (c *cluster) groupProblems(g *apiv1.GroupHealth) []string {
-	problems := unsettled(g)
+	var problems []string
+	// A member that the asking node cannot reach may well lead.
+	isHidden := func(member string) bool { return c.hidden[member] != "" }
+	if g.Leader != "" || !slices.ContainsFunc(g.Members, isHidden) {
+		problems = unsettled(g)
+	}
 	for _, member := range g.Members {
 		if c.unfit(member) == "" {
 			problems = append(problems, c.memberProblems(g, member)...)

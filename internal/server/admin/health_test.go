@@ -21,9 +21,10 @@ func (n nodes) replica(node string) *apiv1.ReplicaStatus { return n[node].Replic
 func clusterWhere(t *testing.T, trouble func(nodes)) *cluster {
 	_, last := topology.Range(0, 1)
 	p := &apiv1.ClusterMap{
-		Groups: []*apiv1.Group{
-			{Id: 2, Name: "shard", Kind: topology.KindAuthority, LastSlot: uint32(last), Members: []uint64{1, 2, 3}},
-		},
+		Groups: []*apiv1.Group{{
+			Id: 2, Name: "shard", Kind: topology.KindAuthority, LastSlot: uint32(last), Members: []uint64{1, 2, 3},
+			FormerMembers: []uint64{4},
+		}},
 	}
 	said := nodes{}
 	for i, name := range []string{"a", "b", "c", "d"} {
@@ -124,8 +125,36 @@ func TestChecksOfAMove(t *testing.T) {
 		}
 	}
 	stillVoting := clusterWhere(t, func(n nodes) { n.replica("a").Voters = []string{"a", "b", "d"} })
-	if err := stillVoting.checkRemove("d"); !errors.Is(err, reason.Unavailable) {
+	if err := stillVoting.checkRemove("d", 0); !errors.Is(err, reason.Unavailable) {
 		t.Errorf("removing a voter gave %v", err)
+	}
+}
+
+func TestAFormerMemberStaysUntilAReplicaSaysThatItHasLeft(t *testing.T) {
+	if err := clusterWhere(t, func(n nodes) { delete(n, "a"); delete(n, "b") }).checkRemove("d", 0); err != nil {
+		t.Errorf("with c's word: %v", err)
+	}
+	unknown := clusterWhere(t, func(n nodes) { delete(n, "a"); delete(n, "b"); n.replica("c").Voters = nil })
+	if err := unknown.checkRemove("d", 0); !errors.Is(err, reason.Unavailable) {
+		t.Errorf("with only an empty replica: %v", err)
+	}
+}
+
+func TestAPartitionInAnElectionHasSomethingToLose(t *testing.T) {
+	moveB := func(silent ...string) error {
+		c := clusterWhere(t, func(n nodes) {
+			for _, name := range silent {
+				delete(n, name)
+			}
+		})
+		c.groups[0].Kind = topology.KindSink
+		return c.checkGroupsOutlast("b")
+	}
+	if err := moveB("a"); !errors.Is(err, reason.Unavailable) {
+		t.Errorf("while b and c elect a leader: %v", err)
+	}
+	if err := errors.Join(moveB(), moveB("a", "b"), moveB("a", "c")); err != nil {
+		t.Errorf("where the partition does not need b, or has stopped: %v", err)
 	}
 }
 

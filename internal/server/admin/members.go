@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,15 +24,17 @@ const checkTimeout = 2 * time.Second
 
 // AddNode implements apiv1.ClusterServer.
 func (s *Server) AddNode(ctx context.Context, request *apiv1.AddNodeRequest) (*apiv1.MapChange, error) {
-	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_AddNode{AddNode: request}}, nil)
+	change := &pb.ChangeControl{Change: &pb.ChangeControl_AddNode{AddNode: request}}
+	return s.changeMap(ctx, change, func(*cluster) error { return nil }) // Each node needs open files for it.
 }
 
 // SetAddress implements apiv1.ClusterServer.
 func (s *Server) SetAddress(ctx context.Context, request *apiv1.SetAddressRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetAddress{SetAddress: request}}
-	return s.changeMap(ctx, change, func(c *cluster) error {
-		return c.checkAuthorityOutlasts(request.Node.Name)
-	})
+	node := request.GetNode().GetName()
+	return s.changeMap(ctx, change, s.onceSureOfSilence(ctx, node, func(c *cluster) error {
+		return cmp.Or(c.checkGroupsOutlast(node), c.checkHasNoCalls(node))
+	}))
 }
 
 // AddService implements apiv1.ClusterServer.
@@ -55,23 +58,23 @@ func (s *Server) MoveReplica(ctx context.Context, request *apiv1.MoveReplicaRequ
 // ReplaceNode implements apiv1.ClusterServer.
 func (s *Server) ReplaceNode(ctx context.Context, request *apiv1.ReplaceNodeRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_ReplaceNode{ReplaceNode: request}}
-	return s.changeMap(ctx, change, func(c *cluster) error {
+	return s.changeMap(ctx, change, s.onceSureOfSilence(ctx, request.From, func(c *cluster) error {
 		return c.checkMove(request.From, request.To, request.Dead, func(g *apiv1.GroupHealth) bool {
 			return slices.Contains(g.Members, request.From)
 		})
-	})
+	}))
 }
 
 // RemoveNode implements apiv1.ClusterServer.
 func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_RemoveNode{RemoveNode: request}}
-	return s.changeMap(ctx, change, func(c *cluster) error {
-		return c.checkRemove(request.Node)
-	})
+	return s.changeMap(ctx, change, s.onceSureOfSilence(ctx, request.Node, func(c *cluster) error {
+		return c.checkRemove(request.Node, s.config.Cache.Map().Proto.Version)
+	}))
 }
 
 // changeMap commits a change. The check, which may be nil, is skipped for a retry,
-// when the cluster is already busy following the change.
+// when the cluster is already busy following the change. With it goes one of the nodes' limits on open files.
 func (s *Server) changeMap(
 	ctx context.Context,
 	change *pb.ChangeControl,
@@ -84,9 +87,15 @@ func (s *Server) changeMap(
 		// The map is read first, so that the version sent is no newer than anything checked.
 		m := s.config.Cache.Map()
 		change.Secret, change.MapVersion = rpc.Key(ctx), m.Proto.Version
-		_, event, err := control.Decide(s.config.Cache.State(), change, time.Time{})
+		next, event, err := control.Decide(s.config.Cache.State(), change, time.Time{})
 		if err == nil && event != nil {
-			err = s.checkWithRetries(ctx, m, check)
+			err = s.checkWithRetries(ctx, m, func(c *cluster) error {
+				after, err := topology.New(next.Map)
+				if err != nil {
+					return err
+				}
+				return cmp.Or(check(c), c.checkOpenFiles(m, after))
+			})
 		}
 		if err != nil {
 			return nil, err
@@ -126,6 +135,8 @@ func (c *cluster) checkMove(from, to string, dead bool, moves func(*apiv1.GroupH
 		return reason.Unavailable.Errorf("node %s does not answer; start it, and try again", to)
 	case c.unfitForMore(to) != "":
 		return reason.Unavailable.Errorf("node %s %s; mend that, or choose another", to, c.unfitForMore(to))
+	case c.hidden[from] != "":
+		return reason.Unavailable.Errorf("node %s %s, or stop it and replace it as dead", from, c.unfit(from))
 	case dead && c.nodes[from] != nil:
 		return reason.Invalid.Errorf("node %s answers, so it is not dead; replace it without saying so, "+
 			"or stop it first", from)
@@ -145,7 +156,8 @@ func (c *cluster) checkMove(from, to string, dead bool, moves func(*apiv1.GroupH
 				"and move to that", to, g.Name, from)
 		}
 		// A move that is stuck on a dead node must not stand in the way of replacing it.
-		if !dead || g.Leader == "" {
+		// Nor must a new partition, which waits for all its members before its first leader.
+		if !dead || g.Leader == "" && !c.waitsOnlyFor(g, from) {
 			obstacles = append(obstacles, unsettled(g)...)
 		}
 		for _, member := range g.Members {
@@ -155,6 +167,13 @@ func (c *cluster) checkMove(from, to string, dead bool, moves func(*apiv1.GroupH
 		}
 	}
 	return notYet(obstacles)
+}
+
+// waitsOnlyFor reports that a group is yet to start, and that its other members are there.
+func (c *cluster) waitsOnlyFor(g *apiv1.GroupHealth, node string) bool {
+	return g.Starting && !slices.ContainsFunc(g.Members, func(member string) bool {
+		return member != node && (c.unfit(member) != "" || replicaOn(g, member) == nil)
+	})
 }
 
 func canHold(n *apiv1.NodeStatus, g *apiv1.GroupHealth) bool {
@@ -185,11 +204,16 @@ func (c *cluster) checkHosts(add *apiv1.AddServiceRequest) error {
 	return nil
 }
 
-// checkAuthorityOutlasts refuses a new address that would stop the authority if it were wrong.
-// Nothing could then be revoked, and the address could not be corrected.
-func (c *cluster) checkAuthorityOutlasts(node string) error {
+// checkGroupsOutlast refuses a new address that would stop a group if it were wrong. A partition that does not
+// count on the node has nothing to lose. Without the authority, the address could not even be corrected.
+func (c *cluster) checkGroupsOutlast(node string) error {
 	for _, g := range c.groups {
-		if g.Kind == topology.KindSink || !slices.Contains(g.Members, node) {
+		// The lack of a leader says nothing here: a wrong address for the last one brings on an election.
+		answering := slices.DeleteFunc(slices.Clone(g.Members), func(member string) bool {
+			return c.nodes[member] == nil
+		})
+		hasNothingToLose := g.Kind == topology.KindSink && (c.nodes[node] == nil || 2*len(answering) <= len(g.Members))
+		if hasNothingToLose || !slices.Contains(g.Members, node) {
 			continue
 		}
 		silent := slices.DeleteFunc(slices.Clone(g.Members), func(member string) bool {
@@ -209,14 +233,37 @@ func (c *cluster) checkAuthorityOutlasts(node string) error {
 }
 
 // checkRemove keeps a node until its groups have let it go, since they may still need its copy.
-func (c *cluster) checkRemove(node string) error {
+func (c *cluster) checkRemove(node string, mapVersion uint64) error {
 	var obstacles []string
+	knowsVoters := func(r *apiv1.ReplicaStatus) bool { return len(r.Voters) > 0 }
 	for _, g := range c.groups {
 		if involves(g, node) {
 			obstacles = append(obstacles, fmt.Sprintf("%s has not finished moving off %s", g.Name, node))
+		} else if slices.Contains(c.formerMembers[g.Id], node) && !slices.ContainsFunc(g.Replicas, knowsVoters) {
+			obstacles = append(obstacles, fmt.Sprintf("no replica of %s says that it has moved off %s", g.Name, node))
 		}
 	}
-	return notYet(obstacles)
+	if c.hidden[node] != "" { // It may have calls under way.
+		obstacles = append(obstacles, "node "+node+" "+c.unfit(node))
+	}
+	n := c.nodes[node]
+	if obstacles != nil || len(n.GetServices()) == 0 {
+		return notYet(obstacles)
+	}
+	// Its proxies take no new call once it knows that it has no replica.
+	if n.MapVersion < mapVersion {
+		return reason.Unavailable.Errorf("node %s does not have the newest map yet; try again, or stop it first", node)
+	}
+	return c.checkHasNoCalls(node)
+}
+
+// checkHasNoCalls is for a change that cuts the node off, after which it can settle no permit.
+func (c *cluster) checkHasNoCalls(node string) error {
+	if calls := c.nodes[node].GetServiceCalls(); calls > 0 {
+		return reason.Unavailable.Errorf("node %s has %d calls under way, whose permits would stay open; "+
+			"try again when they have ended, or first stop it with SIGTERM, which lets them end", node, calls)
+	}
+	return nil
 }
 
 func notYet(obstacles []string) error {

@@ -91,6 +91,7 @@ func (s *Server) answerQuestions(ctx context.Context) {
 			return
 		case q := <-s.questions:
 			if q.probe.Examination == nil {
+				s.takeDebt(q.from, q.probe.Owed)
 				answer := s.answer(q.probe)
 				answer.Note = s.hear(q.from, q.probe.Note)
 				s.send(q.from, answer)

@@ -31,6 +31,9 @@ func (s *Server) SetService(ctx context.Context, request *apiv1.SetServiceReques
 	if err := s.trySettings(ctx, request); err != nil {
 		return nil, err
 	}
+	if err := s.checkLists(ctx, request); err != nil {
+		return nil, err
+	}
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}}
 	state, unconfirmed, err := s.commit(ctx, change)
 	if onlyLooks := proto.Size(request.Settings) == 0 && !request.Replace; err == nil && !onlyLooks {
@@ -100,6 +103,52 @@ func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceReque
 	}
 	return reason.Invalid.Errorf("nothing was set, since %s cannot use the credential file: %.1000s",
 		strings.Join(names(s.config.Cache.Map(), nodes), ", "), answers[nodes[0]].Refusal)
+}
+
+// checkLists refuses lists of headers that would change what a key stands for, in a way that the operator cannot mean.
+func (s *Server) checkLists(ctx context.Context, request *apiv1.SetServiceRequest) error {
+	if len(request.Settings.GetAllowHeaders())+len(request.Settings.GetVaryingHeaders()) == 0 {
+		return nil
+	}
+	before := &apiv1.ProxySettings{}
+	proto.Merge(before, control.FindSettings(s.config.Cache.State(), request.Service))
+	if len(before.ConfiguredHeaders) == 0 { // The nodes have not reported theirs yet.
+		answers, err := s.askProxies(ctx, request.Service, nil)
+		if err != nil {
+			return err
+		}
+		for _, answer := range answers {
+			if lists := answer.GetProxy().GetHeaders(); lists != nil {
+				before.ConfiguredHeaders = []*apiv1.ProxySettings{control.ListsOf(lists)}
+			}
+		}
+	}
+	if err := httpguard.CheckLists(before, request); err != nil {
+		return reason.Invalid.Errorf("nothing was set, since %v", err)
+	}
+	if header := httpguard.NewlyCounted(before, request.Settings); header != "" {
+		return s.checkUnused(ctx, request.Service, header)
+	}
+	return nil
+}
+
+// checkUnused refuses to have a header change the upstream key of a request that may have been sent.
+func (s *Server) checkUnused(ctx context.Context, service, header string) error {
+	m := s.config.Cache.Map()
+	for _, partition := range m.Partitions(service) {
+		gauges, err := control.Ask(ctx, s.config.Host, partition.ID, &pb.GetGauges{}, urgent(callTimeout))
+		if err != nil {
+			return reason.Unavailable.Errorf("nothing was set, since %s did not say whether it has had a request "+
+				"(%v); try again", partition.Name, err)
+		}
+		// A restored cluster's partitions do not count the requests from before.
+		if gauges.LedgerRows+gauges.OpenPermits > 0 || m.Proto.Generation > 1 {
+			return reason.Invalid.Errorf("nothing was set, since the proxy has left out %s so far, and if it counted "+
+				"now, the repeat of an earlier request could act twice; give it to --varying-headers if it chooses no "+
+				"tenant, or to `rootfence service add --allow-headers` for another service", header)
+		}
+	}
+	return nil
 }
 
 func (s *Server) refusalOf(service string, settings *apiv1.ProxySettings) string {

@@ -34,11 +34,16 @@ func (s *Server) status() *apiv1.NodeStatus {
 		Issuer: s.config.Secrets.Issuer, PartitionableServices: s.config.Partitionable,
 		Stopping: s.config.Stopping(),
 	}
+	status.OpenFilesLimit, _ = OpenFilesLimit() // The node could read it when it started.
 	if s.config.Host.Unclaimed() {
 		status.HighestVersion = min(status.HighestVersion, uint32(topology.FourthVersion))
 	}
 	if status.Archives = s.config.Archives; s.config.DiskDaysLeft != nil {
 		status.DiskDaysLeft = s.config.DiskDaysLeft()
+	}
+	// This follows the reading of the map, so no request that an older map let in is missed.
+	if s.config.ServiceCalls != nil {
+		status.ServiceCalls = uint32(s.config.ServiceCalls())
 	}
 	if s.config.Unfenced != nil {
 		status.UnfencedRequests = s.config.Unfenced()
@@ -51,8 +56,8 @@ func (s *Server) status() *apiv1.NodeStatus {
 	}
 	for _, r := range s.config.Host.Status() {
 		status.LowOnDisk = status.LowOnDisk || r.LowOnDisk
-		if g := m.Group(r.Group); g != nil && r.LacksRoom {
-			status.Problems = append(status.Problems, g.Name+" on "+status.Name+" "+replica.LacksRoomAdvice)
+		if g := m.Group(r.Group); g != nil {
+			status.Problems = append(status.Problems, needsOperator(g.Name, status.Name, &r)...)
 		}
 		status.Replicas = append(status.Replicas, &apiv1.ReplicaStatus{
 			Group: uint32(r.Group), Node: status.Name, Role: r.Role,
@@ -61,6 +66,21 @@ func (s *Server) status() *apiv1.NodeStatus {
 		})
 	}
 	return status
+}
+
+// needsOperator says why a replica cannot go on without a person.
+func needsOperator(group, node string, r *replica.Status) (problems []string) {
+	if r.LacksRoom {
+		problems = append(problems, group+" on "+node+" "+replica.LacksRoomAdvice)
+	}
+	if r.Damaged {
+		problems = append(problems, group+" on "+node+" "+replica.DamagedAdvice)
+	}
+	if r.Doubted {
+		problems = append(problems, group+" on "+node+" has entries that no other member has, on a disk that names "+
+			"no cluster; if that is the node's own, run `rootfence node vouch "+node+"`, or else mount its own")
+	}
+	return problems
 }
 
 // names returns the nodes' names, sorted.

@@ -2,6 +2,7 @@ package authorityapi
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -54,6 +55,34 @@ func (s *amendedRoots) tick() (behind []ident.Root) {
 func (a *Server) reviseCertificate(ctx context.Context, epoch *apiv1.RootEpoch) {
 	if a.amended.note(ident.NewRoot(epoch.Root, epoch.Epoch)) {
 		a.revise(ctx, epoch)
+	}
+}
+
+// oweToArchive returns once no restore can call this moment known, and have the epoch's certificate without
+// the partition's amendments so far.
+func (a *Server) oweToArchive(ctx context.Context, epoch *apiv1.RootEpoch, partition *topology.Group) error {
+	for {
+		detail, err := a.read(ctx, &pb.Inspect{Root: epoch})
+		if err != nil || detail.CopyWillAsk {
+			return err
+		}
+		if detail, err = a.read(ctx, inspectAll(epoch)); err != nil {
+			return err
+		}
+		requests := authority.AmendmentRequests(detail)
+		at := slices.IndexFunc(requests, func(r authority.AmendmentRequest) bool {
+			return r.Partition == uint32(partition.ID)
+		})
+		if at < 0 {
+			return nil
+		}
+		news, err := relay.Ask(ctx, a.config.Caller, requests[at].Request, &relay.Call{To: partition})
+		if err != nil || news.Signed == nil {
+			return err
+		}
+		if err := a.storeRevision(ctx, detail, news); err != nil {
+			return err
+		}
 	}
 }
 

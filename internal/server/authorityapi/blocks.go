@@ -54,6 +54,11 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 		if roots, err = a.match(ctx, r.Labels, ""); err == nil {
 			roots, err = a.fix(ctx, r.RequestId, selector, roots)
 		}
+		if reason.Of(err) == reason.KeyReused {
+			// Another call has taken the id meanwhile, and that reason would say that nothing has changed.
+			return nil, reason.OutcomeUnknown.Errorf("the block is set, and no root was revoked, since another " +
+				"call has this requestId; repeat this call with a new one, or lift the block")
+		}
 		err = afterBlock(err)
 	}
 	return roots, err

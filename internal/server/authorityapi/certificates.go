@@ -85,20 +85,24 @@ func (a *Server) withAmendments(ctx context.Context, detail *pb.RootDetail) (*pb
 		if len(news) == 0 {
 			return detail, nil
 		}
-		command, err := a.certifier().Amend(detail, news, time.Now().UnixMilli())
-		if err != nil {
-			return nil, err
-		}
-		epoch := &apiv1.RootEpoch{Root: detail.Root.Root, Epoch: detail.Root.Epoch}
-		_, err = relay.Ask(ctx, a.config.Caller, command, &relay.Call{To: a.shardOf(epoch.Root)})
+		err := a.storeRevision(ctx, detail, news...)
 		if err == nil {
-			detail, err = a.read(ctx, inspectAll(epoch))
+			detail, err = a.read(ctx, inspectAll(&apiv1.RootEpoch{Root: detail.Root.Root, Epoch: detail.Root.Epoch}))
 		}
 		// Asking again would chase the amendments that have come since the call began.
 		if err != nil || all && authority.HasAmendments(detail, news) {
 			return detail, err
 		}
 	}
+}
+
+// storeRevision leaves the shard with a revision that follows the RootDetail's. It may be another node's.
+func (a *Server) storeRevision(ctx context.Context, detail *pb.RootDetail, news ...*pb.PartitionAmendments) error {
+	command, err := a.certifier().Amend(detail, news, time.Now().UnixMilli())
+	if err == nil {
+		_, err = relay.Ask(ctx, a.config.Caller, command, &relay.Call{To: a.shardOf(detail.Root.Root)})
+	}
+	return err
 }
 
 // newAmendments also reports whether these are all that the partitions had.

@@ -88,7 +88,7 @@ func (a *Server) ListAcceptances(
 		if err != nil {
 			return nil, err
 		}
-		if generation == 0 { // A row from before a restore cannot be amended.
+		if generation == 0 { // An earlier generation's partitions are gone.
 			amended, err := a.amendedAmong(ctx, partitions[0], root, receipts)
 			if err != nil {
 				return nil, err
@@ -98,29 +98,73 @@ func (a *Server) ListAcceptances(
 		at = relay.Cursor{Number: page.Next, Listed: at.Listed + uint64(len(receipts))}
 		out.Acceptances, out.NextPageToken = append(out.Acceptances, receipts...), list.Advance(&partitions, at)
 	}
-	return out, nil
+	return out, a.addCertifiedAmendments(ctx, epochOf(root), out)
 }
 
-// amendedAmong returns the attempt ids of those of a partition's rows that have an amendment.
-func (a *Server) amendedAmong(
-	ctx context.Context, partition *topology.Group, root ident.Root, rows []*apiv1.Receipt,
-) (amended []string, _ error) {
+// addCertifiedAmendments completes a page's list of amended rows from the certificate. The partitions have no
+// amendments of an epoch that has left them, or that a restore has brought back, so it is read after them.
+func (a *Server) addCertifiedAmendments(
+	ctx context.Context, epoch *apiv1.RootEpoch, page *apiv1.ListAcceptancesResponse,
+) error {
+	unknown := unknownAttempts(page.Acceptances)
+	for _, attempt := range page.Amended {
+		delete(unknown, attempt)
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	detail, err := a.read(ctx, &pb.Inspect{Root: epoch})
+	if err != nil || !isFinal(detail.Root.Revocation) {
+		return err
+	}
+	if detail, err = a.read(ctx, &pb.Inspect{Root: epoch, Evidence: true}); err != nil {
+		return err
+	}
+	for _, revision := range detail.Revisions {
+		for _, amendments := range revision.Amendments {
+			if page.Amended, err = appendAmended(page.Amended, amendments, unknown); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func unknownAttempts(rows []*apiv1.Receipt) map[string]bool {
 	unknown := map[string]bool{}
 	for _, row := range rows {
 		if row.Outcome == ident.Unknown.String() {
 			unknown[row.AttemptId] = true
 		}
 	}
-	for after := uint64(0); len(amended) < len(unknown); {
-		request, body := &pb.GetAmendments{Root: []byte(root), After: after}, &leafv1.Amendments{}
-		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(partition))
-		if err := cmp.Or(err, proto.Unmarshal(page.GetSigned().GetBody(), body)); err != nil || page.Signed == nil {
-			return amended, err
+	return unknown
+}
+
+// appendAmended adds those of the attempts that have one of the amendments.
+func appendAmended(amended []string, from *pb.PartitionAmendments, attempts map[string]bool) ([]string, error) {
+	body := &leafv1.Amendments{}
+	err := proto.Unmarshal(from.GetSigned().GetBody(), body)
+	for _, amendment := range body.Amendments {
+		if attempts[amendment.AttemptId] {
+			amended = append(amended, amendment.AttemptId)
 		}
-		for _, amendment := range body.Amendments {
-			if unknown[amendment.AttemptId] {
-				amended = append(amended, amendment.AttemptId)
-			}
+	}
+	return amended, err
+}
+
+// amendedAmong returns the attempt ids of those of a partition's rows that have an amendment.
+func (a *Server) amendedAmong(
+	ctx context.Context, partition *topology.Group, root ident.Root, rows []*apiv1.Receipt,
+) (amended []string, _ error) {
+	unknown := unknownAttempts(rows)
+	for after := uint64(0); len(amended) < len(unknown); {
+		request := &pb.GetAmendments{Root: []byte(root), After: after}
+		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(partition))
+		if err == nil {
+			amended, err = appendAmended(amended, page, unknown)
+		}
+		if err != nil || page.Signed == nil {
+			return amended, err
 		}
 		after = page.Through
 	}

@@ -168,7 +168,7 @@ func (a *Server) incidentsOfRoot(
 // incidentOf returns an id of the incident that cut the epoch, or "" if none did.
 func incidentOf(state *apiv1.Revocation) string {
 	at, err := time.Parse(time.RFC3339, state.RevokedAt)
-	if err != nil || revocation.Unattended(state) || state.Incomplete {
+	if err != nil || revocation.Unattended(state) || state.Incomplete && state.RevokedBy == revocation.ByRestore {
 		return ""
 	}
 	return incidentID(at, state.RevokedBy, state.Reason)

@@ -3,6 +3,7 @@ package authorityapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,6 +57,10 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 		}
 		return &apiv1.RevokeResponse{Revocations: states}, err
 	}
+	unchecked := a.claimID(ctx, r)
+	if unchecked != nil && !errors.Is(unchecked, errIDUnchecked) {
+		return nil, unchecked
+	}
 	states := make([]*apiv1.Revocation, len(roots))
 	err = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
 		cut, err := a.cut(c, actor, revocation.Reason(r.Reason), until)
@@ -70,7 +75,7 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	if err != nil {
 		return nil, explainCut(roots, states, err)
 	}
-	if err := cmp.Or(a.checkKeyAfter(ctx), targets.unfinished()); err != nil {
+	if err := cmp.Or(a.checkKeyAfter(ctx), targets.unfinished(), unchecked); err != nil {
 		return nil, err
 	}
 	a.completeIfIdle(ctx, states)

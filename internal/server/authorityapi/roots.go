@@ -61,6 +61,11 @@ func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (
 func (a *Server) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {
 	request.Rights = a.config.Access.Rights(rpc.Key(ctx))
 	call := &relay.Call{To: a.shardOf(request.Root), Writes: true}
+	if before := a.config.BeforeRoot; before != nil {
+		if err := before(ctx, call.To); err != nil {
+			return nil, err
+		}
+	}
 	live, err := relay.Ask(ctx, a.config.Caller, request, call)
 	if err != nil {
 		return nil, err

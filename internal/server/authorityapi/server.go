@@ -40,6 +40,8 @@ type Config struct {
 	// Signers has the authority's keys, by id. ActiveSigner names the one that signs what is not yet final.
 	Signers      map[string]certificate.Signer
 	ActiveSigner string
+	// BeforeRoot must succeed before a shard is asked for a new root or epoch. It may be nil.
+	BeforeRoot func(ctx context.Context, shard *topology.Group) error
 	// Sinks lists and settles permits at the services' partitions.
 	Sinks *sinkapi.Server
 	Log   *slog.Logger

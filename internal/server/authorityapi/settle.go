@@ -88,14 +88,20 @@ func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest)
 		return nil, err
 	}
 	amendment, err := a.sendForPerson(ctx, partition, op, actor, r.Note)
-	if err == nil && amendment.Outcome != r.Outcome {
+	if err != nil {
+		return nil, err
+	}
+	if amendment.Outcome != r.Outcome {
 		return nil, reason.Invalid.Errorf("%s has amended this outcome to %s already (%s); an amendment is for good",
 			amendment.SettledBy, amendment.Outcome, amendment.Note)
 	}
-	if err == nil {
-		a.reviseCertificate(ctx, &apiv1.RootEpoch{Root: amendment.Root, Epoch: amendment.Epoch})
+	epoch := &apiv1.RootEpoch{Root: amendment.Root, Epoch: amendment.Epoch}
+	a.reviseCertificate(ctx, epoch)
+	if err := a.oweToArchive(ctx, epoch, partition); err != nil {
+		return nil, reason.OutcomeUnknown.Errorf(
+			"the amendment is in the ledger, and may not be in its certificate yet (%v); repeat the call", err)
 	}
-	return amendment, err
+	return amendment, nil
 }
 
 func checkNote(note string) error {

@@ -16,7 +16,8 @@ import (
 const (
 	storeSignaturesEvery = time.Second
 	// signUnaskedAfter leaves a new certificate to whoever revoked its root, so that it is rendered only once.
-	signUnaskedAfter = 5 * time.Second
+	// It is short, since a restore point's "known until" stands still while a certificate is unsigned.
+	signUnaskedAfter = time.Second
 	// signaturesPerEntry is about a millisecond of a shard's work.
 	signaturesPerEntry = 256
 	// maxUnstored bounds the signatures that wait on this node. One that is dropped or lost is made again.

@@ -70,6 +70,10 @@ func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 		Take: func(batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {
 			a.takeSpawns(&spawnCaller{s.Context(), out}, batch.Calls)
 		},
+		CutMarker: func(batch *apiv1.SpawnBatch) bool { return relay.CutMarker(&batch.Calls) },
+		Marker: func(arrived time.Time) *apiv1.SpawnAnswer {
+			return &apiv1.SpawnAnswer{Error: a.config.Workers.AnswerMarker(arrived)}
+		},
 		Size: func(answer *apiv1.SpawnAnswer) int {
 			size := 16 + len(answer.Error.GetMessage())
 			for _, c := range answer.Carriers {

@@ -31,8 +31,9 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 		return nil, err
 	}
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))
-	// A revoke that follows with the same id must not be held to this call's set. No caller's id has a line break.
-	selection.RequestId += "\nsuspend"
+	if r.RequestId != "" {
+		selection.RequestId = revocation.SuspendPin(r.RequestId)
+	}
 	targets, err := a.targets(ctx, selection)
 	if errors.Is(err, errNoMatch) {
 		return nil, reason.NotFound.Errorf(
@@ -40,6 +41,10 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 				"so nothing was suspended; check it with ListRoots")
 	} else if err != nil {
 		return nil, err
+	}
+	unchecked := a.claimID(ctx, selection)
+	if unchecked != nil && !errors.Is(unchecked, errIDUnchecked) {
+		return nil, unchecked
 	}
 	id := cmp.Or(r.RequestId, rand.Text())
 	changes, err := a.changeSuspensions(ctx, targets.own, until, func(c chunk[ident.Root]) suspensionRequest {
@@ -51,7 +56,12 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 	if err := cmp.Or(err, targets.unfinished()); err != nil {
 		return nil, err
 	}
-	return concludeSuspend(changes)
+	// PENDING, FORCED and OVERRULED are true whatever the id has meant. A success would say that it means this set.
+	response, err := concludeSuspend(changes)
+	if err := cmp.Or(err, unchecked); err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 func (a *Server) authorizeSuspension(ctx context.Context, s *apiv1.RevokeRequest, needsID bool) (string, error) {
@@ -165,7 +175,7 @@ func (a *Server) suspensionsToEnd(
 	roots := distinct(rootsOf(s.Roots))
 	id, selector := s.RequestId, digestSelector(s, roots)
 	if id != "" {
-		id += "\nresume"
+		id = revocation.ResumePin(id)
 	}
 	// Each pinned key is a root's, followed by the number.
 	pinned, whole, err := a.pinned(ctx, id, selector)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -87,6 +88,35 @@ func (a *Server) allTargets(ctx context.Context, r *apiv1.RevokeRequest) ([]iden
 		roots, err = a.fix(ctx, r.RequestId, selector, roots)
 	}
 	return roots, err
+}
+
+// idWait is how long the shard of a request id may hold up the cut of exact epochs. It spans an election.
+const idWait = 1500 * time.Millisecond
+
+var errIDUnchecked = reason.OutcomeUnknown.Errorf("the epochs are cut or suspended, as was asked, but the shard " +
+	"that keeps the requestId does not answer, so it is not known whether the id has been used for others; " +
+	"repeat this call, or leave the id out")
+
+// claimID ties the request id of a call with exact epochs to them, or refuses the call. Other calls pin their sets.
+// After errIDUnchecked the epochs must be cut all the same, since their agents must not outlive another shard's fault.
+func (a *Server) claimID(ctx context.Context, r *apiv1.RevokeRequest) error {
+	if r.RequestId == "" || !allHaveEpochs(r.Roots) {
+		return nil
+	}
+	// It is a part of the cut, which goes on if the caller hangs up.
+	ctx, named := context.WithoutCancel(ctx), distinct(rootsOf(r.Roots))
+	if a.fitOneCut(named) { // A misspelt root leaves the id free. allTargets has checked larger sets.
+		if err := a.checkExist(ctx, named); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, idWait)
+	defer cancel()
+	_, err := a.fix(ctx, r.RequestId, digestSelector(r, named), nil)
+	if err != nil && reason.Of(err) != reason.KeyReused {
+		return errIDUnchecked
+	}
+	return err
 }
 
 var errNoMatch = reason.NotFound.Errorf(

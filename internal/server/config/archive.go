@@ -128,8 +128,8 @@ type Predecessor struct {
 	Gaps           *apiv1.Restored
 	// Origin is as in Keys.
 	Origin []byte
-	// Changes has what operators had set, without the secrets of its URLs.
-	Changes []*pb.ServiceSetup
+	// Setups has what the nodes were configured with, and Changes what operators had set, without their URLs' secrets.
+	Setups, Changes []*pb.ServiceSetup
 	// Webhooks and Providers are those that the new cluster begins with.
 	Webhooks  []*apiv1.Webhook
 	Providers []*apiv1.Provider
@@ -145,13 +145,37 @@ func (old *Predecessor) withoutWithdrawn(s *ServiceDescription) {
 	}
 }
 
+// listsOfHeaders returns each list that a proxy has had, as an earlier one. They allow nothing,
+// and keep the keys that its upstream gets as they were, so that a repeat does not act twice.
+func (old *Predecessor) listsOfHeaders() (all []*pb.ServiceSettings) {
+	for _, setup := range old.Setups {
+		had := &apiv1.ProxySettings{}
+		for _, change := range old.Changes {
+			if change.Service == setup.Service {
+				proto.Merge(had, change.Settings)
+			}
+		}
+		if had.ConfiguredHeaders == nil && setup.Handler == "http" {
+			// Before cluster version 5, only the last were known.
+			had.ConfiguredHeaders = []*apiv1.ProxySettings{declared.LastHeaders(setup.Settings)}
+		}
+		if had.ConfiguredHeaders != nil {
+			all = append(all, &pb.ServiceSettings{Service: setup.Service, Settings: &apiv1.ProxySettings{
+				ConfiguredHeaders: had.ConfiguredHeaders,
+				FormerHeaders:     append(had.FormerHeaders, declared.LastHeaders(had)),
+			}})
+		}
+	}
+	return all
+}
+
 // passOn gives the new cluster what only restricts.
 func (old *Predecessor) passOn(p *Plan) {
 	for _, s := range p.Map.Services {
 		at := slices.IndexFunc(old.Map.Proto.Services, func(o *apiv1.Service) bool { return o.Name == s.Name })
 		s.Allow = old.Map.Proto.Services[at].Allow
 	}
-	p.inherited = &pb.ControlState{Webhooks: old.Webhooks, Providers: old.Providers}
+	p.inherited = &pb.ControlState{Webhooks: old.Webhooks, Providers: old.Providers, Settings: old.listsOfHeaders()}
 	for _, hook := range old.Webhooks {
 		p.inherited.WebhooksRevision = max(p.inherited.WebhooksRevision, hook.Id)
 	}

@@ -171,6 +171,28 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 	return Newcomer{Placement: node, Entry: scratch.Map.Nodes[0]}, nil
 }
 
+// CheckPorts refuses newcomers that would listen where another node does. The map is the cluster's, since only
+// that knows of every removal.
+func (p *Plan) CheckPorts(m *apiv1.ClusterMap, newcomers ...Newcomer) error {
+	for _, other := range p.Nodes {
+		if entry, err := control.FindNode(m, other.Name); err != nil || entry.Removed {
+			continue
+		}
+		for _, n := range newcomers {
+			if n.Name == other.Name || n.Host != other.Host {
+				continue
+			}
+			for _, port := range n.ports() {
+				if slices.Contains(other.ports(), port) {
+					return fmt.Errorf("node %q already uses the port %d of %s, so %s could not start; "+
+						"choose another --port", other.Name, port, n.Host, n.Name)
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // withIdentityOf returns the settings for another node, so that a new field is copied unless it is named here.
 func (s Settings) withIdentityOf(node Settings) Settings {
 	if s.WrittenBy == 0 {
@@ -182,9 +204,20 @@ func (s Settings) withIdentityOf(node Settings) Settings {
 	return s
 }
 
-// copyFiles gives a newcomer the files that its settings name in the directory of the node that it is like.
+// copyFiles gives a newcomer the files that its settings name in the directory of the node that it is like,
+// and that node's secrets for webhooks and providers.
 func (n Newcomer) copyFiles(dir string) error {
-	for _, path := range n.files() {
+	paths := n.files()
+	for _, pattern := range []string{"webhooks/*.secret", "providers/*.token"} {
+		found, err := fs.Glob(os.DirFS(filepath.Join(dir, nodesDir, n.like)), pattern)
+		if err != nil {
+			return err
+		}
+		for i := range found {
+			paths = append(paths, &found[i])
+		}
+	}
+	for _, path := range paths {
 		if n.like == "" || !filepath.IsLocal(*path) {
 			continue
 		}

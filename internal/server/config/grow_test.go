@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestANewNodeHasTheEditedSettingsOfItsModel(t *testing.T) {
@@ -79,4 +80,46 @@ func TestAKeyIsNotRetiredBeforeItsSuccessorIsUsed(t *testing.T) {
 			t.Errorf("step %d, %s, gave %t and %v", i+1, step, changed, err)
 		}
 	}
+}
+
+func TestANewAuthorityNodeHasTheSecretsOfItsModel(t *testing.T) {
+	dir, plan := written(t, described(3))
+	must.Do(t, config.WriteClusterFile(dir, plan.ClusterFile(dir)))
+	in := func(node, file string) string {
+		return filepath.Join(filepath.Dir(config.SettingsPath(dir, node)), file)
+	}
+	files := []string{"webhooks/pager.secret", "providers/okta.token"}
+	for _, file := range files {
+		must.Do(t, os.Mkdir(filepath.Dir(in("authority-0", file)), 0o700))
+		must.Do(t, os.WriteFile(in("authority-0", file), []byte(file), 0o600))
+	}
+	node := must.Get(plan.AddLike(dir, "newcomer", "authority-0", config.Site{}))
+	grown := proto.CloneOf(plan.Map)
+	node.Entry.Id = uint64(len(grown.Nodes) + 1)
+	grown.Nodes = append(grown.Nodes, node.Entry)
+	must.Do(t, plan.Follow(dir, grown, node))
+	for _, file := range files {
+		if secret, err := os.ReadFile(in("newcomer", file)); string(secret) != file {
+			t.Errorf("its %s is %q (%v)", file, secret, err)
+		}
+	}
+}
+
+func TestANodeThatMovesToAnotherMachineIsInItsZone(t *testing.T) {
+	dir, plan := written(t, described(3))
+	to := plan.Description.Machines[1]
+	moved := must.Get(plan.Relocate(dir, "authority-0", config.Site{Host: to.Host, Port: 9000}))
+	if moved.Entry.Zone != to.Zone {
+		t.Errorf("it is in the zone %q, want %q", moved.Entry.Zone, to.Zone)
+	}
+}
+
+func TestColocatingPutsNoServiceOnAMachineThatDoesNotRunIt(t *testing.T) {
+	d := described(3)
+	d.Colocate, d.Services = true, d.Services[:1]
+	d.Machines[2].Runs = []string{"authority"}
+	_, err := config.Generate(d)
+	wantError(t, err, "colocate", "payments", d.Machines[2].Host)
+	d.Machines[2].Runs = []string{"authority", "payments"}
+	must.Get(config.Generate(d))
 }

@@ -86,6 +86,9 @@ func (p *placer) addServices(authority []*nodeLoad) (err error) {
 			if pool, err = p.addNodes(s.Name, s.Name, s.Nodes); err != nil {
 				return err
 			}
+		} else if at := slices.IndexFunc(pool, func(n *nodeLoad) bool { return !n.machine.mayRun(s.Name) }); at >= 0 {
+			return fmt.Errorf("colocate puts %s on the authority's nodes, and %s does not run it; "+
+				"add it to that machine's runs, or leave out colocate", s.Name, pool[at].Host)
 		}
 		p.addService(s, pool)
 		p.addGroups(topology.KindSink, s.Name, s.Partitions, pool)

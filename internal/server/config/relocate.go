@@ -51,7 +51,8 @@ func (p *Plan) Relocate(dir, name string, site Site) (*Relocation, error) {
 	if !slices.ContainsFunc(p.Description.Machines, func(m Machine) bool { return m.Host == site.Host }) {
 		site.Zone = listed.Zone
 	}
-	if _, err := p.machineAt(site); err != nil {
+	machine, err := p.machineAt(site)
+	if err != nil {
 		return nil, err
 	}
 	had, hadHost := r.settings.ports(), r.node.Host
@@ -67,6 +68,7 @@ func (p *Plan) Relocate(dir, name string, site Site) (*Relocation, error) {
 	}
 	moved := &Placement{Host: site.Host, Settings: r.settings}
 	r.Entry = &apiv1.Node{Name: name, Url: moved.url(moved.Listen), PeerAddress: moved.address(moved.PeerListen)}
+	r.Entry.Zone = machine.Zone
 	others := p.portsOn(site.Host, r.node)
 	for _, port := range r.settings.ports() {
 		// A machine may have changed its address, and then the node itself answers at the ports that it had.

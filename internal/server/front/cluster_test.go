@@ -140,6 +140,7 @@ func TestOnRealProcesses(t *testing.T) {
 		{"what a certificate stands on", groundsAndAmendments},
 		{"many amendments", manyAmendments},
 		{"request ids", requestIDs},
+		{"a block races for its request id", blockRacesForItsID},
 		{"bulk revokes", bulkRevokes},
 		{"rebinding", rebinding},
 		{"pages of acceptances", pagesOfAcceptances},

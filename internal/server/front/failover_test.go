@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -25,16 +26,86 @@ var (
 
 func TestOneEpochIsOneCut(t *testing.T) {
 	t.Parallel()
-	var cuts, calls atomic.Int32
+	// A request id adds only its pin, and the check that keeps a misspelt root from using the id up.
+	for id, want := range map[string]string{"": "Cut", "id": "CheckRoots Pin Cut"} {
+		var cuts atomic.Int32
+		var mu sync.Mutex
+		var calls []string
+		r := newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
+			mu.Lock()
+			calls = append(calls, string(proto.MessageName(request).Name()))
+			mu.Unlock()
+			if cut, ok := request.(*pb.Cut); ok && cut.WaitMs > 0 && cut.Actor == "tester" {
+				cuts.Add(1)
+			}
+			switch request := request.(type) {
+			case *pb.CheckRoots:
+				reply(&pb.Empty{}, nil)
+			case *pb.Pin:
+				reply(request, nil)
+			default:
+				reply(revocations(request, "acknowledged"), nil)
+			}
+		})
+		r.checksRoots.Store(true)
+		got(r.authority.Revoke(t.Context(), &apiv1.RevokeRequest{Roots: epochs(1, "a"), RequestId: id})).ok(t)
+		mu.Lock()
+		equal(t, "calls", strings.Join(calls, " "), want)
+		mu.Unlock()
+		equal(t, "cuts that wait", cuts.Load(), 1)
+	}
+}
+
+func TestExactEpochsAreCutWhileTheShardOfTheirRequestIDIsSilent(t *testing.T) {
+	t.Parallel()
+	var cuts atomic.Int32
 	r := newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
-		if cut, ok := request.(*pb.Cut); ok && cut.WaitMs > 0 && cut.Actor == "tester" {
-			cuts.Add(1)
+		if _, pins := request.(*pb.Pin); pins {
+			reply(nil, errNoLeader)
+			return
 		}
-		calls.Add(1)
+		cuts.Add(1)
 		reply(revocations(request, "acknowledged"), nil)
 	})
-	got(r.authority.Revoke(t.Context(), &apiv1.RevokeRequest{Roots: epochs(1, "a"), RequestId: "needless"})).ok(t)
-	equal(t, "cuts and calls", [2]int32{cuts.Load(), calls.Load()}, [2]int32{1, 1})
+	request := &apiv1.RevokeRequest{Roots: epochs(1, "a"), RequestId: "id"}
+	got(r.authority.Revoke(t.Context(), request)).fails(t, reason.OutcomeUnknown, "the epochs are cut")
+	equal(t, "cuts", cuts.Load(), 1)
+}
+
+func TestASuspensionDoesNotFailForTheShardOfItsRequestID(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
+		if _, pins := request.(*pb.Pin); pins {
+			reply(nil, errNoLeader)
+		} else if _, suspends := request.(*pb.Suspend); suspends {
+			resumed := &apiv1.Revocation{Root: "a", Epoch: 1, State: "live"}
+			reply(&pb.SuspensionStates{States: []*pb.SuspensionState{{Revocation: resumed}}}, nil)
+		} else {
+			reply(revocations(request, "live"), nil)
+		}
+	})
+	request := &apiv1.SuspendRequest{Roots: epochs(1, "a"), RequestId: "id", Reason: "test"}
+	got(r.authority.Suspend(t.Context(), request)).fails(t, reason.Overruled, "have been resumed")
+}
+
+func TestASuspensionDoesNotSucceedBeforeItsRequestIDIsChecked(t *testing.T) {
+	t.Parallel()
+	var suspensions atomic.Int32
+	r := newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
+		switch request.(type) {
+		case *pb.Pin:
+			reply(nil, errNoLeader)
+		case *pb.Suspend:
+			suspensions.Add(1)
+			held := &apiv1.Revocation{Root: "a", Epoch: 1, State: "live", Suspension: &apiv1.Suspension{Number: 1}}
+			reply(&pb.SuspensionStates{States: []*pb.SuspensionState{{Revocation: held, Step: 1}}}, nil)
+		default:
+			reply(&pb.Empty{}, nil)
+		}
+	})
+	request := &apiv1.SuspendRequest{Roots: epochs(1, "a"), RequestId: "id", Reason: "test"}
+	got(r.authority.Suspend(t.Context(), request)).fails(t, reason.OutcomeUnknown, "suspended, as was asked")
+	equal(t, "suspensions", suspensions.Load(), 1)
 }
 
 func TestARevokeOutlastsFailovers(t *testing.T) {
@@ -216,4 +287,30 @@ func TestOnlyAPartitionsLeaderResolvesItsPermits(t *testing.T) {
 		t.Errorf("the node's own resolver gets %v", own)
 	}
 	equal(t, "permits for a remote resolver", len(got(r.sink.ListPermits(t.Context(), due)).ok(t).Permits), 2)
+}
+
+func TestAHangUpWhileTheRequestIDIsCheckedStopsNoCut(t *testing.T) {
+	t.Parallel()
+	ctx, hangUp := context.WithCancel(t.Context())
+	var checks, cuts atomic.Int32
+	r := newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
+		switch request.(type) {
+		case *pb.CheckRoots:
+			if hangUp(); checks.Add(1) < 30 {
+				reply(nil, errNoLeader)
+			} else {
+				reply(&pb.Empty{}, nil)
+			}
+		case *pb.Pin:
+			reply(nil, errNoLeader)
+		default:
+			cuts.Add(1)
+			reply(revocations(request, "acknowledged"), nil)
+		}
+	})
+	r.checksRoots.Store(true)
+	if _, err := r.authority.Revoke(ctx, &apiv1.RevokeRequest{Roots: epochs(1, "a"), RequestId: "id"}); err == nil {
+		t.Error("a call that hung up got a reply")
+	}
+	eventually(t, "the cut", func() bool { return cuts.Load() == 1 })
 }

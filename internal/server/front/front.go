@@ -44,11 +44,15 @@ type Config struct {
 	// Signers has the authority's keys, by id. ActiveSigner names the one that signs what is not yet final.
 	Signers      map[string]certificate.Signer
 	ActiveSigner string
+	// BeforeRoot is as in authorityapi.Config.
+	BeforeRoot func(context.Context, *topology.Group) error
 
 	// Services are those that the node serves Sink calls for.
 	Services []string
 	// Upstreams has, by service, the external services whose Commit this node carries out.
 	Upstreams map[string]guard.Upstream
+	// Handled are the services that have a handler of their own in this node.
+	Handled []string
 	// Observes says whether a service's requests without a token may pass. It may be nil.
 	Observes func(service string) (bool, error)
 	// Leased is as in sinkapi.Config.
@@ -86,13 +90,13 @@ func New(config Config) *Front {
 		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
 		Workers:  workers,
 		Observes: config.Observes, Leased: config.Leased,
-		Services: config.Services, Upstreams: config.Upstreams, Lock: config.Lock, Log: log,
+		Services: config.Services, Upstreams: config.Upstreams, Handled: config.Handled, Lock: config.Lock, Log: log,
 	})
 	f.authority = authorityapi.New(authorityapi.Config{
 		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
 		Workers: workers, Processors: processors,
 		Authority: config.Authority, Signers: config.Signers, ActiveSigner: config.ActiveSigner,
-		Sinks: f.sinks, Log: log,
+		Sinks: f.sinks, BeforeRoot: config.BeforeRoot, Log: log,
 	})
 	return f
 }

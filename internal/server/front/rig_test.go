@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -43,6 +44,8 @@ type rig struct {
 
 	routes *topology.Map
 	script script
+	// checksRoots passes CheckRoots on to the script.
+	checksRoots atomic.Bool
 }
 
 const (
@@ -61,7 +64,7 @@ func (r *rig) LeaderOf(group topology.GroupID) topology.NodeID {
 }
 
 func (r *rig) Call(to topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
-	if _, checks := request.(*pb.CheckRoots); checks {
+	if _, checks := request.(*pb.CheckRoots); checks && !r.checksRoots.Load() {
 		done(&pb.Empty{}, nil) // Every root exists.
 		return
 	}

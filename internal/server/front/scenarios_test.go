@@ -12,7 +12,10 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -80,7 +83,7 @@ func embeddedUpstream(u *user) {
 
 	// A holder takes a permit and dies. Only the nodes' resolver can let the revoke finish.
 	orphan := admission(carrier.Token, "orphan", "dead")
-	orphan.Voidable = true
+	orphan.Voidable, orphan.VoidScope = true, standin.VoidScope
 	got(u.mail.Admit(u.ctx, orphan)).ok(u)
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, u.name("root"))}).ok(u)
 	u.commit(u.mail, carrier.Token, "orphan", "orphan").fails(u, reason.Revoked)
@@ -182,6 +185,27 @@ func requestIDs(u *user) {
 	equal(u, "a reordered retry",
 		fmt.Sprint(covered(&apiv1.RevokeRequest{Roots: epochs(0, other, a, other), RequestId: u.name("newest")})), want)
 	equal(u, "the state of the newest", u.state(a, 3), "live")
+
+	for range 2 {
+		u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, b), RequestId: u.name("exact")}).ok(u)
+	}
+	for _, used := range []string{"exact", "newest", "by-labels"} {
+		u.revoke(&apiv1.RevokeRequest{Roots: epochs(3, a), RequestId: u.name(used)}).fails(u, reason.KeyReused)
+	}
+	u.revoke(&apiv1.RevokeRequest{Roots: epochs(0, a), RequestId: u.name("exact")}).fails(u, reason.KeyReused)
+	u.revoke(&apiv1.RevokeRequest{Roots: epochs(4, a), RequestId: u.name("free")}).fails(u, reason.NotFound)
+	suspend := func(root string, epoch uint32) error {
+		request := &apiv1.SuspendRequest{Roots: epochs(epoch, root), RequestId: u.name("exact")}
+		_, err := u.authority.Suspend(u.ctx, request)
+		return err
+	}
+	for range 2 {
+		got(0, suspend(b, 1)).ok(u)
+	}
+	got(0, suspend(a, 3)).fails(u, reason.KeyReused)
+	got(0, suspend(a, 0)).fails(u, reason.KeyReused)
+	equal(u, "the state after reused ids", u.state(a, 3), "live")
+	u.revoke(&apiv1.RevokeRequest{Roots: epochs(3, a), RequestId: u.name("free")}).ok(u)
 }
 
 // createMany returns the names of n new roots.
@@ -192,9 +216,12 @@ func (u *user) createMany(n int) []string {
 	for part := range slices.Chunk(names, n/workers+1) {
 		creating.Go(func() {
 			for _, name := range part {
-				_, err := u.authority.CreateRoot(u.ctx, &apiv1.CreateRootRequest{
-					Root: name, Services: []string{"tickets"}, Labels: u.labels("many"),
-				})
+				request := &apiv1.CreateRootRequest{Root: name, Services: []string{"tickets"}, Labels: u.labels("many")}
+				_, err := u.authority.CreateRoot(u.ctx, request)
+				// A busy machine may keep it waiting for longer than a node lets it.
+				for failures := 1; reason.Of(err) == reason.Overloaded && backoff.Wait(u.ctx, failures); failures++ {
+					_, err = u.authority.CreateRoot(u.ctx, request)
+				}
 				if err != nil {
 					u.Error(err)
 				}
@@ -280,13 +307,40 @@ func rebinding(u *user) {
 	}
 }
 
+// KEY_REUSED says that nothing has changed, so no block may stand after it.
+func blockRacesForItsID(u *user) {
+	for i := range 20 {
+		id := u.name(fmt.Sprint("ticket-", i))
+		labels := map[string]string{"owner": id}
+		var other sync.WaitGroup
+		other.Go(func() {
+			_, _ = u.authority.Revoke(u.ctx, &apiv1.RevokeRequest{RequestId: id, Labels: map[string]string{"team": id}})
+		})
+		_, err := u.authority.Revoke(u.ctx, &apiv1.RevokeRequest{RequestId: id, Labels: labels, Block: true})
+		other.Wait()
+		blocks := got(u.authority.ListBlocks(u.ctx, &apiv1.ListBlocksRequest{})).ok(u).Blocks
+		stands := slices.ContainsFunc(blocks, func(b *apiv1.Block) bool { return b.Labels["owner"] == id })
+		if refused := reason.Of(rpc.FromGRPC(err)) == reason.KeyReused; stands && refused || !stands && err == nil {
+			u.Fatalf("the call got %v, and its block stands: %t", err, stands)
+		}
+	}
+}
+
 func pagesOfAcceptances(u *user) {
 	root := u.create("root", "a", "tickets", "mail")
 	token, receipts := u.child(root.Token, "c", "tickets", "mail").Token, map[string]bool{}
 	for first := 0; first < 2500; first += 500 {
-		for _, answer := range exchange(u.Context(), u, u.tickets, commits("", first, 500, same(token))) {
-			receipts[answer.Receipt.GetId()] = true
-		}
+		// A busy node refuses some calls for now. The same keys sent again give each one receipt.
+		eventually(u, "a receipt for each call", func() bool {
+			for _, answer := range exchange(u.Context(), u, u.tickets, commits("", first, 500, same(token))) {
+				if answer.Error == nil {
+					receipts[answer.Receipt.GetId()] = true
+				} else if r := reason.Of(reason.FromProto(answer.Error)); !r.Temporary() && !r.Uncertain() {
+					u.Fatalf("a call got %v", answer.Error)
+				}
+			}
+			return len(receipts) >= first+500
+		})
 	}
 	receipts[u.commit(u.mail, token, "k", "").ok(u).Receipt.Id] = true
 	all, pages := u.acceptances(root.Root)

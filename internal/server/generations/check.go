@@ -42,6 +42,10 @@ type Report struct {
 	KnownUntilMs int64 `json:"knownUntilMs"`
 	// Replaced counts the batches that are lost, and whose content their group has uploaded again.
 	Replaced uint64 `json:"replaced"`
+	// GivenUp counts the objects that are missing, and whose loss an operator has accepted.
+	GivenUp int `json:"givenUp,omitzero"`
+	// Advice is set if the problems may all be from a loss that was accepted.
+	Advice string `json:"advice,omitempty"`
 	// UnlistedKeys has the ids of those that the point lists and the trust file lacks. Nothing that they signed counts.
 	UnlistedKeys []string `json:"unlistedKeys,omitempty"`
 	// Problems has the first few of ProblemCount.
@@ -60,6 +64,17 @@ type checker struct {
 	// groups has those of every generation, which keep their ids.
 	groups map[uint32]*topology.Group
 	items  *inventory
+	// lostGenerations has the errors of earlier ones that are missing, and givenUp the objects not to look for.
+	lostGenerations map[string]error
+	givenUp         map[string]bool
+}
+
+func newChecker(ctx context.Context, store archive.Store, trust *certificate.Trust, followKeys bool) *checker {
+	return &checker{
+		ctx: ctx, store: store, trust: trust, followKeys: followKeys, report: Report{Problems: []string{}},
+		groups: map[uint32]*topology.Group{}, items: newInventory(),
+		lostGenerations: map[string]error{}, givenUp: map[string]bool{},
+	}
 }
 
 // Check reads a whole archive, and holds it against the public keys alone. An error means that it could not finish.
@@ -70,28 +85,12 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust, f
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{
-		ctx: ctx, store: store, trust: trust, followKeys: followKeys, report: Report{Problems: []string{}},
-		groups: map[uint32]*topology.Group{}, items: newInventory(),
-	}
-	// The newest generation goes first, since its point has the keys of the others.
-	points := make([]*archive.Point, newest+1)
-	for generation, next := newest, (*Origin)(nil); generation > 0; generation-- {
-		if next != nil && next.Generation < generation {
-			continue // It was claimed, and never used.
-		}
-		if points[generation], next, err = c.findPoint(folder{store, generation}, next); err != nil {
-			c.note(fmt.Errorf("generation %d: %w", generation, err))
-		}
-	}
-	if p := points[newest]; p != nil {
-		c.note(folder{store, newest}.checkMove(p))
-	}
-	for _, p := range points {
-		if p != nil {
-			c.checkGeneration(p)
-		}
-	}
+	c := newChecker(ctx, store, trust, followKeys)
+	c.readStreams(newest)
+	c.passOverGivenUp(newest)
+	isGivenUp := func(key itemKey, at *pb.Location) bool { return c.isGivenUp(key.group, at) }
+	maps.DeleteFunc(c.items.blocks, isGivenUp)
+	maps.DeleteFunc(c.items.epochs, isGivenUp)
 	each(c, slices.Collect(maps.Keys(c.items.blocks)), func(key itemKey) error {
 		_, err := c.folder(key.group).Read(c.items.blocks[key])
 		return c.count(&c.report.AuditBlocks, err)
@@ -107,10 +106,41 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust, f
 		return c.eachPackedRow(key, func(*ledger.Row) error { return nil })
 	})
 	slices.Sort(c.report.Problems)
+	return &c.report, ctx.Err()
+}
+
+// readStreams checks each generation's points and batches, and gathers what those name in packs.
+func (c *checker) readStreams(newest uint32) {
+	// The newest generation goes first, since its point has the keys of the others.
+	points := make([]*archive.Point, newest+1)
+	for generation, next := newest, (*Origin)(nil); generation > 0; generation-- {
+		if next != nil && next.Generation < generation {
+			continue // It was claimed, and never used.
+		}
+		var err error
+		if points[generation], next, err = c.findPoint(folder{c.store, generation}, next); err == nil {
+			continue
+		}
+		err = fmt.Errorf("generation %d: %w", generation, err)
+		if generation < newest && points[generation] == nil && errors.Is(err, archive.ErrMissing) {
+			c.lostGenerations[archive.GenerationFolder(generation)] = err
+		} else {
+			c.note(err)
+		}
+	}
 	if p := points[newest]; p != nil {
+		c.note(folder{c.store, newest}.checkMove(p))
 		c.report.UnlistedKeys = p.Unlisted
 	}
-	return &c.report, ctx.Err()
+	for _, p := range points {
+		if p != nil {
+			c.checkGeneration(p)
+		}
+	}
+}
+
+func (c *checker) isGivenUp(group string, at *pb.Location) bool {
+	return len(c.givenUp) > 0 && c.givenUp[archive.PackName(group, at)]
 }
 
 // each checks the items side by side, and notes their problems.
@@ -330,7 +360,9 @@ func (c *checker) checkLedger(root ident.Root, d *pb.RootDetail, verified *certi
 		if c.groups[partition] == nil {
 			return true
 		}
-		return !c.items.rows[keyOf(partition)].GetPacked()
+		key := keyOf(partition)
+		return !c.items.rows[key].GetPacked() || slices.ContainsFunc(c.items.rows[key].Extents,
+			func(extent *pb.Extent) bool { return c.isGivenUp(key.partition, extent.Index) })
 	})
 	c.mu.Unlock()
 	if waiting {
@@ -359,6 +391,9 @@ func (c *checker) eachPackedRow(key rowsKey, visit func(*ledger.Row) error) erro
 	delete(c.items.rows, key)
 	c.mu.Unlock()
 	for _, extent := range extents {
+		if c.isGivenUp(key.partition, extent.Index) {
+			continue
+		}
 		rows, err := c.folder(key.partition).ReadExtent(key.root, extent, 0)
 		for i := 0; err == nil && i < len(rows); i++ {
 			err = visit(&rows[i])

@@ -92,33 +92,52 @@ func (v *inventory) packs() map[string]map[string]bool {
 	return folders
 }
 
-// missing returns the packs that the store lacks, and each group's first such batch of those that only have rows.
-func (v *inventory) missing(p *archive.Point) (missing []string, err error) {
+// missingPacks returns the errors of those that the store lacks, by their names.
+func (v *inventory) missingPacks(store archive.Store) (map[string]error, error) {
+	missing := map[string]error{}
 	var looks errgroup.Group
 	looks.SetLimit(copiesAtOnce)
-	note := func(err error) error {
-		if !errors.Is(err, archive.ErrMissing) {
-			return err
-		}
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		missing = append(missing, err.Error())
-		return nil
-	}
 	for folder, names := range v.packs() {
 		looks.Go(func() error {
-			listed, err := p.Store.List(path.Clean(folder))
+			listed, err := store.List(path.Clean(folder))
 			for name := range names {
-				if _, found := slices.BinarySearch(listed, name); err == nil && !found {
-					_, err = p.Store.Get(folder+name, 0, 1)
-					err = note(err)
+				if _, found := slices.BinarySearch(listed, name); err != nil || found {
+					continue
+				}
+				if _, err = store.Get(folder+name, 0, 1); errors.Is(err, archive.ErrMissing) {
+					v.mu.Lock()
+					missing[folder+name], err = err, nil
+					v.mu.Unlock()
 				}
 			}
 			return err
 		})
 	}
+	return missing, looks.Wait()
+}
+
+// missing returns the packs that the store lacks, and each group's first such batch of those that only have rows.
+func (v *inventory) missing(p *archive.Point) (missing []string, _ error) {
+	packs, err := v.missingPacks(p.Store)
+	if err != nil {
+		return nil, err
+	}
+	for _, err := range packs {
+		missing = append(missing, err.Error())
+	}
+	var looks errgroup.Group
+	looks.SetLimit(copiesAtOnce)
 	for _, g := range p.Layout.Groups {
-		looks.Go(func() error { return note(p.HasOlderRows(g)) })
+		looks.Go(func() error {
+			err := p.HasOlderRows(g)
+			if !errors.Is(err, archive.ErrMissing) {
+				return err
+			}
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			missing = append(missing, err.Error())
+			return nil
+		})
 	}
 	err = looks.Wait()
 	slices.Sort(missing)

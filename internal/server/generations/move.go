@@ -69,6 +69,19 @@ func (f folder) lastMove() (*move, error) {
 	return m, f.readJSON(moveFile(number), m)
 }
 
+// formerPlaces returns those that the generation has moved from, as far as the records are whole.
+func (f folder) formerPlaces() (places []string, err error) {
+	number, err := f.highestNumber(movesFolder)
+	for ; err == nil && number > 0; number-- {
+		var m move
+		if err = f.readJSON(moveFile(number), &m); err == nil {
+			places = append(places, m.From)
+		}
+		err = unlessLoss(err)
+	}
+	return places, err
+}
+
 // beginMove sets the place that the nodes must fetch from, and records the move in the folder.
 func (f folder) beginMove(
 	ctx context.Context, plan *config.Plan, setting *config.Archive, acceptLoss bool,
@@ -80,7 +93,7 @@ func (f folder) beginMove(
 	if err != nil && !archive.IsLoss(err) {
 		return err
 	}
-	if setting.MovedFrom == setting.Location { // The move is taken back.
+	if objectstore.Same(setting.MovedFrom, setting.Location) { // The move is taken back.
 		if setting.MovedFrom = ""; last != nil {
 			setting.MovedFrom = last.From
 		}

@@ -49,8 +49,10 @@ type Source struct {
 	MovedFrom string
 	// Pinned says that its keys were checked against a trust file, and PassedOver that the archive has a newer part.
 	Pinned, PassedOver bool
+	// Location is the archive's. Begin sets CopiedTo if the new cluster gets another, and so takes nothing over.
+	Location, CopiedTo string
 
-	location       string
+	formerPlaces   []string
 	nextGeneration uint32
 }
 
@@ -87,7 +89,7 @@ func FindSource(ctx context.Context, r Restore) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored or changed: %w", err)
 	}
-	source.location = setting.Location
+	source.Location = setting.Location
 	return source, nil
 }
 
@@ -160,7 +162,7 @@ func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*S
 	}
 	if newest == 0 {
 		err = f.pieceTogether(s, record, pinned, r.Older, check)
-	} else if s.Point, err = f.pointsByFile(r.FollowKeys).Find(pinned, r.Older, check); err == nil {
+	} else if s.Point, err = f.findPoint(newest, pinned, r, check); err == nil {
 		s.Gaps, s.PassedOver = s.Restored(), s.Number < newest
 	}
 	if err != nil {
@@ -169,7 +171,40 @@ func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*S
 	if s.Missing, err = items.missing(s.Point); err != nil {
 		return nil, err
 	}
+	if s.formerPlaces, err = f.formerPlaces(); err != nil {
+		return nil, err
+	}
 	return s, f.noteMove(s, r.Older)
+}
+
+// findPoint passes over no point that is whole, and only needs keys that the trust file leads to.
+func (f folder) findPoint(
+	newest uint64, pinned *certificate.Trust, r Restore, check func(*archive.Point) error,
+) (*archive.Point, error) {
+	p, err := f.pointsByFile(r.FollowKeys).Find(pinned, r.Older, check)
+	var taken uint64
+	if _, notWhole := errors.AsType[*archive.NotWholeError](err); err == nil {
+		taken = p.Number
+	} else if !notWhole {
+		return nil, err
+	}
+	if taken == newest || !r.Older || r.FollowKeys || pinned == nil {
+		return p, err
+	}
+	later, laterErr := f.points().Find(pinned, true, func(later *archive.Point) (err error) {
+		if later.Number > taken {
+			_, err = readBatches(later)
+		}
+		return err
+	})
+	if _, notWhole := errors.AsType[*archive.NotWholeError](laterErr); laterErr != nil && !notWhole {
+		return nil, laterErr
+	} else if notWhole || later.Number <= taken {
+		return p, err
+	}
+	return nil, fmt.Errorf("its restore point number %d is whole, and needs keys that the trust file lacks; %s; "+
+		"if one was removed because it has leaked, first move the points after %s out of the archive",
+		later.Number, archive.UnlistedAdvice, f.points().Name(taken))
 }
 
 // noteMove refuses a place that the nodes had not all reached, since the old one has history that it lacks.
@@ -257,6 +292,20 @@ func Seeds(ctx context.Context, c *config.Node) (func(*topology.Group, store.DB)
 	}, nil
 }
 
+// goTo refuses a description from before a move, which would make a rehearsal of a restore.
+func (s *Source) goTo(place string) error {
+	isThere := func(location string) bool { return objectstore.Same(location, place) }
+	switch {
+	case isThere(s.Location):
+	case slices.ContainsFunc(s.formerPlaces, isThere):
+		return fmt.Errorf("its archive is %s, from which the cluster has moved; write %s there to take that "+
+			"cluster's place, or a new place to rehearse", place, s.Location)
+	default:
+		s.CopiedTo = place
+	}
+	return nil
+}
+
 // Begin plans a new cluster, and returns what claims its archive, if it has one. With a source it is a restore.
 // If the description has another archive, the claim first copies the source there, and leaves it as it was.
 func Begin(ctx context.Context, d config.Description, source *Source) (*config.Plan, func() error, error) {
@@ -266,7 +315,10 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 	if source == nil {
 		plan, err = config.Generate(d)
 	} else {
-		d.Archive = cmp.Or(d.Archive, &config.Archive{Location: source.location})
+		d.Archive = cmp.Or(d.Archive, &config.Archive{Location: source.Location})
+		if err := source.goTo(d.Archive.Location); err != nil {
+			return nil, nil, err
+		}
 		origin := &pb.Origin{RestoredMs: time.Now().UnixMilli(), Point: &pb.RestorePoint{
 			Number: source.Number, TimeMs: source.TimeMs, Map: source.Map, Positions: source.Positions,
 			Webhooks: source.KeptWebhooks(),
@@ -275,7 +327,7 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		plan, err = config.Succeed(d, config.Predecessor{
 			Map: source.Layout, Trust: source.Keys, NextGeneration: source.nextGeneration, Gaps: source.Gaps,
 			Changes: source.Changes, Webhooks: source.KeptWebhooks(), Providers: source.KeptProviders(),
-			Origin: store.Encode(origin),
+			Setups: source.Services, Origin: store.Encode(origin),
 		})
 	}
 	claim := func() error {
@@ -283,8 +335,8 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 			return nil
 		}
 		store, err := objectstore.Open(ctx, d.Archive.Location)
-		if err == nil && source != nil && source.location != d.Archive.Location {
-			err = copyArchive(ctx, source.location, store)
+		if err == nil && source != nil && source.CopiedTo != "" {
+			err = copyArchive(ctx, source.Location, store)
 		}
 		if err != nil {
 			return err

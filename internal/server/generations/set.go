@@ -14,7 +14,7 @@ import (
 )
 
 // SetArchive gives a cluster an archive, or changes its settings. Once it has one, the location must have the
-// cluster's history. With acceptLoss it may be empty, and the nodes then upload what they still have.
+// cluster's history. With acceptLoss it may be empty or a backup, and the nodes then upload what they still have.
 func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *config.Archive, acceptLoss bool) error {
 	store, err := objectstore.Open(ctx, setting.Location)
 	if err != nil {
@@ -30,15 +30,16 @@ func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *con
 	case old == nil:
 		err = Claim(store, plan, nil)
 	case empty && acceptLoss:
-		if err = f.reclaim(plan); err == nil {
-			err = archive.PutChecked(store, archive.GivenUpName(f.generation), []byte("{}\n"))
-		}
+		err = f.reclaim(plan)
 	default:
 		err = f.requireHistory(plan)
 	}
 	if err == nil && old != nil {
-		if setting.MovedFrom = old.MovedFrom; old.Location != setting.Location {
+		if setting.MovedFrom = old.MovedFrom; !objectstore.Same(old.Location, setting.Location) {
 			err = f.beginMove(ctx, plan, setting, acceptLoss)
+		}
+		if err == nil && acceptLoss {
+			err = f.acceptLoss(plan.Trust())
 		}
 	}
 	if err != nil {
@@ -53,7 +54,8 @@ func (f folder) requireHistory(plan *config.Plan) error {
 	switch {
 	case r == nil && archive.IsLoss(err):
 		return fmt.Errorf("that place does not have the cluster's history: %w; copy all of %s there first or, if "+
-			"that is lost for good, give an empty place and add --accept-loss", err, plan.Description.Archive.Location)
+			"that is lost for good, give a backup or an empty place and add --accept-loss",
+			err, plan.Description.Archive.Location)
 	case r == nil:
 		return fmt.Errorf("the archive cannot be read: %w", err)
 	case r.Cluster != plan.Map.ClusterId:

@@ -6,6 +6,8 @@ import (
 
 	"github.com/rootfence/rootfence/internal/server/providers"
 	"github.com/rootfence/rootfence/internal/server/webhooks"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // automaton is a job of an authority node that deals with another system, with no person in the loop.
@@ -22,6 +24,7 @@ func (n *node) startAutomation() {
 	}
 	n.providers = providers.New(providers.Config{
 		Caller: n.host, Self: c.ID, Cache: n.cache, StopReport: n.front.StopReport, Dir: c.Dir, Log: n.log,
+		DataDir: c.DataDir, Share: n.admin.ShareDebt,
 	})
 	n.automation = []automaton{
 		n.providers,
@@ -29,6 +32,17 @@ func (n *node) startAutomation() {
 			Caller: n.host, Self: c.ID, State: n.cache.State, Current: n.cache.Current, Dir: c.Dir, Log: n.log,
 		}),
 	}
+}
+
+func (n *node) owe(bound *pb.OwedBound) {
+	if n.providers != nil {
+		n.providers.Owe(bound)
+	}
+}
+
+// beforeRoot is called only on an authority node.
+func (n *node) beforeRoot(ctx context.Context, shard *topology.Group) error {
+	return n.providers.BeforeRoot(ctx, shard)
 }
 
 func (n *node) runAutomation(ctx context.Context) {

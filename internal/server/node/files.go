@@ -8,18 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
-	// minOpenFiles is the least limit at which a node starts.
-	minOpenFiles = 1024
-	// filesPerStore is what a store holds open besides its cached tables: a lock, a manifest, directories, and
-	// the files that it is writing. A snapshot on its way is a second store.
-	filesPerStore = 12
-	// filesPerPeer is a connection each way on every lane.
-	filesPerPeer  = 2 * replica.Lanes
 	maxTables     = 1 << 16
 	maxHandshakes = 512
 	maxOperators  = 1024
@@ -37,18 +31,17 @@ type fileBudget struct {
 
 // budgetOpenFiles returns an error if the limit is too low to run.
 func budgetOpenFiles(c *config.Node, m *topology.Map) (fileBudget, error) {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+	limit, err := admin.OpenFilesLimit()
+	if err != nil {
 		return fileBudget{}, err
 	}
-	fixed := filesPerStore*len(c.Groups(m)) + filesPerPeer*len(m.Proto.Nodes)
-	if needed := uint64(max(minOpenFiles, 4*fixed)); limit.Cur < needed {
+	if needed := admin.OpenFilesNeeded(m, c.ID); limit < needed {
 		return fileBudget{}, fmt.Errorf("this node needs a limit of at least %d open files, and has %d; %s",
-			needed, limit.Cur, raiseLimit)
+			needed, limit, raiseLimit)
 	}
 	return fileBudget{
-		tables: int(min(limit.Cur/8, maxTables)), handshakes: int(min(limit.Cur/16, maxHandshakes)),
-		operators: int(min(limit.Cur/16, maxOperators)),
+		tables: int(min(limit/8, maxTables)), handshakes: int(min(limit/16, maxHandshakes)),
+		operators: int(min(limit/16, maxOperators)),
 	}, nil
 }
 
@@ -56,12 +49,12 @@ func budgetOpenFiles(c *config.Node, m *topology.Map) (fileBudget, error) {
 // arrive, and each time no thread can open a file or accept an operator for tens of milliseconds.
 func growFileTable() {
 	const mostFiles = 1 << 16
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+	limit, err := admin.OpenFilesLimit()
+	if err != nil {
 		return
 	}
 	// Go keeps the standard descriptors open. If this fails, the table still grows later.
-	if last, err := unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, mostFiles))-1); err == nil {
+	if last, err := unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, int(min(limit, mostFiles))-1); err == nil {
 		_ = unix.Close(last)
 	}
 }

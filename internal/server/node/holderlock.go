@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -36,6 +37,18 @@ func TakeHolderLock(path string) (*guard.Lock, error) {
 		return nil, err
 	}
 	return guard.HeldLock(name), nil
+}
+
+// HolderLockName returns the name that TakeHolderLock gives the file's lock, without taking it.
+func HolderLockName(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, readErr := io.ReadAll(file)
+	name, err := lockName(int(file.Fd()), text)
+	return name, errors.Join(readErr, err)
 }
 
 // lockName differs for a copy, which can have the same content and inode and must prove nothing about the original.

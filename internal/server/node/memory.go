@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -35,6 +36,8 @@ const (
 	// The node refuses new work from when lowPercent of the collector's limit is in use, until only roomPercent is.
 	lowPercent, roomPercent = 75, 65
 	memoryCheckInterval     = 100 * time.Millisecond
+	// collectionRest times as long as a forced collection took passes before the next.
+	collectionRest = 10
 )
 
 // memory keeps a node within its container's limit, or within GOMEMLIMIT.
@@ -76,7 +79,13 @@ func (m *memory) watch(ctx context.Context, report func(low bool)) {
 		return
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var collectAt time.Time
 	pause.Every(ctx, memoryCheckInterval, func() {
+		// Only a collection measures what is live, and a node that refuses its work would go minutes without one.
+		if began := time.Now(); m.low.Load() && began.After(collectAt) {
+			runtime.GC()
+			collectAt = time.Now().Add(max(time.Second, collectionRest*time.Since(began)))
+		}
 		metrics.Read(live)
 		percent := int64(live[0].Value.Uint64()) * 100 / m.limit
 		low := percent >= lowPercent || m.low.Load() && percent > roomPercent

@@ -34,8 +34,10 @@ import (
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/server/providers"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/service"
 )
 
@@ -81,6 +83,10 @@ type node struct {
 	callers      rpcserver.Callers
 
 	stopping atomic.Bool
+	// serviceCalls counts the requests under way at the services' own ports.
+	serviceCalls atomic.Int32
+	// served has the services that have a port here.
+	served []string
 }
 
 // Run runs a node until ctx ends, which is no error, or its disk fails, or the cluster needs a newer program.
@@ -229,9 +235,10 @@ func (n *node) startFront(services Services) error {
 			Revision: c.Keys.Revision, TokenKey: uint32(tokenKey), Issuer: n.certificates.issuer,
 		},
 		HighestVersion: c.HighestVersion, Peers: n.peerRules(), Problems: n.problems, Stopping: n.stopping.Load,
-		CheckSettings: services.CheckSettings, Proxy: services.Proxy, Hear: services.Hear,
-		Unfenced: func() map[string]uint64 { return n.front.Unfenced() },
-		Archives: c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
+		CheckSettings: services.CheckSettings, Proxy: services.Proxy, Hear: services.Hear, Owe: n.owe,
+		ServiceCalls: n.serviceCalls.Load,
+		Unfenced:     func() map[string]uint64 { return n.front.Unfenced() },
+		Archives:     c.Archive != nil, DiskDaysLeft: func() *float64 { return n.disk.daysLeft(n.host.ReserveBytes()) },
 	})
 	if services.Connect != nil {
 		services.Connect(n.admin)
@@ -241,8 +248,10 @@ func (n *node) startFront(services Services) error {
 	n.front = front.New(front.Config{
 		Caller: n.host, Self: c.ID, Keyring: keyring, Access: n.cache, Observes: n.cache.Observes,
 		Leased:     n.cache.Leased,
+		BeforeRoot: n.beforeRoot,
 		Processors: processorsFor(c), Authority: c.Authority, Signers: signers, ActiveSigner: active,
 		Services: c.ServiceNames(), Upstreams: services.Upstreams, Lock: n.lock, Cluster: n.admin, Log: n.log,
+		Handled: slices.Collect(maps.Keys(services.Handlers)),
 	})
 	n.startAutomation()
 	return nil
@@ -286,6 +295,7 @@ func (n *node) serveClients(ctx context.Context, ports *ports, services Services
 		func(ctx context.Context) { n.keeper.Run(ctx, n.cache.Map, n.log) },
 		func(ctx context.Context) { n.certificates.keepCurrent(ctx, n.log.Warn) },
 	)()
+	n.served = slices.Sorted(maps.Keys(ports.services))
 	defer start(n.apiServers(ports)...)()
 	defer start(n.front.Run, n.front.KeepSignatures, n.runAutomation)()
 	var ownPorts []func(context.Context)
@@ -331,13 +341,37 @@ func start(tasks ...func(context.Context)) (stop func()) {
 	}
 }
 
+var errEmptied = reason.StaleView.Errorf("this node has given up its replicas, and takes no call; try another node")
+
+// beginServiceCall counts a call, unless the node could be removed during it.
+// The second look follows the count, so a status that has the newer map misses no call.
+func (n *node) beginServiceCall(service string) bool {
+	isEmptied := func() bool { return n.cache.Map().IsEmptied(n.config.ID, service) }
+	if isEmptied() {
+		return false
+	}
+	if n.serviceCalls.Add(1); isEmptied() {
+		n.serviceCalls.Add(-1)
+		return false
+	}
+	return true
+}
+
 func (n *node) serveService(ctx context.Context, port *port, name string, services Services) {
-	effects := guard.NewUnderLock(n.front.Sink(name), n.log, n.lock)
+	effects := guard.NewInNode(n.front.Sink(name), n.log, n.lock)
 	if resolver := services.Resolvers[name]; resolver != nil {
 		defer start(func(ctx context.Context) { effects.RunResolver(ctx, resolver) })()
 	}
 	port.drain, port.diskReserve = effectDrainTimeout, n.host.ReserveBytes
-	port.serve(ctx, services.Handlers[name](effects), nil)
+	handler := services.Handlers[name](effects)
+	port.serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !n.beginServiceCall(name) {
+			rpc.WriteProblem(w, errEmptied, "")
+			return
+		}
+		defer n.serviceCalls.Add(-1)
+		handler.ServeHTTP(w, r)
+	}), nil)
 	settling, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	if err := effects.Close(settling); err != nil {

@@ -29,6 +29,11 @@ func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	if !n.cache.Current() {
 		waits = append(waits, "API keys: not confirmed by the control group")
 	}
+	for _, service := range n.served {
+		if m.IsEmptied(n.config.ID, service) {
+			waits = append(waits, service+": the node has given up its replicas, and takes no call")
+		}
+	}
 	if n.stopping.Load() {
 		waits = append(waits, "the node is stopping")
 	}
@@ -50,20 +55,32 @@ func (n *node) awaitedReplicas(m *topology.Map) (waits []string) {
 	statuses := n.host.Status()
 	for _, g := range n.config.Groups(m) {
 		at := slices.IndexFunc(statuses, func(s replica.Status) bool { return s.Group == g.ID })
-		switch {
-		case at < 0:
+		if at < 0 {
 			waits = append(waits, g.Name+": the replica has not started")
-		case len(statuses[at].WaitingFor) > 0:
-			waits = append(waits, g.Name+": waiting to hear from "+nodeNames(m, statuses[at].WaitingFor))
-		case statuses[at].Leader == 0:
-			waits = append(waits, g.Name+": no leader is known"+bootstrapHint(statuses[at]))
-		case statuses[at].LacksRoom:
-			waits = append(waits, g.Name+": the replica "+replica.LacksRoomAdvice)
-		case !statuses[at].Ready:
-			waits = append(waits, fmt.Sprintf("%s: catching up, at entry %d", g.Name, statuses[at].Applied))
+		} else if wait := replicaWait(m, statuses[at]); wait != "" {
+			waits = append(waits, g.Name+": "+wait)
 		}
 	}
 	return waits
+}
+
+// replicaWait says why a replica is not ready, or is empty.
+func replicaWait(m *topology.Map, s replica.Status) string {
+	switch {
+	case s.LacksRoom && s.Leader != 0: // First, since a replica that is behind keeps polling its peers.
+		return "the replica " + replica.LacksRoomAdvice
+	case len(s.WaitingFor) > 0:
+		return "waiting to hear from " + nodeNames(m, s.WaitingFor)
+	case s.Damaged:
+		return "the replica " + replica.DamagedAdvice
+	case s.Doubted:
+		return "the disk may be another cluster's; mount the node's own, or vouch for it"
+	case s.Leader == 0:
+		return "no leader is known" + bootstrapHint(s)
+	case !s.Ready:
+		return fmt.Sprintf("catching up, at entry %d", s.Applied)
+	}
+	return ""
 }
 
 func bootstrapHint(s replica.Status) string {

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -21,6 +23,19 @@ func Check(location string) error {
 	}
 	_, err := parseS3(location)
 	return err
+}
+
+// Same reports that two locations name one place, however they are spelled.
+func Same(a, b string) bool {
+	if IsDirectory(a) && IsDirectory(b) {
+		infoA, errA := os.Stat(a)
+		infoB, errB := os.Stat(b)
+		return filepath.Clean(a) == filepath.Clean(b) || errA == nil && errB == nil && os.SameFile(infoA, infoB)
+	}
+	x, errA := parseS3(a)
+	y, errB := parseS3(b)
+	return errA == nil && errB == nil && x.bucket == y.bucket && x.prefix == y.prefix &&
+		strings.EqualFold(x.endpoint.Host, y.endpoint.Host)
 }
 
 // Open returns the store at a directory or an s3:// URL, without touching it. Its calls fail once ctx has ended.

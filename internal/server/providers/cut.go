@@ -1,6 +1,8 @@
 package providers
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const rootsPerCut = 256
@@ -22,27 +25,49 @@ type cutter struct {
 	actor  string
 	// The keeper is the shard that remembers the digest once the signal is done.
 	keeper *relay.Call
-	// Version 3 remembered a signal by its token alone.
-	digest, token []byte
+	// Version 3 remembered a signal by its token alone, and version 4 by the digest that has its labels.
+	digest, labelled, token []byte
+	// boundKey is the digest under which each shard has the signal's bound.
+	boundKey []byte
+}
+
+func (c *cutter) digests() [][]byte {
+	return slices.CompactFunc([][]byte{c.digest, c.labelled}, bytes.Equal)
 }
 
 // checkNotDone returns errRepeated if a copy of the signal has succeeded.
 func (c *cutter) checkNotDone(ctx context.Context) error {
-	request := &pb.FindSignal{Digest: c.digest}
-	if c.caller.Map().ClusterVersion() >= topology.FifthVersion { // An older leader would refuse the field.
-		request.Token = c.token
+	for _, digest := range c.digests() {
+		request := &pb.FindSignal{Digest: digest}
+		if c.caller.Map().ClusterVersion() >= topology.FifthVersion { // An older leader would refuse the field.
+			request.Token = c.token
+		}
+		state, err := relay.Ask(ctx, c.caller, request, c.keeper)
+		if err != nil {
+			return err
+		}
+		if state.Done {
+			return errRepeated
+		}
 	}
-	state, err := relay.Ask(ctx, c.caller, request, c.keeper)
-	if err == nil && state.Done {
-		return errRepeated
+	return nil
+}
+
+// begin asks the keeper whether the signal may act.
+func (c *cutter) begin(ctx context.Context, m *topology.Map) (err error) {
+	if c.signal.bearer && m.ClusterVersion() >= topology.FourthVersion {
+		_, err = relay.Ask(ctx, c.caller, &pb.ClaimSignal{Token: c.token, Digest: c.digest}, c.keeper)
+	}
+	if errors.Is(err, reason.KeyReused) {
+		return errReused
+	}
+	if err == nil {
+		err = c.checkNotDone(ctx)
 	}
 	return err
 }
 
 func (c *cutter) cutAll(ctx context.Context, shards []*topology.Group) ([]ident.Root, error) {
-	if err := c.checkNotDone(ctx); err != nil {
-		return nil, err
-	}
 	cut := make([][]ident.Root, len(shards))
 	errs := relay.Concurrently(len(shards), func(i int) (err error) {
 		cut[i], err = c.cutIn(ctx, shards[i])
@@ -56,10 +81,15 @@ func (c *cutter) cutAll(ctx context.Context, shards []*topology.Group) ([]ident.
 
 // cutIn cuts one shard's matching roots, a page at a time.
 func (c *cutter) cutIn(ctx context.Context, shard *topology.Group) (cut []ident.Root, err error) {
-	call, beforeMs := &relay.Call{To: shard, Urgent: true}, int64(0)
-	if !c.signal.before.IsZero() {
-		beforeMs = max(c.signal.before.UnixMilli(), 1)
+	beforeMs, err := bounds{c.caller}.fix(ctx, shard, c.boundKey, c.signal.deliveryKey)
+	if err != nil {
+		return nil, err
 	}
+	if !c.signal.before.IsZero() {
+		issuedMs := max(c.signal.before.UnixMilli(), 1)
+		beforeMs = min(cmp.Or(beforeMs, issuedMs), issuedMs)
+	}
+	call := &relay.Call{To: shard, Urgent: true}
 	for after := []byte(nil); ; {
 		request := &pb.SelectSubject{Labels: c.signal.labels, After: after, BeforeMs: beforeMs}
 		page, err := relay.Ask(ctx, c.caller, request, call)

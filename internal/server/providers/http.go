@@ -1,6 +1,7 @@
 package providers
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -23,15 +24,25 @@ func (r *Receiver) Register(mux *http.ServeMux) {
 }
 
 func (r *Receiver) serveRevocation(w http.ResponseWriter, request *http.Request) {
-	err := r.serve(w, request, func(p *apiv1.Provider, body []byte) (*signal, error) {
-		return r.readRevocation(request.Context(), p, rpc.BearerKey(request.Header.Get("Authorization")), body)
+	body, unread := readBody(w, request)
+	d := delivery{token: rpc.BearerKey(request.Header.Get("Authorization")), body: string(body)}
+	err := r.take(request.Context(), request.PathValue("name"), d, func(p *apiv1.Provider) (*signal, error) {
+		if unread != nil {
+			return nil, unread
+		}
+		return r.readRevocation(checking(request), p, d.token, body)
 	})
 	answer(w, err, http.StatusNoContent)
 }
 
 func (r *Receiver) serveEvent(w http.ResponseWriter, request *http.Request) {
-	err := r.serve(w, request, func(p *apiv1.Provider, body []byte) (*signal, error) {
-		return r.readEvent(request.Context(), p, string(body))
+	body, unread := readBody(w, request)
+	d := delivery{token: string(body)}
+	err := r.take(request.Context(), request.PathValue("name"), d, func(p *apiv1.Provider) (*signal, error) {
+		if unread != nil {
+			return nil, unread
+		}
+		return r.readEvent(checking(request), p, d.token)
 	})
 	// RFC 8935 has one status for all that is wrong with a token.
 	if refused, ok := errors.AsType[*refusal](err); ok && refused != errTooLarge && refused != errUnknownProvider {
@@ -40,18 +51,16 @@ func (r *Receiver) serveEvent(w http.ResponseWriter, request *http.Request) {
 	answer(w, err, http.StatusAccepted)
 }
 
-func (r *Receiver) serve(
-	w http.ResponseWriter, request *http.Request, read func(*apiv1.Provider, []byte) (*signal, error),
-) error {
-	return r.take(request.Context(), request.PathValue("name"), func(p *apiv1.Provider) (*signal, error) {
-		body, err := io.ReadAll(http.MaxBytesReader(w, request.Body, maxToken))
-		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-			return nil, errTooLarge
-		} else if err != nil {
-			return nil, err
-		}
-		return read(p, body)
-	})
+// checking outlasts a caller that hangs up, since only the end of a fetch of keys tells a forged token from one that
+// the node cannot check.
+func checking(request *http.Request) context.Context { return context.WithoutCancel(request.Context()) }
+
+func readBody(w http.ResponseWriter, request *http.Request) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, request.Body, maxToken))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, errTooLarge
+	}
+	return body, err
 }
 
 func answer(w http.ResponseWriter, err error, success int) {

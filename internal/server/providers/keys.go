@@ -30,6 +30,9 @@ const (
 var errForged = refuse(http.StatusUnauthorized, invalidKey,
 	"the signature is not by any of the provider's keys; check the URL of its keys")
 
+// The sender is not known to be the provider, so the cause is left to `rootfence status`.
+var errNoKeys = errors.New("the provider's keys cannot be fetched")
+
 // keyCache has a *keySource for each URL.
 type keyCache struct {
 	web     *relay.Outside
@@ -80,8 +83,7 @@ func (c *keyCache) verify(ctx context.Context, url string, token *jose.JSONWebSi
 		}
 	}
 	if last.err != nil {
-		// The sender is not known to be the provider, so the cause is left to `rootfence status`.
-		return nil, errors.New("the provider's keys cannot be fetched")
+		return nil, errNoKeys
 	}
 	return nil, errForged
 }

@@ -57,6 +57,7 @@ func (r *Receiver) Run(ctx context.Context) {
 	defer fetching.Wait()
 	fetching.Go(func() { jobs.Keep(ctx, tick, r.keyURLs, r.keepKeys) })
 	fetching.Go(func() { r.followMisses(ctx) })
+	fetching.Go(func() { jobs.Keep(ctx, tick, r.debts.shards, r.debts.keepPaying) })
 	jobs.Keep(ctx, tick, r.streams, r.follow)
 }
 
@@ -150,7 +151,7 @@ func (r *Receiver) takePolled(ctx context.Context, provider string, events map[s
 	next := &poll{MaxEvents: eventsPerPoll, SetErrs: map[string]*refusal{}}
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(events)), eventsPerPoll) {
 		for i, err := range relay.Concurrently(len(ids), func(i int) error {
-			return r.take(ctx, provider, func(p *apiv1.Provider) (*signal, error) {
+			return r.take(ctx, provider, delivery{token: events[ids[i]]}, func(p *apiv1.Provider) (*signal, error) {
 				s, err := r.readEvent(ctx, p, events[ids[i]])
 				return cmp.Or(s, &signal{id: ids[i]}), err // Whatever its signature, it came from the provider.
 			})

@@ -2,10 +2,11 @@
 // Revocation, or by Shared Signals events that the provider pushes or a node polls for.
 //
 // Invariants:
-//   - Nothing changes before a token's signature, type, issuer, audience and times have been checked.
+//   - No root is cut before a token's signature, type, issuer, audience and times have been checked.
 //   - The provider is told of success only once every shard has committed the cuts of the matching roots.
 //   - An event is recorded as done last, after its report, so one that failed may be sent again, and a copy of one
 //     that succeeded changes nothing.
+//   - A shard spares the roots that it has created since it first heard of the event, and no others.
 //   - A signal that the provider has signed is refused only once the audit log says so, unless there is a flood.
 package providers
 
@@ -29,7 +30,6 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 // maxRevoking bounds the verified events that a node acts on at once. Each searches every shard's live roots.
@@ -43,9 +43,11 @@ type Config struct {
 	// StopReport says what has stopped under the epochs, and what still acts.
 	// It waits that long for them to be acknowledged.
 	StopReport func(context.Context, []ident.Root, time.Duration) (*apiv1.StopReport, error)
-	// Dir has the node's node.json.
-	Dir string
-	Log *slog.Logger
+	// Share gives a debt to the other authority nodes' Receiver.Owe, and waits a moment for their answers.
+	Share func(context.Context, *pb.OwedBound)
+	// Dir has the node's node.json, and DataDir is its data directory.
+	Dir, DataDir string
+	Log          *slog.Logger
 }
 
 // Receiver is an authority node's part in taking events. It is a prometheus.Collector.
@@ -60,6 +62,8 @@ type Receiver struct {
 	// pollFailures has the last error of each poll that is failing.
 	pollFailures sync.Map
 	misses       *misses
+	debts        *debts
+	unchecked    *allowance
 }
 
 // New returns a receiver. It polls only once Run is called.
@@ -69,7 +73,7 @@ func New(config Config) *Receiver {
 	}, []string{"provider", "result"})
 	r := &Receiver{
 		Collector: events, config: config, keys: newKeyCache(), polls: relay.NewOutside(pollTimeout), events: events,
-		misses: newMisses(),
+		misses: newMisses(), debts: openDebts(config), unchecked: newAllowance(),
 	}
 	for i := range r.revoking {
 		r.revoking[i] = make(chan struct{}, 1)
@@ -118,27 +122,45 @@ type signal struct {
 	// kind is the last part of an event's type, or "" if none revokes. note is what its administrator said.
 	kind, note string
 	labels     []*pb.SubjectLabel
+	// said has the types of its events and who they are about, in the provider's words.
+	said []byte
 	// named says that it has a subject, and lacksPerson that it is about a person whom no label can name.
 	named, lacksPerson bool
 	// bearer says that the token does not cover the subject.
 	bearer bool
 	// before is set if it may be a replay, and spares the roots that were created since.
 	before time.Time
+	// deliveryKey is the key of the delivery that it came in.
+	deliveryKey []byte
 }
 
 // take acts on what read makes of the provider's settings. That is nil for a token that anyone could have sent.
-func (r *Receiver) take(ctx context.Context, name string, read func(*apiv1.Provider) (*signal, error)) error {
+func (r *Receiver) take(
+	ctx context.Context, name string, d delivery, read func(*apiv1.Provider) (*signal, error),
+) error {
 	// The lease is read first: the settings that it covers were stored before it.
-	if !r.config.Cache.Current() {
+	current := r.config.Cache.Current()
+	provider := control.FindProvider(r.config.Cache.State(), name)
+	if !current {
+		r.leaveUnchecked(ctx, provider, d)
 		return errStale
 	}
-	provider := control.FindProvider(r.config.Cache.State(), name)
 	if provider == nil {
 		return errUnknownProvider
 	}
+	return r.takeFrom(ctx, provider, d, read)
+}
+
+// takeFrom needs settings that are current.
+func (r *Receiver) takeFrom(
+	ctx context.Context, provider *apiv1.Provider, d delivery, read func(*apiv1.Provider) (*signal, error),
+) error {
 	result := "ignored"
 	s, err := read(provider)
-	if err == nil && s.kind != "" {
+	if errors.Is(err, errNoKeys) {
+		r.leaveUnchecked(ctx, provider, d)
+	} else if err == nil && s.kind != "" {
+		s.deliveryKey = d.key(provider)
 		result, err = r.revoke(ctx, provider, s)
 	}
 	refused, isRefusal := errors.AsType[*refusal](err)
@@ -152,22 +174,49 @@ func (r *Receiver) take(ctx context.Context, name string, read func(*apiv1.Provi
 	case err != nil:
 		result = "failed"
 	}
-	r.events.WithLabelValues(name, result).Inc()
+	r.events.WithLabelValues(provider.Name, result).Inc()
 	return err
 }
 
-// digests name the token, and the token with its subject, since a provider may use a jti twice.
-func (s *signal) digests(p *apiv1.Provider) (token, whole [sha256.Size]byte) {
+// comesAgain says whether the provider is asked to repeat a delivery that ends with the error.
+func comesAgain(err error) bool {
+	_, refused := errors.AsType[*refusal](err)
+	return err != nil && !refused
+}
+
+// leaveUnchecked fixes the bounds of a delivery that the node cannot check now. The provider may be nil.
+func (r *Receiver) leaveUnchecked(ctx context.Context, p *apiv1.Provider, d delivery) {
+	if p == nil || !d.mayBeValid(p) {
+		return
+	}
+	if key := d.key(p); r.unchecked.covers(key) {
+		r.debts.incur(ctx, key)
+	}
+}
+
+// digests name the token, and the token with what it says, since a provider may use a jti twice.
+// Only labelled changes with the provider's settings, and said is apart for each provider of an issuer.
+func (s *signal) digests(p *apiv1.Provider) (token, labelled, said [sha256.Size]byte) {
 	text := fmt.Appendf(nil, "%q %q", p.Issuer, s.id)
-	token = sha256.Sum256(text)
+	token, said = sha256.Sum256(text), sha256.Sum256(fmt.Appendf(nil, "said to %q %s %s", p.Name, text, s.said))
 	for _, l := range s.labels {
 		text = fmt.Appendf(text, " %q %q %q", l.Name, l.Value, l.Unless)
 	}
-	return token, sha256.Sum256(text)
+	return token, sha256.Sum256(text), said
 }
 
 func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *signal) (result string, err error) {
-	token, digest := s.digests(provider)
+	token, labelled, said := s.digests(provider)
+	bound := boundKey(said)
+	// A bearer token's sender may spell the subject in many ways, and may name another until the token is claimed.
+	if s.bearer {
+		bound = boundKey(labelled)
+	}
+	defer func() {
+		if comesAgain(err) {
+			r.debts.incur(ctx, bound)
+		}
+	}()
 	turn := r.revoking[token[0]%maxRevoking]
 	select {
 	case turn <- struct{}{}:
@@ -178,19 +227,20 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 	// A revoke that has begun must not stop halfway because the provider hung up.
 	ctx, m := context.WithoutCancel(ctx), r.config.Caller.Map()
 	c := &cutter{
-		caller: r.config.Caller, signal: s, actor: actorOf(provider), digest: digest[:], token: token[:],
+		caller: r.config.Caller, signal: s, actor: actorOf(provider),
+		digest: labelled[:], labelled: labelled[:], token: token[:], boundKey: bound,
 		keeper: &relay.Call{To: m.Shard(ident.SlotOf(string(token[:]))), Urgent: true},
 	}
 	switch risen := m.ClusterVersion() >= topology.FourthVersion; {
 	case !risen && !s.before.IsZero():
 		return "", fmt.Errorf("an event that is this old needs cluster version %d", topology.FourthVersion)
 	case !risen:
-		c.digest = token[:]
-	case s.bearer:
-		_, err = relay.Ask(ctx, c.caller, &pb.ClaimSignal{Token: token[:], Digest: c.digest}, c.keeper)
+		c.digest, c.labelled = token[:], token[:]
+	case !s.bearer && m.ClusterVersion() >= topology.FifthVersion: // A bearer token's claim refuses other labels.
+		c.digest = said[:]
 	}
-	if errors.Is(err, reason.KeyReused) {
-		return "", errReused
+	if err = c.begin(ctx, m); errors.Is(err, errReused) {
+		return "", err
 	}
 	var cut []ident.Root
 	if err == nil {
@@ -202,8 +252,10 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 	if err == nil {
 		cut, err = r.recordStop(ctx, provider, c, cut)
 	}
-	if err == nil {
-		_, err = relay.Ask(ctx, c.caller, &pb.SignalDone{Digest: c.digest}, c.keeper)
+	for _, digest := range c.digests() {
+		if err == nil {
+			_, err = relay.Ask(ctx, c.caller, &pb.SignalDone{Digest: digest}, c.keeper)
+		}
 	}
 	switch {
 	case errors.Is(err, errRepeated):

@@ -2,6 +2,7 @@ package providers
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -43,7 +44,8 @@ func (s *signal) add(p *apiv1.Provider, oneSession bool, subjects ...*subject) {
 		if who == nil {
 			continue
 		}
-		s.named = true
+		said, _ := json.Marshal(who) // It has only texts.
+		s.named, s.said = true, fmt.Appendf(s.said, "%s", said)
 		if who.User == nil && who.Session == nil {
 			// An opaque id alone may be either.
 			s.labels = append(s.labels, who.identify(p.Issuer, p.EmailLabel, p.SubjectLabel, p.SessionLabel)...)

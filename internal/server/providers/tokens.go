@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"path"
@@ -139,6 +140,7 @@ func (r *Receiver) readEvent(ctx context.Context, p *apiv1.Provider, text string
 	if c.isOld() {
 		s.before = c.IssuedAt.Time().Add(time.Second) // It is in whole seconds.
 	}
+	s.said = fmt.Appendf(nil, "%q", slices.Sorted(maps.Keys(c.Events)))
 	revoking := p.Events
 	if len(revoking) == 0 {
 		revoking = defaultEvents

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -173,6 +176,9 @@ type Stream[Batch, Answer any] struct {
 	Calls   func(Batch) int
 	// Take starts the calls of a batch, and sees that each gets one answer.
 	Take func(Batch, *Outbox[Answer])
+	// CutMarker takes a marker off the end of a batch, and reports whether it had one. Marker makes its answer.
+	CutMarker func(Batch) bool
+	Marker    func(arrived time.Time) Answer
 	// Size need only be close.
 	Size func(Answer) int
 	Send func(answers []Answer, leaders map[uint32]uint64) error
@@ -225,10 +231,35 @@ func (s Stream[Batch, Answer]) read(out *Outbox[Answer]) {
 			out.end(err)
 			return
 		}
-		if !out.admit(func() { s.Take(batch, out) }) {
+		if !out.admit(func() { s.take(batch, out) }) {
 			return
 		}
 	}
+}
+
+func (s Stream[Batch, Answer]) take(batch Batch, out *Outbox[Answer]) {
+	if s.CutMarker == nil || !s.CutMarker(batch) {
+		s.Take(batch, out)
+		return
+	}
+	arrived := time.Now()
+	s.Take(batch, out)
+	out.Give([]Answer{s.Marker(arrived)})
+}
+
+type streamedCall interface {
+	proto.Message
+	GetId() uint64
+}
+
+// CutMarker is for Stream.CutMarker. A marker is a last call with no field set.
+func CutMarker[C streamedCall](calls *[]C) bool {
+	last := len(*calls) - 1
+	if last < 0 || (*calls)[last].GetId() != 0 || proto.Size((*calls)[last]) > 0 {
+		return false
+	}
+	*calls = (*calls)[:last]
+	return true
 }
 
 func (s Stream[Batch, Answer]) write(answers []Answer, leaders map[uint32]uint64) error {

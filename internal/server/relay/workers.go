@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -11,15 +13,20 @@ import (
 )
 
 var (
-	errBusy = reason.Overloaded.Errorf("this node has more calls than it can check; slow down and try again")
-	errGone = reason.Unavailable.Errorf("the call ended before its turn came; try again")
+	errBusy  = reason.Overloaded.Errorf("this node has more calls than it can check; slow down and try again")
+	errGone  = reason.Unavailable.Errorf("the call ended before its turn came; try again")
+	errEmpty = reason.Invalid.Errorf("a call has no request; set one")
 )
 
 // Workers bounds how many goroutines check or mint tokens for agents' batches at one time.
 //
 // Go has no priorities. Without the bound, a group's goroutine or an operator's call
 // would queue for a processor behind a batch from every stream that has one.
-type Workers struct{ places chan struct{} }
+type Workers struct {
+	places chan struct{}
+	// crowdedAt is when a marker last had a long wait, or nil.
+	crowdedAt atomic.Pointer[time.Time]
+}
 
 // NewWorkers returns a bound of half the processors.
 func NewWorkers(processors int) *Workers {
@@ -57,6 +64,22 @@ func (w *Workers) Do(work func()) {
 
 // Leave ends a turn, which must not have waited for anything.
 func (w *Workers) Leave() { <-w.places }
+
+// A node is crowded for crowdedFor after a batch has waited crowdedWait for its turn and for a processor.
+const crowdedWait, crowdedFor = 10 * time.Millisecond, 500 * time.Millisecond
+
+// AnswerMarker answers the empty call with which a client ends a batch, to learn that the node has read that far.
+// Only the node can tell whether it is crowded, or the link slow.
+func (w *Workers) AnswerMarker(arrived time.Time) *apiv1.Error {
+	runtime.Gosched()
+	if now := time.Now(); now.Sub(arrived) > crowdedWait {
+		w.crowdedAt.Store(&now)
+	}
+	if at := w.crowdedAt.Load(); at != nil && time.Since(*at) < crowdedFor {
+		return rpc.Detail(errBusy)
+	}
+	return rpc.Detail(errEmpty)
+}
 
 // Refusals words errors for a stream. Under overload most are the same one, and those share one message.
 type Refusals struct {

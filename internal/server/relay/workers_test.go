@@ -40,3 +40,21 @@ func TestWorkersDropWorkWhoseCallerHasGone(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAMarkerSaysWhetherABatchHasJustWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWorkers(2)
+		for _, step := range []struct {
+			pause, waited time.Duration
+			want          reason.Reason
+		}{
+			{0, 0, reason.Invalid}, {0, 2 * crowdedWait, reason.Overloaded},
+			{crowdedFor / 2, 0, reason.Overloaded}, {crowdedFor, 0, reason.Invalid},
+		} {
+			time.Sleep(step.pause)
+			if got := w.AnswerMarker(time.Now().Add(-step.waited)); got.Reason != string(step.want) {
+				t.Errorf("%+v: it says %v", step, got)
+			}
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/effects"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -40,7 +42,8 @@ func (s *Server) host(name string) *hosted {
 	h := &hosted{server: s, name: name, excess: &excess{}}
 	if upstream := s.config.Upstreams[name]; upstream != nil {
 		verified := &hosted{server: s, name: name, verified: true, excess: h.excess}
-		h.runner = effects.New(verified, upstream, s.config.Log.With("service", name), s.config.Lock)
+		alone := !slices.Contains(s.config.Handled, name)
+		h.runner = effects.New(verified, upstream, s.config.Log.With("service", name), s.config.Lock, alone)
 	}
 	return h
 }
@@ -185,6 +188,11 @@ func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
 		// The service's owner never made this declaration, or has withdrawn it.
 		// If only this map is behind, the partition ends the permit.
 		op.Outcome = ident.Open
+	}
+	// The proxy's result is never empty, unless it could not keep the answer.
+	if op.Outcome == ident.Open && len(r.Result) == 0 && declared.StatusOf(r.Declaration) == http.StatusAccepted &&
+		!strings.HasPrefix(r.ExternalRef, externalref.Started) {
+		op.SetEmptyAnswer()
 	}
 	return CheckSettlement(r)
 }

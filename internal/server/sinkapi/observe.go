@@ -4,8 +4,11 @@ import (
 	"context"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 // PassUnfenced implements apiv1.SinkServer.
@@ -36,10 +39,20 @@ func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if pass && !r.Again {
+	answer := &apiv1.PassUnfencedResponse{Pass: pass}
+	if pass && r.Call != "" && r.Call != token.NoCall {
+		m, leased := h.server.config.Leased()
+		if !leased {
+			return nil, control.ErrUnleased
+		}
+		allowed := m.Allowed(h.name)
+		answer.Limited = len(allowed) > 0
+		answer.Pass = !answer.Limited || callpattern.Find(allowed, r.Call) != ""
+	}
+	if answer.Pass && !r.Again {
 		h.unfenced.Add(1)
 	}
-	return &apiv1.PassUnfencedResponse{Pass: pass}, nil
+	return answer, nil
 }
 
 // Unfenced counts the requests without a token that this node has let pass, by service.

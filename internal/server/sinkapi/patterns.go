@@ -11,7 +11,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -25,7 +27,13 @@ func (h *hosted) applyPatterns(r *apiv1.AdmitRequest, op *sink.Op) error {
 	m, leased := h.server.config.Leased()
 	call := cmp.Or(r.Call, r.Operation)
 	op.SetCall(call)
+	onlyLooks := string(r.PayloadDigest) == permitid.AnyPayload
 	switch {
+	case onlyLooks && m.ClusterVersion() < topology.FourthVersion:
+		return reason.Forbidden.Errorf("a key's receipt cannot be looked up before cluster version 4")
+	case onlyLooks:
+		op.Forbidden = true
+		return nil
 	case !leased && m.ClusterVersion() < topology.FourthVersion:
 		return control.ErrUnleased // The partition may not know the mark.
 	case !leased:

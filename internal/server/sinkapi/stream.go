@@ -42,6 +42,10 @@ func (s *Server) Stream(calls apiv1.Sink_StreamServer) error {
 			b.start(received.Calls)
 			s.config.Workers.Leave()
 		},
+		CutMarker: func(batch *apiv1.SinkBatch) bool { return relay.CutMarker(&batch.Calls) },
+		Marker: func(arrived time.Time) *apiv1.SinkAnswer {
+			return &apiv1.SinkAnswer{Error: s.config.Workers.AnswerMarker(arrived)}
+		},
 		Size: func(a *apiv1.SinkAnswer) int {
 			return usualAnswerSize + len(a.Receipt.GetResult()) + len(a.Receipt.GetExternalRef()) + len(a.Permit)
 		},

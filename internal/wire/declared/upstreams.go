@@ -39,6 +39,12 @@ func Place(upstream string) string {
 	return fmt.Sprintf("%s%.*x", placeMark, placeDigits/2, sha256.Sum256([]byte(upstream)))
 }
 
+// IsPlace reports whether the text is one that Place gives an upstream.
+func IsPlace(text string) bool {
+	digits, marked := strings.CutPrefix(text, placeMark)
+	return marked && len(digits) == placeDigits && strings.Trim(digits, "0123456789abcdef") == ""
+}
+
 // CutPlace divides the public part of a permit's void scope.
 func CutPlace(voidScope string) (before, place string, moved bool) {
 	before = externalref.Public(voidScope)

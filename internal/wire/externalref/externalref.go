@@ -25,8 +25,11 @@ func Private(ref string) string {
 	return private
 }
 
+// Started begins the reference of each permit that a 202 has left open at the proxy.
+const Started = "202 Accepted"
+
 // Job begins the reference of a permit whose answer started a job. The path of the job's status follows it.
-const Job = "202 Accepted: "
+const Job = Started + ": "
 
 // UnfollowedJob is the reference of a permit whose answer started a job, or may have, that cannot be followed.
 const UnfollowedJob = Job + "not followed"
@@ -34,7 +37,18 @@ const UnfollowedJob = Job + "not followed"
 // task begins the private part of the reference of a permit whose answer gave an MCP task.
 const task = `{"task":`
 
-// OutlastsRequest reports a job or a task. It works on after the request that began it has finished.
+// HelpersLeft is the reference of a permit whose stdio server may have helper processes that nothing else covers.
+// It has the form of a task with no id, so that nodes of an earlier release let no declared time end it either.
+const HelpersLeft = "helper processes may still run" + privateMark + task + `""}`
+
+// OutlastsRequest reports a job, a task or helpers. Each works on after the request that began it has finished.
 func OutlastsRequest(ref string) bool {
 	return strings.HasPrefix(ref, Job) || strings.HasPrefix(Private(ref), task)
 }
+
+// JobMark ends the private part of the void scope of a request that may start a job or an MCP task.
+// It is one more value of a field whose later values no release reads.
+const JobMark = "&at=job"
+
+// MayStartJob reports a void scope with that mark. Its job may run although the answer that named it was lost.
+func MayStartJob(voidScope string) bool { return strings.HasSuffix(Private(voidScope), JobMark) }

@@ -50,8 +50,10 @@ const (
 	CarriersPerSpawn  = 1_000
 	CarriersPerRebind = 1_000
 	RebindsPerCarrier = 64
-	RootsPerRevoke    = 50_000
-	CallsPerBatch     = 4_096
+	// RebindsPerRoot is for all the carriers that were born under one epoch. The largest manifest has as many.
+	RebindsPerRoot = 100_000
+	RootsPerRevoke = 50_000
+	CallsPerBatch  = 4_096
 )
 
 // Kinds lists the kinds of carrier. Manifests store the position, so only append.

@@ -42,8 +42,10 @@ type ControlState struct {
 	Suspect bool `protobuf:"varint,40,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// From version 5.
 	FirstUpstreams []*FirstUpstream `protobuf:"bytes,151,rep,name=first_upstreams,json=firstUpstreams,proto3" json:"first_upstreams,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 5.
+	ToolServers   []*ToolServers `protobuf:"bytes,160,rep,name=tool_servers,json=toolServers,proto3" json:"tool_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -153,6 +155,127 @@ func (x *ControlState) GetFirstUpstreams() []*FirstUpstream {
 	return nil
 }
 
+func (x *ControlState) GetToolServers() []*ToolServers {
+	if x != nil {
+		return x.ToolServers
+	}
+	return nil
+}
+
+// The places of the tool servers that a service's gateways were started with, first and last.
+type ToolServers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	First         string                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          string                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ToolServers) Reset() {
+	*x = ToolServers{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ToolServers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ToolServers) ProtoMessage() {}
+
+func (x *ToolServers) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ToolServers.ProtoReflect.Descriptor instead.
+func (*ToolServers) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ToolServers) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ToolServers) GetFirst() string {
+	if x != nil {
+		return x.First
+	}
+	return ""
+}
+
+func (x *ToolServers) GetLast() string {
+	if x != nil {
+		return x.Last
+	}
+	return ""
+}
+
+// Says that a gateway has started with a tool server. Reply: NoteToolServerResponse.
+type NoteToolServer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Place         string                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteToolServer) Reset() {
+	*x = NoteToolServer{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteToolServer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteToolServer) ProtoMessage() {}
+
+func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteToolServer.ProtoReflect.Descriptor instead.
+func (*NoteToolServer) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NoteToolServer) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *NoteToolServer) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
 // The upstream that a proxy's nodes were first configured with. Until an operator sets another, the service's
 // declarations, resolver and jobs are about this one. As a request it is taken once for each service. Reply: Empty.
 type FirstUpstream struct {
@@ -166,7 +289,7 @@ type FirstUpstream struct {
 
 func (x *FirstUpstream) Reset() {
 	*x = FirstUpstream{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +301,7 @@ func (x *FirstUpstream) String() string {
 func (*FirstUpstream) ProtoMessage() {}
 
 func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +314,7 @@ func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstUpstream.ProtoReflect.Descriptor instead.
 func (*FirstUpstream) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FirstUpstream) GetService() string {
@@ -220,7 +343,7 @@ type ConfiguredHeaders struct {
 
 func (x *ConfiguredHeaders) Reset() {
 	*x = ConfiguredHeaders{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +355,7 @@ func (x *ConfiguredHeaders) String() string {
 func (*ConfiguredHeaders) ProtoMessage() {}
 
 func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +368,7 @@ func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredHeaders.ProtoReflect.Descriptor instead.
 func (*ConfiguredHeaders) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConfiguredHeaders) GetService() string {
@@ -284,7 +407,7 @@ type ConfiguredProxy struct {
 
 func (x *ConfiguredProxy) Reset() {
 	*x = ConfiguredProxy{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +419,7 @@ func (x *ConfiguredProxy) String() string {
 func (*ConfiguredProxy) ProtoMessage() {}
 
 func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +432,7 @@ func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredProxy.ProtoReflect.Descriptor instead.
 func (*ConfiguredProxy) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfiguredProxy) GetFirst() *FirstUpstream {
@@ -357,7 +480,7 @@ type ServiceSettings struct {
 
 func (x *ServiceSettings) Reset() {
 	*x = ServiceSettings{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +492,7 @@ func (x *ServiceSettings) String() string {
 func (*ServiceSettings) ProtoMessage() {}
 
 func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +505,7 @@ func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSettings.ProtoReflect.Descriptor instead.
 func (*ServiceSettings) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ServiceSettings) GetService() string {
@@ -410,7 +533,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +545,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +558,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredKey) GetKey() *apiv1.Key {
@@ -464,7 +587,7 @@ type WatchControl struct {
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +599,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +612,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchControl) GetVersion() uint64 {
@@ -539,7 +662,7 @@ type ChangeControl struct {
 
 func (x *ChangeControl) Reset() {
 	*x = ChangeControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +674,7 @@ func (x *ChangeControl) String() string {
 func (*ChangeControl) ProtoMessage() {}
 
 func (x *ChangeControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +687,7 @@ func (x *ChangeControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControl.ProtoReflect.Descriptor instead.
 func (*ChangeControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeControl) GetSecret() string {
@@ -858,7 +981,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +993,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1006,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -910,7 +1033,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1045,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1058,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -957,7 +1080,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1092,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1105,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -1012,7 +1135,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1147,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1160,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -1085,14 +1208,16 @@ type Probe struct {
 	// In the answer to a trial: the node's proxy for that service, if it has one.
 	Proxy *ConfiguredProxy `protobuf:"bytes,150,opt,name=proxy,proto3" json:"proxy,omitempty"`
 	// Asks the node to try its disk, and its links to these nodes, before it answers.
-	Examination   *Examination `protobuf:"bytes,40,opt,name=examination,proto3" json:"examination,omitempty"`
+	Examination *Examination `protobuf:"bytes,40,opt,name=examination,proto3" json:"examination,omitempty"`
+	// From an authority node to the others. One that does not know the field passes over it.
+	Owed          *OwedBound `protobuf:"bytes,60,opt,name=owed,proto3" json:"owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1229,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1242,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1183,16 +1308,79 @@ func (x *Probe) GetExamination() *Examination {
 	return nil
 }
 
+func (x *Probe) GetOwed() *OwedBound {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+// A signal that some shards could not be told of.
+type OwedBound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in FixSignal.
+	Digest        []byte   `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Shards        []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwedBound) Reset() {
+	*x = OwedBound{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwedBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwedBound) ProtoMessage() {}
+
+func (x *OwedBound) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwedBound.ProtoReflect.Descriptor instead.
+func (*OwedBound) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OwedBound) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *OwedBound) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type Examination struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peers         []uint64               `protobuf:"varint,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peers []uint64               `protobuf:"varint,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
+	// The nodes that have not answered the sender. The answer has those of them that its own node has heard.
+	Unheard       []uint64 `protobuf:"varint,2,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1392,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,12 +1405,19 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Examination) GetPeers() []uint64 {
 	if x != nil {
 		return x.Peers
+	}
+	return nil
+}
+
+func (x *Examination) GetUnheard() []uint64 {
+	if x != nil {
+		return x.Unheard
 	}
 	return nil
 }
@@ -1237,7 +1432,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1444,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1457,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -1292,7 +1487,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1499,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1512,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -1345,7 +1540,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xaf\x04\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xf7\x04\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -1357,7 +1552,15 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fobservations\x18{ \x03(\v2\".rootfence.internal.v1.ObservationR\fobservations\x12C\n" +
 	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\x12\x18\n" +
 	"\asuspect\x18( \x01(\bR\asuspect\x12N\n" +
-	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\"A\n" +
+	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\x12F\n" +
+	"\ftool_servers\x18\xa0\x01 \x03(\v2\".rootfence.internal.v1.ToolServersR\vtoolServers\"Q\n" +
+	"\vToolServers\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\"@\n" +
+	"\x0eNoteToolServer\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\tR\x05place\"A\n" +
 	"\rFirstUpstream\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"{\n" +
@@ -1422,7 +1625,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\x05state\x18\x02 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x12.\n" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
-	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xb9\x03\n" +
+	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xef\x03\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
@@ -1432,9 +1635,14 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x126\n" +
 	"\x04note\x18\a \x01(\v2\".rootfence.internal.v1.ServiceNoteR\x04note\x12=\n" +
 	"\x05proxy\x18\x96\x01 \x01(\v2&.rootfence.internal.v1.ConfiguredProxyR\x05proxy\x12D\n" +
-	"\vexamination\x18( \x01(\v2\".rootfence.internal.v1.ExaminationR\vexamination\"#\n" +
+	"\vexamination\x18( \x01(\v2\".rootfence.internal.v1.ExaminationR\vexamination\x124\n" +
+	"\x04owed\x18< \x01(\v2 .rootfence.internal.v1.OwedBoundR\x04owed\";\n" +
+	"\tOwedBound\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"=\n" +
 	"\vExamination\x12\x14\n" +
-	"\x05peers\x18\x01 \x03(\x04R\x05peers\";\n" +
+	"\x05peers\x18\x01 \x03(\x04R\x05peers\x12\x18\n" +
+	"\aunheard\x18\x02 \x03(\x04R\aunheard\";\n" +
 	"\vServiceNote\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\"\xc2\x01\n" +
@@ -1458,94 +1666,99 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
-	(*FirstUpstream)(nil),               // 1: rootfence.internal.v1.FirstUpstream
-	(*ConfiguredHeaders)(nil),           // 2: rootfence.internal.v1.ConfiguredHeaders
-	(*ConfiguredProxy)(nil),             // 3: rootfence.internal.v1.ConfiguredProxy
-	(*ServiceSettings)(nil),             // 4: rootfence.internal.v1.ServiceSettings
-	(*StoredKey)(nil),                   // 5: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 6: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 7: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 8: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                     // 9: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 10: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 11: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 12: rootfence.internal.v1.Probe
-	(*Examination)(nil),                 // 13: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 14: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 15: rootfence.internal.v1.AuditCursor
-	nil,                                 // 16: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 17: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),               // 18: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 19: rootfence.v1.Provider
-	(*Observation)(nil),                 // 20: rootfence.internal.v1.Observation
-	(*apiv1.ProxySettings)(nil),         // 21: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 22: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 23: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 24: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 25: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 26: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 27: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 28: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 29: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 30: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 31: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 32: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 33: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 34: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 35: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 36: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 37: rootfence.v1.ObserveRequest
-	(*apiv1.SetServiceRequest)(nil),     // 38: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 39: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 40: rootfence.v1.NodeStatus
+	(*ToolServers)(nil),                 // 1: rootfence.internal.v1.ToolServers
+	(*NoteToolServer)(nil),              // 2: rootfence.internal.v1.NoteToolServer
+	(*FirstUpstream)(nil),               // 3: rootfence.internal.v1.FirstUpstream
+	(*ConfiguredHeaders)(nil),           // 4: rootfence.internal.v1.ConfiguredHeaders
+	(*ConfiguredProxy)(nil),             // 5: rootfence.internal.v1.ConfiguredProxy
+	(*ServiceSettings)(nil),             // 6: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 7: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 8: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 9: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 10: rootfence.internal.v1.RaiseVersion
+	(*Founded)(nil),                     // 11: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 12: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 13: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 14: rootfence.internal.v1.Probe
+	(*OwedBound)(nil),                   // 15: rootfence.internal.v1.OwedBound
+	(*Examination)(nil),                 // 16: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 17: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 18: rootfence.internal.v1.AuditCursor
+	nil,                                 // 19: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 20: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),               // 21: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 22: rootfence.v1.Provider
+	(*Observation)(nil),                 // 23: rootfence.internal.v1.Observation
+	(*apiv1.ProxySettings)(nil),         // 24: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 25: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 26: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 27: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 28: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 29: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 30: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 31: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 32: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 33: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 34: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 35: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 36: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 37: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 38: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 39: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 40: rootfence.v1.ObserveRequest
+	(*apiv1.SetServiceRequest)(nil),     // 41: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 42: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 43: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	17, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	5,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	18, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	19, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	20, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	4,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
-	1,  // 6: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
-	1,  // 7: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	2,  // 8: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	21, // 9: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	22, // 10: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	23, // 11: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	24, // 12: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	25, // 13: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	26, // 14: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	27, // 15: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	28, // 16: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	29, // 17: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	5,  // 18: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	30, // 19: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	31, // 20: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	32, // 21: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	33, // 22: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	34, // 23: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	35, // 24: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	36, // 25: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	37, // 26: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	38, // 27: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	39, // 28: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 29: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	39, // 30: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 31: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	40, // 32: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	4,  // 33: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	14, // 34: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	3,  // 35: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	13, // 36: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	16, // 37: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	7,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	21, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	22, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	23, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	6,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	3,  // 6: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
+	1,  // 7: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
+	3,  // 8: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	4,  // 9: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	24, // 10: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	25, // 11: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	26, // 12: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	27, // 13: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	28, // 14: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	29, // 15: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	30, // 16: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	31, // 17: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	32, // 18: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	7,  // 19: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	33, // 20: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	34, // 21: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	35, // 22: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	36, // 23: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	37, // 24: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	38, // 25: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	39, // 26: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	40, // 27: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	41, // 28: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	42, // 29: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 30: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	42, // 31: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 32: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	43, // 33: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	6,  // 34: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	17, // 35: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	5,  // 36: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	16, // 37: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	15, // 38: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	19, // 39: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1554,7 +1767,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_observe_proto_init()
-	file_rootfence_internal_v1_control_proto_msgTypes[7].OneofWrappers = []any{
+	file_rootfence_internal_v1_control_proto_msgTypes[9].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
 		(*ChangeControl_ReplaceNode)(nil),
@@ -1579,7 +1792,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Outbox
 	//	*ShardEntry_SignalDone
 	//	*ShardEntry_ClaimSignal
+	//	*ShardEntry_FixSignal
 	//	*ShardEntry_MarkObserved
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
@@ -230,6 +231,15 @@ func (x *ShardEntry) GetClaimSignal() *ClaimSignal {
 	return nil
 }
 
+func (x *ShardEntry) GetFixSignal() *FixSignal {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_FixSignal); ok {
+			return x.FixSignal
+		}
+	}
+	return nil
+}
+
 func (x *ShardEntry) GetMarkObserved() *MarkObserved {
 	if x != nil {
 		if x, ok := x.Command.(*ShardEntry_MarkObserved); ok {
@@ -408,6 +418,10 @@ type ShardEntry_ClaimSignal struct {
 	ClaimSignal *ClaimSignal `protobuf:"bytes,140,opt,name=claim_signal,json=claimSignal,proto3,oneof"`
 }
 
+type ShardEntry_FixSignal struct {
+	FixSignal *FixSignal `protobuf:"bytes,161,opt,name=fix_signal,json=fixSignal,proto3,oneof"`
+}
+
 type ShardEntry_MarkObserved struct {
 	MarkObserved *MarkObserved `protobuf:"bytes,122,opt,name=mark_observed,json=markObserved,proto3,oneof"`
 }
@@ -487,6 +501,8 @@ func (*ShardEntry_Outbox) isShardEntry_Command() {}
 func (*ShardEntry_SignalDone) isShardEntry_Command() {}
 
 func (*ShardEntry_ClaimSignal) isShardEntry_Command() {}
+
+func (*ShardEntry_FixSignal) isShardEntry_Command() {}
 
 func (*ShardEntry_MarkObserved) isShardEntry_Command() {}
 
@@ -2317,7 +2333,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xe8\r\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xac\x0e\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -2336,7 +2352,9 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x06outbox\x18x \x01(\v2$.rootfence.internal.v1.OutboxCommandH\x00R\x06outbox\x12D\n" +
 	"\vsignal_done\x18y \x01(\v2!.rootfence.internal.v1.SignalDoneH\x00R\n" +
 	"signalDone\x12H\n" +
-	"\fclaim_signal\x18\x8c\x01 \x01(\v2\".rootfence.internal.v1.ClaimSignalH\x00R\vclaimSignal\x12J\n" +
+	"\fclaim_signal\x18\x8c\x01 \x01(\v2\".rootfence.internal.v1.ClaimSignalH\x00R\vclaimSignal\x12B\n" +
+	"\n" +
+	"fix_signal\x18\xa1\x01 \x01(\v2 .rootfence.internal.v1.FixSignalH\x00R\tfixSignal\x12J\n" +
 	"\rmark_observed\x18z \x01(\v2#.rootfence.internal.v1.MarkObservedH\x00R\fmarkObserved\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
@@ -2584,30 +2602,31 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*OutboxCommand)(nil),     // 38: rootfence.internal.v1.OutboxCommand
 	(*SignalDone)(nil),        // 39: rootfence.internal.v1.SignalDone
 	(*ClaimSignal)(nil),       // 40: rootfence.internal.v1.ClaimSignal
-	(*MarkObserved)(nil),      // 41: rootfence.internal.v1.MarkObserved
-	(*StoreRevisions)(nil),    // 42: rootfence.internal.v1.StoreRevisions
-	(*ArchiveEntry)(nil),      // 43: rootfence.internal.v1.ArchiveEntry
-	(*Empty)(nil),             // 44: rootfence.internal.v1.Empty
-	(*RenewRoot)(nil),         // 45: rootfence.internal.v1.RenewRoot
-	(*Expire)(nil),            // 46: rootfence.internal.v1.Expire
-	(*Finish)(nil),            // 47: rootfence.internal.v1.Finish
-	(*SetBlock)(nil),          // 48: rootfence.internal.v1.SetBlock
-	(*BlockRecord)(nil),       // 49: rootfence.internal.v1.BlockRecord
-	(*Suspend)(nil),           // 50: rootfence.internal.v1.Suspend
-	(*Resume)(nil),            // 51: rootfence.internal.v1.Resume
-	(*apiv1.CarrierSpec)(nil), // 52: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 53: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 54: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 55: rootfence.internal.v1.Adoption
-	(*SuspensionRecord)(nil),  // 56: rootfence.internal.v1.SuspensionRecord
-	(*CutRecord)(nil),         // 57: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 58: rootfence.internal.v1.Location
-	(Residence)(0),            // 59: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 60: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 61: rootfence.v1.Survivor
-	(*Release)(nil),           // 62: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 63: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 64: rootfence.internal.v1.Extent
+	(*FixSignal)(nil),         // 41: rootfence.internal.v1.FixSignal
+	(*MarkObserved)(nil),      // 42: rootfence.internal.v1.MarkObserved
+	(*StoreRevisions)(nil),    // 43: rootfence.internal.v1.StoreRevisions
+	(*ArchiveEntry)(nil),      // 44: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 45: rootfence.internal.v1.Empty
+	(*RenewRoot)(nil),         // 46: rootfence.internal.v1.RenewRoot
+	(*Expire)(nil),            // 47: rootfence.internal.v1.Expire
+	(*Finish)(nil),            // 48: rootfence.internal.v1.Finish
+	(*SetBlock)(nil),          // 49: rootfence.internal.v1.SetBlock
+	(*BlockRecord)(nil),       // 50: rootfence.internal.v1.BlockRecord
+	(*Suspend)(nil),           // 51: rootfence.internal.v1.Suspend
+	(*Resume)(nil),            // 52: rootfence.internal.v1.Resume
+	(*apiv1.CarrierSpec)(nil), // 53: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 54: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 55: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 56: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 57: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 58: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 59: rootfence.internal.v1.Location
+	(Residence)(0),            // 60: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 61: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 62: rootfence.v1.Survivor
+	(*Release)(nil),           // 63: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 64: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 65: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2623,59 +2642,60 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	38, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
 	39, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
 	40, // 12: rootfence.internal.v1.ShardEntry.claim_signal:type_name -> rootfence.internal.v1.ClaimSignal
-	41, // 13: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
-	42, // 14: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
-	1,  // 15: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	43, // 16: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
-	44, // 17: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	18, // 18: rootfence.internal.v1.ShardEntry.refile:type_name -> rootfence.internal.v1.Refile
-	9,  // 19: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	45, // 20: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
-	46, // 21: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
-	47, // 22: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
-	48, // 23: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
-	49, // 24: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
-	50, // 25: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
-	51, // 26: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
-	0,  // 27: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 28: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 29: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 30: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	52, // 31: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	25, // 32: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	53, // 33: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	54, // 34: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	26, // 35: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 36: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	27, // 37: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	55, // 38: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 39: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	28, // 40: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	56, // 41: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
-	57, // 42: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 43: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	58, // 44: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	59, // 45: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	60, // 46: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	61, // 47: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	54, // 48: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	62, // 49: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	63, // 50: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	29, // 51: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	19, // 52: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
-	17, // 53: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
-	12, // 54: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
-	30, // 55: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	64, // 56: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	31, // 57: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	24, // 58: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	32, // 59: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	22, // 60: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	41, // 13: rootfence.internal.v1.ShardEntry.fix_signal:type_name -> rootfence.internal.v1.FixSignal
+	42, // 14: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
+	43, // 15: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	1,  // 16: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
+	44, // 17: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	45, // 18: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	18, // 19: rootfence.internal.v1.ShardEntry.refile:type_name -> rootfence.internal.v1.Refile
+	9,  // 20: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	46, // 21: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
+	47, // 22: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
+	48, // 23: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
+	49, // 24: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
+	50, // 25: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
+	51, // 26: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
+	52, // 27: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
+	0,  // 28: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 29: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 30: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 31: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	53, // 32: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	25, // 33: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	54, // 34: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	55, // 35: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	26, // 36: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 37: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	27, // 38: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	56, // 39: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 40: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	28, // 41: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	57, // 42: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	58, // 43: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 44: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	59, // 45: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	60, // 46: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	61, // 47: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	62, // 48: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	55, // 49: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	63, // 50: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	64, // 51: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	29, // 52: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	19, // 53: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	17, // 54: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	12, // 55: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	30, // 56: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	65, // 57: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	31, // 58: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	24, // 59: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	32, // 60: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	22, // 61: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2704,6 +2724,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Outbox)(nil),
 		(*ShardEntry_SignalDone)(nil),
 		(*ShardEntry_ClaimSignal)(nil),
+		(*ShardEntry_FixSignal)(nil),
 		(*ShardEntry_MarkObserved)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),

@@ -15,6 +15,8 @@ func (*FirstUpstream) ReplyType() *Empty        { return nil }
 func (*ConfiguredHeaders) ReplyType() *Empty    { return nil }
 func (*RecordEvent) ReplyType() *Empty          { return nil }
 
+func (*NoteToolServer) ReplyType() *apiv1.NoteToolServerResponse { return nil }
+
 // Requests to an authority shard, from an API.
 
 func (*Authorize) ReplyType() *apiv1.RootEpoch   { return nil }
@@ -79,6 +81,7 @@ func (*SelectSubject) ReplyType() *SubjectPage { return nil }
 func (*FindSignal) ReplyType() *SignalState    { return nil }
 func (*SignalDone) ReplyType() *Empty          { return nil }
 func (*ClaimSignal) ReplyType() *Empty         { return nil }
+func (*FixSignal) ReplyType() *FixSignal       { return nil }
 
 // Requests to a shard, from the node that sends its events.
 

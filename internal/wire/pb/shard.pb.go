@@ -1335,9 +1335,12 @@ type RootDetail struct {
 	Revisions []*Revision       `protobuf:"bytes,15,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	Layouts   map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set in the archive: whose epoch it is, which a restore does not change.
-	Cluster       string `protobuf:"bytes,55,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Generation    uint32 `protobuf:"varint,56,opt,name=generation,proto3" json:"generation,omitempty"`
-	Loss          *Loss  `protobuf:"bytes,57,opt,name=loss,proto3" json:"loss,omitempty"`
+	Cluster    string `protobuf:"bytes,55,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Generation uint32 `protobuf:"varint,56,opt,name=generation,proto3" json:"generation,omitempty"`
+	Loss       *Loss  `protobuf:"bytes,57,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Never stored. The archive lacks the newest certificate, and gets it only once the partitions have been asked
+	// for amendments again.
+	CopyWillAsk   bool `protobuf:"varint,58,opt,name=copy_will_ask,json=copyWillAsk,proto3" json:"copy_will_ask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1461,6 +1464,13 @@ func (x *RootDetail) GetLoss() *Loss {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *RootDetail) GetCopyWillAsk() bool {
+	if x != nil {
+		return x.CopyWillAsk
+	}
+	return false
 }
 
 // Since version 3. Waits until any of the epochs is final, which must all be cut. Reply: RootDetails.
@@ -2283,7 +2293,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aInspect\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\bR\bmanifest\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\bR\bevidence\"\xfa\x04\n" +
+	"\bevidence\x18\x03 \x01(\bR\bevidence\"\x9e\x05\n" +
 	"\n" +
 	"RootDetail\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.rootfence.v1.RootR\x04root\x12\x1e\n" +
@@ -2302,7 +2312,8 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x188 \x01(\rR\n" +
 	"generation\x12/\n" +
-	"\x04loss\x189 \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x1a:\n" +
+	"\x04loss\x189 \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x12\"\n" +
+	"\rcopy_will_ask\x18: \x01(\bR\vcopyWillAsk\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\";\n" +

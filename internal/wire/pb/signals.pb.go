@@ -156,7 +156,9 @@ type SubjectPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Roots [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	// The next request's "after". Empty at the end.
-	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Since version 5. When the newest of the page's epochs began, whether or not it matches.
+	NewestMs      int64 `protobuf:"varint,3,opt,name=newest_ms,json=newestMs,proto3" json:"newest_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,67 @@ func (x *SubjectPage) GetNext() []byte {
 	return nil
 }
 
+func (x *SubjectPage) GetNewestMs() int64 {
+	if x != nil {
+		return x.NewestMs
+	}
+	return 0
+}
+
+// Since version 5. Fixes which of this shard's epochs a signal reaches. Reply: FixSignal, as first stored.
+type FixSignal struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// As in SelectSubject.
+	BeforeMs      int64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixSignal) Reset() {
+	*x = FixSignal{}
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixSignal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixSignal) ProtoMessage() {}
+
+func (x *FixSignal) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixSignal.ProtoReflect.Descriptor instead.
+func (*FixSignal) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FixSignal) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *FixSignal) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
 // A linearizable read, sent to the shard that owns ident.SlotOf(digest). Reply: SignalState.
 type FindSignal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -218,7 +281,7 @@ type FindSignal struct {
 
 func (x *FindSignal) Reset() {
 	*x = FindSignal{}
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +293,7 @@ func (x *FindSignal) String() string {
 func (*FindSignal) ProtoMessage() {}
 
 func (x *FindSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +306,7 @@ func (x *FindSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSignal.ProtoReflect.Descriptor instead.
 func (*FindSignal) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FindSignal) GetDigest() []byte {
@@ -269,7 +332,7 @@ type SignalState struct {
 
 func (x *SignalState) Reset() {
 	*x = SignalState{}
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +344,7 @@ func (x *SignalState) String() string {
 func (*SignalState) ProtoMessage() {}
 
 func (x *SignalState) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +357,7 @@ func (x *SignalState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalState.ProtoReflect.Descriptor instead.
 func (*SignalState) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SignalState) GetDone() bool {
@@ -314,7 +377,7 @@ type SignalDone struct {
 
 func (x *SignalDone) Reset() {
 	*x = SignalDone{}
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +389,7 @@ func (x *SignalDone) String() string {
 func (*SignalDone) ProtoMessage() {}
 
 func (x *SignalDone) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +402,7 @@ func (x *SignalDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalDone.ProtoReflect.Descriptor instead.
 func (*SignalDone) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SignalDone) GetDigest() []byte {
@@ -361,7 +424,7 @@ type ClaimSignal struct {
 
 func (x *ClaimSignal) Reset() {
 	*x = ClaimSignal{}
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +436,7 @@ func (x *ClaimSignal) String() string {
 func (*ClaimSignal) ProtoMessage() {}
 
 func (x *ClaimSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +449,7 @@ func (x *ClaimSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimSignal.ProtoReflect.Descriptor instead.
 func (*ClaimSignal) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClaimSignal) GetToken() []byte {
@@ -417,10 +480,14 @@ const file_rootfence_internal_v1_signals_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1f\n" +
 	"\vignore_case\x18\x03 \x01(\bR\n" +
 	"ignoreCase\x12\x16\n" +
-	"\x06unless\x18\x04 \x01(\tR\x06unless\"7\n" +
+	"\x06unless\x18\x04 \x01(\tR\x06unless\"T\n" +
 	"\vSubjectPage\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\":\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x1b\n" +
+	"\tnewest_ms\x18\x03 \x01(\x03R\bnewestMs\"@\n" +
+	"\tFixSignal\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1b\n" +
+	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\":\n" +
 	"\n" +
 	"FindSignal\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
@@ -446,15 +513,16 @@ func file_rootfence_internal_v1_signals_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_signals_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_signals_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_rootfence_internal_v1_signals_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_rootfence_internal_v1_signals_proto_goTypes = []any{
 	(*SelectSubject)(nil), // 0: rootfence.internal.v1.SelectSubject
 	(*SubjectLabel)(nil),  // 1: rootfence.internal.v1.SubjectLabel
 	(*SubjectPage)(nil),   // 2: rootfence.internal.v1.SubjectPage
-	(*FindSignal)(nil),    // 3: rootfence.internal.v1.FindSignal
-	(*SignalState)(nil),   // 4: rootfence.internal.v1.SignalState
-	(*SignalDone)(nil),    // 5: rootfence.internal.v1.SignalDone
-	(*ClaimSignal)(nil),   // 6: rootfence.internal.v1.ClaimSignal
+	(*FixSignal)(nil),     // 3: rootfence.internal.v1.FixSignal
+	(*FindSignal)(nil),    // 4: rootfence.internal.v1.FindSignal
+	(*SignalState)(nil),   // 5: rootfence.internal.v1.SignalState
+	(*SignalDone)(nil),    // 6: rootfence.internal.v1.SignalDone
+	(*ClaimSignal)(nil),   // 7: rootfence.internal.v1.ClaimSignal
 }
 var file_rootfence_internal_v1_signals_proto_depIdxs = []int32{
 	1, // 0: rootfence.internal.v1.SelectSubject.labels:type_name -> rootfence.internal.v1.SubjectLabel
@@ -476,7 +544,7 @@ func file_rootfence_internal_v1_signals_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_signals_proto_rawDesc), len(file_rootfence_internal_v1_signals_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,9 @@ func Name[Epoch interface {
 	return fmt.Sprintf("%s/%d", e.GetRoot(), e.GetEpoch())
 }
 
+// ByRestore is who cut an epoch that was live when its cluster was lost.
+const ByRestore = "restore"
+
 // Unattended reports that the epoch finished or expired.
 func Unattended(r *apiv1.Revocation) bool {
 	return r.GetRevokedBy() == ByItself || r.GetRevokedBy() == ByExpiry

@@ -9,3 +9,10 @@ func Suspensions(r *apiv1.Revocation) []*apiv1.Suspension {
 	}
 	return append([]*apiv1.Suspension{r.Suspension}, r.Suspension.Others...)
 }
+
+// SuspendPin returns the id under which a Suspend's set is pinned, so that a revoke with the same request id is not
+// held to that set. No caller's id has a line break.
+func SuspendPin(requestID string) string { return requestID + "\nsuspend" }
+
+// ResumePin is SuspendPin for a Resume.
+func ResumePin(requestID string) string { return requestID + "\nresume" }

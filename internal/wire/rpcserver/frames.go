@@ -15,6 +15,10 @@ type frameScanner struct {
 	// header has the first filled bytes of a frame: its header and, if it is padded data, the padding's length.
 	header [frameHeaderSize + 1]byte
 	filled int
+	// data, if it is set, gets the content of each DATA frame, after found has had the frame.
+	// content is how much of that is still to come.
+	data    func([]byte)
+	content int
 }
 
 // scan calls found for each frame that starts in p, or whose header ends there. size leaves out a DATA frame's padding.
@@ -22,6 +26,10 @@ func (s *frameScanner) scan(p []byte, found func(frame http2.FrameHeader, size i
 	for len(p) > 0 {
 		if s.skip > 0 {
 			n := min(s.skip, len(p))
+			if part := min(n, s.content); part > 0 {
+				s.content -= part
+				s.data(p[:part])
+			}
 			s.skip, p = s.skip-n, p[n:]
 			continue
 		}
@@ -44,6 +52,9 @@ func (s *frameScanner) scan(p []byte, found func(frame http2.FrameHeader, size i
 			size = max(0, size-1-int(s.header[frameHeaderSize]))
 		}
 		s.skip, s.filled = int(frame.Length)-(s.filled-frameHeaderSize), 0
+		if frame.Type == http2.FrameData && s.data != nil {
+			s.content = size
+		}
 		found(frame, size)
 	}
 }

@@ -25,8 +25,7 @@ import (
 )
 
 const (
-	// maxReceived is the largest message that is read so that it can be refused
-	// with a reason. Past it, grpc-go ends the call by itself, unread.
+	// A message of maxReceived bytes or more is refused by its length, unread. It is a multiple of 16 MiB.
 	maxReceived = 4 * limits.Message
 	// maxStreams bounds the calls that one connection has open.
 	maxStreams     = 4096
@@ -134,6 +133,11 @@ func (s *GRPCServer) finish(ctx context.Context, method string, err error) error
 	if err == nil {
 		return nil
 	}
+	return announce(ctx, err)
+}
+
+// announce puts the error's reason into the call's headers, and returns its status.
+func announce(ctx context.Context, err error) error {
 	// These fail only once the headers or the whole call have gone. The details hold the reason too.
 	header := metadata.Pairs(reason.Header, string(reason.Of(err)))
 	_ = grpc.SetHeader(ctx, header)
@@ -159,13 +163,20 @@ func (s *GRPCServer) newCall(ctx context.Context) *call {
 func (c *call) decode(receive func(any) error, message any) error {
 	c.memory.Set(callCost)
 	d := decoding{message: message, call: c}
-	if err := receive(&d); err != nil {
+	if err := c.receive(func() error { return receive(&d) }); err != nil {
 		return err
 	}
 	if d.err == nil {
 		c.callers.identifyByToken(c.ctx, message)
 	}
 	return d.err
+}
+
+func (c *call) receive(next func() error) error {
+	if c.stream == nil {
+		return next()
+	}
+	return c.stream.lengths.receive(c.ctx, next)
 }
 
 type callStream struct {

@@ -35,6 +35,8 @@ type meter struct {
 	incoming frameScanner
 	newest   *meteredStream
 	newestID uint32
+	// filling is the stream of the last frame, if that is open.
+	filling *meteredStream
 
 	// outgoing belongs to its writer.
 	outgoing frameScanner
@@ -52,6 +54,7 @@ type meteredStream struct {
 	// unread bytes have arrived, and take unreadCost of memory. No message has been taken since waitingSince.
 	unread, unreadCost int
 	waitingSince       time.Time
+	lengths            lengths
 }
 
 // Meter returns a connection, which must be in a connlimit.Pool, for a GRPCServer to serve. What the server keeps
@@ -59,11 +62,16 @@ type meteredStream struct {
 func Meter(conn net.Conn, timeout time.Duration) net.Conn {
 	limited := connlimit.Of(conn)
 	limited.HandOver()
-	return &meter{
+	m := &meter{
 		Conn: conn, limited: limited, timeout: timeout, reader: bufio.NewReaderSize(conn, smallReadBuffer),
-		incoming: frameScanner{skip: len(http2.ClientPreface)},
-		streams:  map[uint32]*meteredStream{},
+		streams: map[uint32]*meteredStream{},
 	}
+	m.incoming = frameScanner{skip: len(http2.ClientPreface), data: func(p []byte) {
+		if m.filling != nil {
+			m.filling.lengths.read(p)
+		}
+	}}
+	return m
 }
 
 // meterAddress leads from a call to its meter. An address is all that grpc-go tells a call about its connection.
@@ -103,7 +111,7 @@ func (m *meter) received(frame http2.FrameHeader, size int) {
 		m.open(frame.StreamID)
 	}
 	s := m.streams[frame.StreamID]
-	if s == nil {
+	if m.filling = s; s == nil {
 		return
 	}
 	switch frame.Type {

@@ -64,7 +64,7 @@ func MayLand(c *apiv1.SharedCarrier, own *apiv1.Revocation) string {
 		return fmt.Sprintf("may still have a call land under %s, whose %s %s", revocation.Name(h), stop, lack)
 	}
 	if c.GetAbandoned() {
-		return "may still have a call land, whose permit an operator abandoned"
+		return "may still have a call land, whose permit an operator abandoned, or whose root a restore ended"
 	}
 	return ""
 }

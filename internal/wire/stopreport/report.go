@@ -127,7 +127,16 @@ func (report Report) Summary() string {
 
 // Findings says what may still land, what still acts, and why. A line that begins with spaces belongs to the one above.
 func (report Report) Findings() []string {
-	return slices.Concat(report.Stages(), report.Waits(), report.Carriers(), report.observed(), report.forced())
+	return slices.Concat(report.Stages(), report.Waits(), report.Carriers(), report.unknown(), report.observed(),
+		report.forced())
+}
+
+// unknown keeps a report that says nothing of a carrier from passing for one that says it has stopped.
+func (report Report) unknown() []string {
+	if report.Whole || !slices.ContainsFunc(report.Epochs, revocation.MayShare) {
+		return nil
+	}
+	return []string{"the cluster did not say where every shared carrier is now, so more may act or have a call land"}
 }
 
 // Stages says of each epoch that is still stopping what is already fenced, and what may still land.

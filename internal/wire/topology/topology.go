@@ -82,6 +82,8 @@ type Map struct {
 	// bySlot has each service's layout 0.
 	bySlot   map[string][]*Group
 	hostings map[hosting]bool
+	// members has the nodes that are a member of any group.
+	members  map[NodeID]bool
 	services map[string]*apiv1.Service
 }
 
@@ -90,6 +92,7 @@ func New(p *apiv1.ClusterMap) (*Map, error) {
 	m := &Map{
 		Proto: p, groups: map[GroupID]*Group{}, nodes: map[NodeID]*apiv1.Node{},
 		partitions: map[string][]*Group{}, bySlot: map[string][]*Group{}, hostings: map[hosting]bool{},
+		members: map[NodeID]bool{},
 	}
 	for _, n := range p.GetNodes() {
 		if n.Id == 0 || m.nodes[NodeID(n.Id)] != nil {
@@ -178,6 +181,9 @@ func (m *Map) add(p *apiv1.Group) error {
 	for _, id := range slices.Concat(g.Members, g.Former) {
 		m.hostings[hosting{id, owner}] = true
 	}
+	for _, id := range g.Members {
+		m.members[id] = true
+	}
 	m.groups[g.ID] = g
 	m.Groups = append(m.Groups, g)
 	return nil
@@ -223,6 +229,11 @@ func (m *Map) NodeName(id NodeID) string {
 
 // HasHosted reports whether the node is or was a member of a group of the owner: a service, or KindAuthority.
 func (m *Map) HasHosted(node NodeID, owner string) bool { return m.hostings[hosting{node, owner}] }
+
+// IsEmptied reports a node that has hosted the service, and whose replicas have all been moved, as before its removal.
+func (m *Map) IsEmptied(node NodeID, service string) bool {
+	return m.HasHosted(node, service) && !m.members[node]
+}
 
 // Shard returns the authority shard that owns the slot.
 func (m *Map) Shard(slot ident.Slot) *Group { return owner(m.Shards, slot) }

@@ -1,13 +1,15 @@
+import hashlib
 import os
 import socket
 import threading
 import unittest
 import warnings
 from unittest import mock
+from urllib.request import Request
 
 from support import TOKEN, ScriptedNode, told, vectors
 
-from rootfence import CarrierSpec, Client, kind_of, narrow
+from rootfence import CarrierSpec, Client, kind_of, narrow, protected_opener
 
 
 class ClientTest(unittest.TestCase):
@@ -18,6 +20,14 @@ class ClientTest(unittest.TestCase):
 
     def commit(self, retry_for: float = 60) -> object:
         return told(self.client.commit, TOKEN, "mail", "k", "hello", retry_for=retry_for)
+
+    def test_a_host_that_only_begins_as_the_proxys_gets_no_token(self) -> None:
+        opener = protected_opener(TOKEN, "mail", "https://proxy.example")
+        for host, gets_it in (("proxy.example", True), ("proxy.example%23.other.example", False)):
+            request = Request(f"https://{host}/")
+            with mock.patch("urllib.request.HTTPSHandler.https_open", side_effect=OSError), self.assertRaises(OSError):
+                opener.open(request)
+            self.assertEqual(request.has_header("Rootfence-token"), gets_it)
 
     def test_kinds(self) -> None:
         for reason, kind in (vectors("errors.json")["kinds"] | {"NEWER": "unknown"}).items():
@@ -106,6 +116,21 @@ class ClientTest(unittest.TestCase):
         node = self.start(forever="FORBIDDEN")
         got = told(self.client.revoke, labels={"team": "support"}, issuer=None, reason="r")
         self.assertEqual((got, node.requests), ("INVALID", []))
+
+    def test_a_reused_id_does_not_hide_that_an_earlier_attempt_may_have_stopped_roots(self) -> None:
+        for method in ("revoke", "suspend"):
+            for first, want in (("UNAVAILABLE", "KEY_REUSED"), ("OUTCOME_UNKNOWN", "OUTCOME_UNKNOWN")):
+                self.start(first, forever="KEY_REUSED")
+                self.assertEqual(told(getattr(self.client, method), "run", reason="r", request_id="used"), want, method)
+
+    def test_a_made_up_id_needs_no_second_shard(self) -> None:
+        node = self.start(forever="FORBIDDEN")
+        told(self.client.revoke, "run", reason="r")
+        told(self.client.suspend, "run", reason="r")
+        told(self.client.resume, "run")
+        for (_, request), suffix in zip(node.requests, ("", "\nsuspend", "\nresume"), strict=True):
+            pin = request["requestId"] + suffix
+            self.assertEqual(hashlib.sha256(pin.encode()).digest()[0], hashlib.sha256(b"run").digest()[0], pin)
 
     def test_scopes(self) -> None:
         for v in vectors("errors.json")["scopes"]:

@@ -2,6 +2,7 @@ import asyncio
 import queue
 import threading
 import unittest
+from collections.abc import Callable
 from typing import Any
 
 from support import TOKEN, told, vectors
@@ -118,7 +119,7 @@ class GuardTest(unittest.TestCase):
                 raise found
             return found
 
-        threading.Thread(target=Guard("mail", sink).run_resolver, args=(resolve, stop)).start()
+        threading.Thread(target=Guard("mail", sink).run_resolver, args=(resolve, stop, lambda _: True)).start()
         request = settled.get(timeout=60)
         self.assertEqual([request[field] for field in ("permit", "outcome", "result")], ["p1", "committed", "b2s="])
 
@@ -143,6 +144,41 @@ class TestVoidable(unittest.TestCase):
             guard.run_resolver(resolve, stop)
         self.assertCountEqual([given.get(timeout=60) for _ in scopes["own"]], scopes["own"])
         self.assertTrue(given.empty())
+
+    def settled_by(self, resolves: Callable[[str], bool] | None, count: int) -> list[str]:
+        """Resolve an attempt of each outcome at two upstreams, and return the settlements of one poll."""
+        permit = {"carrier": "run-7/1/3", "voidable": True}
+        permits = [
+            {**permit, "permit": f"{scope} {key}", "attemptId": scope + key, "key": key, "voidScope": scope}
+            for scope in ("mail", "")
+            for key in ("committed", "failed", "unknown", "open")
+        ]
+        settled: list[str] = []
+        asked: queue.Queue[threading.Thread] = queue.Queue()
+        stop = threading.Event()
+
+        def sink(method: str, request: dict[str, Any]) -> dict[str, Any]:
+            if method == "Settle":
+                settled.append(request["permit"])
+            stop.set()
+            return {"permits": permits}
+
+        def resolve(attempt: Attempt) -> Resolution:
+            asked.put(threading.current_thread())
+            outcome: Any = attempt.key
+            return Resolution(outcome)
+
+        with Guard("mail", sink) as guard:
+            guard.run_resolver(resolve, stop, *([resolves] if resolves else []))
+        for _ in range(count):
+            asked.get(timeout=60).join()
+        return sorted(settled)
+
+    def test_one_resolver_does_not_void_anothers_attempt(self) -> None:
+        self.assertEqual(self.settled_by(None, 8), [" committed", "mail committed"])
+        own = ["mail committed", "mail failed", "mail unknown"]
+        self.assertEqual(self.settled_by(lambda scope: scope == "mail", 4), own)
+        self.assertEqual(self.settled_by(lambda scope: scope[0] == "m", 4), own)
 
     def test_the_default_is_true_only_at_a_guard_that_has_a_resolver(self) -> None:
         sent: list[bool] = []

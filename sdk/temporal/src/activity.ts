@@ -3,7 +3,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { createHash } from "node:crypto";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
-import { type Carriers, reasonAmong } from "./carriers.js";
+import { type Carriers, EndedToken, reasonAmong } from "./carriers.js";
 import { failureMark, type Lineage, lineageAt, readLineage } from "./lineage.js";
 import { CopiedHeader } from "./seal.js";
 
@@ -11,8 +11,8 @@ import { CopiedHeader } from "./seal.js";
 const running = new AsyncLocalStorage<{ token: string | Error; name: string } | undefined>();
 
 /**
- * Returns the token of the running activity, whose attempts all have the same carrier. It is empty if the activity is
- * exempt, or its workflow was started outside withParent. It throws TOO_LARGE if the root's manifest is full.
+ * Returns the token of the running activity, whose attempts have the same carrier once that has acted. It is empty if
+ * the activity is exempt, or its workflow was started outside withParent. It throws TOO_LARGE if the manifest is full.
  */
 export function activityToken(): string {
   const token = running.getStore()?.token ?? "";
@@ -32,6 +32,7 @@ export function activityKey(name: string): string {
 export function activityInterceptor(
   carriers: Carriers,
   exempt: boolean,
+  attempt: number,
   workflowId = "",
 ): ActivityInboundCallsInterceptor {
   return {
@@ -39,9 +40,12 @@ export function activityInterceptor(
       const lineage = readLineage(input.headers);
       if (!lineage || (exempt && !lineage.wait)) return running.run(undefined, next, input);
       const name = lineage.activity ?? "";
-      const spawned = carriers
-        .workflowToken(lineageAt(lineage, workflowId))
-        .then((parent) => carriers.spawn(parent, name, "job"));
+      const workflow = carriers.workflowToken(lineageAt(lineage, workflowId));
+      const successor = async (token: string) => carriers.successor(await workflow, name, token);
+      const spawned = workflow
+        .then((parent) => carriers.spawn(parent, name, "job"))
+        // If this fails and the carrier has ended, afterRevoke asks again.
+        .then(async (token) => (attempt > 1 || lineage.wait ? (await successor(token)).token : token));
       if (lineage.wait) return awaitResume(carriers, spawned, lineage.wait);
       try {
         const token = await spawned.catch((error) => {
@@ -49,13 +53,27 @@ export function activityInterceptor(
           if (reasonAmong(error, "TOO_LARGE")) return error as Error;
           throw error;
         });
-        return await running.run({ token, name }, next, input);
+        return await running.run({ token, name }, next, input).catch(async (error) => {
+          if (token instanceof Error || !reasonAmong(error, "REVOKED")) throw error;
+          throw afterRevoke(error, token, await successor(token));
+        });
       } catch (error) {
         throw endingRetries(error);
       }
     },
   };
 }
+
+/** Returns the failure of an attempt that met REVOKED. It is retryable if another may get a new carrier. */
+function afterRevoke(met: Error, used: string, next: { token: string; error?: unknown }): unknown {
+  if (reasonAmong(next.error, "SUSPENDED")) return next.error;
+  if (next.token === used && !mayPass(next.error)) return met;
+  const message = `${met.message}; it is tried again, since its workflow may have been rebound`;
+  return ApplicationFailure.retryable(message, "REVOKED");
+}
+
+/** Reports a failure to get the cluster's answer. */
+const mayPass = (error: unknown) => reasonAmong(error, "UNAVAILABLE", "OVERLOADED", "STALE_VIEW", "OUTCOME_UNKNOWN");
 
 /** Fails for as long as the root is suspended. */
 async function awaitResume(carriers: Carriers, token: Promise<string>, waits: number): Promise<undefined> {
@@ -83,7 +101,7 @@ export async function isRevoked(carriers: Carriers, lineage: Lineage): Promise<b
     await carriers.checkHeld(await carriers.workflowToken(lineage));
     return false;
   } catch (error) {
-    if (reasonAmong(error, "UNAVAILABLE", "OVERLOADED", "STALE_VIEW", "OUTCOME_UNKNOWN")) throw error;
+    if (mayPass(error)) throw error;
     // A worker without the auditor's key cannot tell.
     return reasonAmong(error, "REVOKED") !== undefined;
   }
@@ -91,6 +109,7 @@ export async function isRevoked(carriers: Carriers, lineage: Lineage): Promise<b
 
 /** Marks the errors that Temporal must not retry. The workflow waits out SUSPENDED, and spends no attempts. */
 function endingRetries(error: unknown): unknown {
-  const type = error instanceof CopiedHeader ? error.reason : reasonAmong(error, "REVOKED", "SUSPENDED", "TOO_LARGE");
+  const isFinal = error instanceof CopiedHeader || error instanceof EndedToken;
+  const type = isFinal ? error.reason : reasonAmong(error, "REVOKED", "SUSPENDED", "TOO_LARGE");
   return type ? ApplicationFailure.nonRetryable((error as Error).message, type, failureMark) : error;
 }

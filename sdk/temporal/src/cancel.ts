@@ -1,7 +1,7 @@
 // Finds the running workflows whose carriers have ended, and cancels them.
 import { randomUUID } from "node:crypto";
 import type { Client } from "@temporalio/client";
-import { type Carriers, reasonAmong } from "./carriers.js";
+import { type Carriers, EndedToken, reasonAmong } from "./carriers.js";
 import { cancelReason, lineageAt, readLineage } from "./lineage.js";
 import { Questions } from "./questions.js";
 import { isNotFound } from "./starts.js";
@@ -46,7 +46,7 @@ export class Sweeper {
       tokens.set(run.runId, token);
       if (token) await this.#carriers.checkHeld(token, this.#roots);
     } catch (error) {
-      if (!reasonAmong(error, "REVOKED")) throw error;
+      if (!reasonAmong(error, "REVOKED") && !(error instanceof EndedToken)) throw error;
       const { namespace, identity } = this.#temporal.options;
       const workflowExecution = { workflowId: run.workflowId, runId: run.runId };
       const request = { namespace, identity, workflowExecution, requestId: randomUUID(), reason: cancelReason };

@@ -7,6 +7,15 @@ import { Seals } from "./seal.js";
 
 const maxDepth = 64;
 
+export class EndedToken extends RootfenceError {
+  constructor(refusal: unknown) {
+    super(
+      "UNAUTHENTICATED",
+      `the token will never work again, as after a restore or once its key is retired: ${refusal}`,
+    );
+  }
+}
+
 export class Carriers {
   readonly #client: Client;
   readonly #seals: Seals;
@@ -40,7 +49,7 @@ export class Carriers {
     for (let latest = carrier; ; ) {
       const { root, epoch } = parseToken(latest);
       const id = `${root}/${epoch}`;
-      const ask = () => this.#client.getRevocation({ root, epoch }).then(({ state }) => state !== "live");
+      const ask = () => this.#isCut(latest);
       if (!(await (questions?.isCut(id, ask) ?? ask()))) return;
       latest = await this.spawn(carrier, `outlived ${id}`, "call");
     }
@@ -63,8 +72,58 @@ export class Carriers {
     if (services.length === 0) {
       throw new RootfenceError("INVALID", "a root's own token names no services; give the workflow's to withParent");
     }
-    const [{ token }] = await this.#client.spawn(parent, [{ name: carrierName(name), kind, services }]);
-    return token;
+    try {
+      const [{ token }] = await this.#client.spawn(parent, [{ name: carrierName(name), kind, services }]);
+      return token;
+    } catch (error) {
+      if (!reasonAmong(error, "UNAUTHENTICATED")) throw error;
+      // A worker with a bad key, or at another cluster, cannot read the root.
+      throw await this.#isCut(parent).then(
+        () => new EndedToken(error),
+        () => error,
+      );
+    }
+  }
+
+  async #isCut(carrier: string): Promise<boolean> {
+    const { root, epoch } = parseToken(carrier);
+    return (await this.#client.getRevocation({ root, epoch })).state !== "live";
+  }
+
+  /**
+   * Returns the carrier that has taken the place of an activity's, or else that one. An activity stops with the root
+   * that it was born under, also if its workflow was rebound. It is then replaced, but only if it did nothing that would
+   * be done again. With an error comes the last carrier found, which is safe, since one that was replaced cannot act.
+   */
+  async successor(workflow: string, name: string, token: string): Promise<{ token: string; error?: unknown }> {
+    try {
+      while (await this.#isCut(token)) {
+        const { root, epoch } = parseToken(token);
+        // A workflow that has ended is refused a new name.
+        const next = await this.spawn(workflow, `${name} after ${root}/${epoch}`, "job");
+        if (!(await this.#didNothing(token))) break;
+        token = next;
+      }
+      return { token };
+    } catch (error) {
+      return { token, error };
+    }
+  }
+
+  /** Reports whether the carrier and all its descendants are certified as rejected. */
+  async #didNothing(token: string): Promise<boolean> {
+    const { root, epoch, carrier } = parseToken(token);
+    const { envelope, final } = await this.#client.getCertificate({ root, epoch });
+    if (!final) throw new RootfenceError("UNAVAILABLE", "its certificate is not final yet");
+    const { predicate } = JSON.parse(Buffer.from(JSON.parse(envelope).payload, "base64").toString());
+    // A parent comes before its children.
+    const family = new Set<string>();
+    for (const { id, parent, bucket } of predicate.carriers) {
+      if (id !== carrier && !family.has(parent)) continue;
+      if (bucket !== "rejected") return false;
+      family.add(id);
+    }
+    return family.size > 0;
   }
 }
 

@@ -2,7 +2,6 @@
 import {
   ApplicationFailure,
   CancellationScope,
-  ContinueAsNew,
   condition,
   scheduleLocalActivity,
   workflowInfo,
@@ -90,7 +89,7 @@ export class ChildRelay {
   async spare(own: Lineage, end: unknown, mayAsk: () => boolean): Promise<void> {
     if (this.#bound.size === 0) return;
     await CancellationScope.nonCancellable(async () => {
-      if (this.#swept || (!(end instanceof ContinueAsNew) && mayAsk() && (await isRevoked(own, end)))) {
+      if (this.#swept || (mayAsk() && (await isRevoked(own, end)))) {
         await condition(() => this.#bound.size === 0);
       }
     });

@@ -86,6 +86,7 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
       inbound: activityInterceptor(
         this.#carriers,
         this.exempt.includes(info.activityType),
+        info.attempt,
         info.workflowExecution?.workflowId,
       ),
     });

@@ -18,12 +18,19 @@ const plugins = [fence];
 const workflowsPath = fileURLToPath(new URL("agent.js", import.meta.url));
 const temporal = new TemporalClient({ connection: await Connection.connect({ address }), plugins });
 
+const isLive = () =>
+  client.getRevocation({ root: "sinking", epoch: 1 }).then(
+    ({ state }) => state !== "acknowledged",
+    () => true,
+  );
+
 async function act(how: string): Promise<string[]> {
   if (how === "idle") return ["idle"];
   if (how === "frozen") throw ApplicationFailure.nonRetryable("the customer's account is", "SUSPENDED");
   if (how === "key") return [activityKey("file")];
   for (let n = 0; ; n++, await sleep(50)) {
     heartbeat();
+    while (how === "late" && (await isLive())) await sleep(50).then(() => heartbeat());
     if (how === "hang" && n > 0) continue;
     const effect = { token: activityToken(), key: activityKey(`ticket-${n}`), payload: "" };
     const { replayed } = await client.commit("tickets", effect).catch((cause) => {

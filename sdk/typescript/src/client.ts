@@ -167,7 +167,10 @@ export class Client {
    */
   async revoke(request: RevokeRequest, options: CallOptions = {}): Promise<Revocation[]> {
     const read = request.block ? readAnyRevocations : readRevocations;
-    return this.#acknowledged("Revoke", selectionRequest(request), read, options);
+    const body = selectionRequest(request);
+    // Exact epochs need no id, and the answer would wait for the id's shard.
+    const exact = request.roots?.length && request.roots.every((root) => typeof root !== "string");
+    return this.#acknowledged("Revoke", exact ? { ...body, requestId: request.requestId } : body, read, options);
   }
 
   /**
@@ -184,12 +187,12 @@ export class Client {
    * NotAcknowledged means that effects may still land. Epochs that are revoked are not in the list.
    */
   async suspend(request: SuspendRequest, options: CallOptions = {}): Promise<Suspension[]> {
-    return this.#acknowledged("Suspend", selectionRequest(request), readSuspensions, options);
+    return this.#acknowledged("Suspend", selectionRequest(request, "\nsuspend"), readSuspensions, options);
   }
 
   /** Lets suspended roots go on, and returns those that can act now. It never undoes a revoke. */
   async resume(request: ResumeRequest, options: CallOptions = {}): Promise<RootEpoch[]> {
-    return this.#acknowledged("Resume", selectionRequest(request), readResumed, options);
+    return this.#acknowledged("Resume", selectionRequest(request, "\nresume"), readResumed, options);
   }
 
   /** Lists the blocks that stand, newest first. The client's key needs the auditor or the revoker role. */
@@ -261,7 +264,8 @@ export class Client {
       throw error;
     };
     try {
-      return await persist(() => this.#authority(method, body).then(read, remember), options);
+      const stops = method === "Revoke" || method === "Suspend";
+      return await persist(() => this.#authority(method, body).then(read, remember), options, stops);
     } catch (error) {
       // A later failure must not hide that the roots are already cut or changed.
       throw unacknowledged ?? error;
@@ -273,8 +277,12 @@ export class Client {
   }
 }
 
-/** Repeats a call that changes something. Its error speaks for all the attempts. */
-async function persist<T>(attempt: () => Promise<T>, { retryForMs = defaultRetryForMs }: CallOptions): Promise<T> {
+/**
+ * Repeats a call that changes something. Its error speaks for all the attempts.
+ * A call that `stops` exact epochs does so also if it cannot check its request id.
+ */
+async function persist<T>(attempt: () => Promise<T>, options: CallOptions, stops = false): Promise<T> {
+  const { retryForMs = defaultRetryForMs } = options;
   let uncertain = false;
   const again = (reason: string) => {
     uncertain ||= kindOf(reason) === "unknown";
@@ -285,7 +293,8 @@ async function persist<T>(attempt: () => Promise<T>, { retryForMs = defaultRetry
   } catch (error) {
     const reason = reasonOf(error);
     // REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
-    if (!uncertain || kindOf(reason) === "unknown" || reason === "REVOKED" || reason === "KEY_REUSED") throw error;
+    const holds = reason === "REVOKED" || (reason === "KEY_REUSED" && !stops);
+    if (!uncertain || kindOf(reason) === "unknown" || holds) throw error;
     const message = `an earlier attempt may have taken effect, and the last one got ${messageOf(error)}`;
     throw new RootfenceError("OUTCOME_UNKNOWN", message, error);
   }

@@ -18,7 +18,7 @@ import {
   upstreamKey,
   withResult,
 } from "./messages.js";
-import { type Resolve, Resolver } from "./resolver.js";
+import { type Resolve, Resolver, type Resolves } from "./resolver.js";
 import { hasScopedKeys, narrow, parseToken } from "./token.js";
 
 const defaultPatienceMs = 10_000;
@@ -44,7 +44,7 @@ export interface GuardedEffect extends Effect {
   read?: boolean;
   /** The service's resolver can stop the attempt. The default is whether runResolver was called on this guard. */
   voidable?: boolean;
-  /** Tells the resolver where the attempt can be voided, in at most 128 bytes. */
+  /** Names the place where the attempt can be voided, in at most 128 bytes. */
   voidScope?: string;
   /**
    * Other carriers' calls with this key and payload are other effects. By default they share upstreamKey,
@@ -71,6 +71,8 @@ export class Guard {
   readonly #sink: Sink;
   readonly #patienceMs: number;
   readonly #leftovers = new Set<Promise<unknown>>();
+  /** How many of those were given up, because the guard was closed. */
+  #dropped = 0;
   #closed = false;
   #hasResolver = false;
 
@@ -120,18 +122,27 @@ export class Guard {
     throw new RootfenceError("UNAVAILABLE", `the sink withdrew ${maxRounds} permits before their use; try again`);
   }
 
-  /** Settles the service's due, voidable permits, up to 256 at once, until `stop`. Every process may run this. */
-  runResolver(resolve: Resolve, stop: AbortSignal): Promise<void> {
+  /**
+   * Settles the service's due, voidable permits, up to 256 at once, until `stop`. Every process may run this.
+   *
+   * `resolves` says whether all attempts with a void scope pass the place where `resolve` voids them. Without it
+   * an attempt may be another upstream's, so the outcomes "failed" and "unknown" decide nothing.
+   */
+  runResolver(resolve: Resolve, stop: AbortSignal, resolves?: Resolves): Promise<void> {
+    if (resolves !== undefined && typeof resolves !== "function") {
+      throw new TypeError('resolves must be a function, such as (scope) => scope === "mail"');
+    }
     this.#hasResolver = true;
-    return new Resolver(this.#sink, this.#service, resolve).run(stop);
+    return new Resolver(this.#sink, this.#service, resolve, resolves).run(stop);
   }
 
   /** Waits for what the sink still has to be told. Call it after the last run has ended. */
   async close(timeoutMs = defaultPatienceMs): Promise<void> {
     await Promise.race([Promise.all(this.#leftovers), sleep(timeoutMs, undefined, { ref: false })]);
     this.#closed = true;
-    if (this.#leftovers.size > 0) {
-      const message = `the sink was not told about ${this.#leftovers.size} permits; a resolver must settle them`;
+    const left = this.#leftovers.size + this.#dropped;
+    if (left > 0) {
+      const message = `the sink was not told about ${left} permits; a resolver must settle them`;
       throw new RootfenceError("OUTCOME_UNKNOWN", message);
     }
   }
@@ -275,7 +286,9 @@ export class Guard {
     while (this.#leftovers.size >= maxLeftovers) await sleep(pulseIntervalMs);
     const again = (reason: string) => isTransient(reason) && !this.#closed;
     const call = retry(() => this.#sink(method, request), Infinity, again)
-      .catch(() => {})
+      .catch((error) => {
+        if (isTransient(reasonOf(error))) this.#dropped++;
+      })
       .finally(() => this.#leftovers.delete(call));
     this.#leftovers.add(call);
   }

@@ -1,5 +1,5 @@
 // The values of the calls that renew, suspend and block roots, and their JSON forms.
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { RootfenceError } from "./errors.js";
 import { type Json, unreadable } from "./messages.js";
 import type { Revocation, RevokeRequest, RootEpoch } from "./roots.js";
@@ -61,8 +61,23 @@ export function checkedLabels(labels: Record<string, string> | undefined): Recor
 /** The fields that choose roots or suspensions. If one were dropped, the others would choose more. */
 const narrowing = ["roots", "labels", "issuer", "suspension", "suspendedBy"] as const;
 
-/** Other fields go along, so that the node refuses a misspelt one, which might have narrowed the call. */
-export function selectionRequest(request: RevokeRequest | ResumeRequest): Json {
+/** Shards own ranges of the first 16 bits of a name's SHA-256. Names that share 10 nearly always share a shard. */
+const placeOf = (name: string) => createHash("sha256").update(name).digest().readUInt16BE() >> 6;
+
+/** Draws a request id that the root's shard keeps, so that no other shard's fault holds up the call. */
+function idBeside(root: string | undefined, pinSuffix: string): string {
+  if (typeof root !== "string") return randomUUID();
+  for (const place = placeOf(root); ; ) {
+    const id = randomUUID();
+    if (placeOf(id + pinSuffix) === place) return id;
+  }
+}
+
+/**
+ * Other fields go along, so that the node refuses a misspelt one, which might have narrowed the call.
+ * A node keeps the call's id with `pinSuffix` after it.
+ */
+export function selectionRequest(request: RevokeRequest | ResumeRequest, pinSuffix = ""): Json {
   const given: Record<string, unknown> = { ...request };
   for (const name of narrowing) {
     if (name in given && (given[name] === undefined || given[name] === null || Number.isNaN(given[name]))) {
@@ -70,7 +85,8 @@ export function selectionRequest(request: RevokeRequest | ResumeRequest): Json {
     }
   }
   const labels = checkedLabels(request.labels);
-  return { ...given, labels, roots: request.roots?.map(epochRequest), requestId: request.requestId || randomUUID() };
+  const roots = request.roots?.map(epochRequest);
+  return { ...given, labels, roots, requestId: request.requestId || idBeside(roots?.[0]?.root, pinSuffix) };
 }
 
 export function readExpiry({ expiresAt }: Json): Date {

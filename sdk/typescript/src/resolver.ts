@@ -23,6 +23,8 @@ const adaptersScopes = [
  */
 export type Resolve = (attempt: Attempt, signal: AbortSignal) => Resolution | Promise<Resolution>;
 
+export type Resolves = (voidScope: string) => boolean;
+
 interface Permit {
   permit: string;
   attemptId: string;
@@ -42,17 +44,25 @@ export class Resolver {
   readonly #sink: Sink;
   readonly #service: string;
   readonly #resolve: Resolve;
+  readonly #resolves: Resolves | undefined;
   readonly #running = new Map<string, Promise<unknown>>();
   readonly #setbacks = new Map<string, { failures: number; until: number }>();
   #listingFails = false;
 
-  constructor(sink: Sink, service: string, resolve: Resolve) {
+  constructor(sink: Sink, service: string, resolve: Resolve, resolves?: Resolves) {
     this.#sink = sink;
     this.#service = service;
     this.#resolve = resolve;
+    this.#resolves = resolves;
   }
 
   async run(stop: AbortSignal): Promise<void> {
+    if (!this.#resolves) {
+      warn(
+        "this resolver can find attempts but not void them; " +
+          "give its effects a voidScope, and runResolver a function `resolves` that takes that scope",
+      );
+    }
     while (!stop.aborted) {
       const began = performance.now();
       for (const permit of this.#take(await this.#listDue())) {
@@ -85,7 +95,7 @@ export class Resolver {
         };
         const page = await this.#sink("ListPermits", request);
         for (const permit of (page.permits ?? []) as Permit[]) {
-          if (isOurs(permit)) due.set(permit.attemptId, permit);
+          if (isOurs(permit) && this.#takes(permit)) due.set(permit.attemptId, permit);
         }
         pageToken = page.nextPageToken;
       } while (pageToken && due.size < maxListed);
@@ -95,6 +105,15 @@ export class Resolver {
       this.#listingFails = true;
     }
     return due;
+  }
+
+  #takes({ voidScope = "" }: Permit): boolean {
+    try {
+      // Only true counts, since a promise is truthy whatever it says.
+      return !this.#resolves || this.#resolves(voidScope) === true;
+    } catch {
+      return false; // A scope that it cannot read is another's.
+    }
   }
 
   /** Those that have failed least go first, and among them the ones that a revoke waits for. */
@@ -120,6 +139,12 @@ export class Resolver {
     }
     if (!decided.includes(found?.outcome)) {
       throw new Error(`the resolver returned the outcome ${found?.outcome}; return ${decided.join(", ")} or open`);
+    }
+    if (["failed", "unknown"].includes(found.outcome) && !this.#resolves) {
+      throw new Error(
+        "the resolver has not found the attempt, which may be another upstream's; " +
+          "give runResolver `resolves`, or run rootfence permit settle",
+      );
     }
     const request = settlement(permit.permit, found.outcome, found);
     await retry(() => this.#sink("Settle", request), resolveTimeoutMs);

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { Client, kindOf, narrow } from "../src/index.js";
 import { scriptedNode, token, told, vectors } from "./support.js";
@@ -106,6 +107,28 @@ test("a label or a selector that JSON would drop is refused", async (t) => {
   assert.equal(await told(() => client.revoke({ labels: { team: "t" }, issuer: missing, reason: "r" })), "INVALID");
   assert.equal(await told(() => client.revoke({ labels: missing, issuer: "i", reason: "r" })), "INVALID");
   assert.deepEqual(node.requests, []);
+});
+
+test("a reused id does not hide that an earlier attempt may have stopped roots", async (t) => {
+  for (const method of ["revoke", "suspend"] as const) {
+    for (const [first, want] of Object.entries({ UNAVAILABLE: "KEY_REUSED", OUTCOME_UNKNOWN: "OUTCOME_UNKNOWN" })) {
+      const client = new Client((await scriptedNode(t, [first], "KEY_REUSED")).url, { key: "secret" });
+      assert.equal(await told(() => client[method]({ roots: ["run"], reason: "r", requestId: "used" })), want, method);
+    }
+  }
+});
+
+test("a made-up id needs no second shard", async (t) => {
+  const node = await scriptedNode(t, [], "FORBIDDEN");
+  const client = new Client(node.url, { key: "secret" });
+  await told(() => client.revoke({ roots: ["run"], reason: "r" }));
+  await told(() => client.suspend({ roots: ["run"], reason: "r" }));
+  await told(() => client.resume({ roots: ["run"] }));
+  const firstByte = (name: string) => createHash("sha256").update(name).digest()[0];
+  for (const [i, suffix] of ["", "\nsuspend", "\nresume"].entries()) {
+    const body = node.requests[i]?.body as { requestId: string };
+    assert.equal(firstByte(body.requestId + suffix), firstByte("run"), suffix);
+  }
 });
 
 test("a call with a key goes to the URL that was given, and to the map's if that fails", async (t) => {

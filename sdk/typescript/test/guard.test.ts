@@ -54,6 +54,8 @@ test("close says that permits may stay open", async () => {
   const guard = new Guard("mail", () => Promise.reject(new RootfenceError(lost, "scripted")), 0);
   assert.equal(await told(() => guard.run({ token, key: "k" }, () => {})), lost);
   assert.equal(await told(() => guard.close(10)), lost);
+  const running = setInterval(() => {}, 1000); // A closed guard's timers do not keep the process alive.
+  assert.equal(await told(() => guard.close()).finally(() => clearInterval(running)), lost);
 });
 
 test("the resolver reads every page and settles only what is decided", async () => {
@@ -74,7 +76,8 @@ test("the resolver reads every page and settles only what is decided", async () 
     stop.abort();
     return {};
   };
-  await new Guard("mail", sink).runResolver((...args) => (findings.shift() as Resolve)(...args), stop.signal);
+  const resolve: Resolve = (...args) => (findings.shift() as Resolve)(...args);
+  await new Guard("mail", sink).runResolver(resolve, stop.signal, () => true);
   assert.deepEqual(settled, [
     { permit: "p1", outcome: "committed", externalRef: "", result: "b2s=", upstreamFinished: false, declaration: "" },
   ]);
@@ -95,6 +98,29 @@ test("a resolver is given no adapter's permit", async () => {
   };
   await new Guard("mail", sink).runResolver(resolve, stop.signal);
   assert.deepEqual(given, own);
+});
+
+test("one resolver does not void another's attempt", async () => {
+  const permit = { carrier: "run-7/1/3", voidable: true };
+  const permits = ["mail", ""].flatMap((voidScope) =>
+    ["committed", "failed", "unknown", "open"].map((key) => {
+      return { ...permit, permit: `${voidScope} ${key}`, attemptId: voidScope + key, key, voidScope };
+    }),
+  );
+  const settledBy = async (resolves?: (voidScope: string) => boolean) => {
+    const stop = new AbortController();
+    const settled: unknown[] = [];
+    const sink: Sink = async (method, request) => {
+      if (method === "Settle") settled.push(request.permit);
+      stop.abort();
+      return { permits };
+    };
+    await new Guard("mail", sink).runResolver((({ key }) => ({ outcome: key })) as Resolve, stop.signal, resolves);
+    return settled.sort();
+  };
+  assert.deepEqual(await settledBy(), [" committed", "mail committed"]);
+  assert.deepEqual(await settledBy((scope) => scope === "mail"), ["mail committed", "mail failed", "mail unknown"]);
+  assert.deepEqual(await settledBy((async () => false) as never), []);
 });
 
 test("an attempt is voidable by default only at a guard that has a resolver", async () => {

@@ -71,6 +71,7 @@ class Rig:
         self.env.update(
             ROOTFENCE_CLUSTER=self.path("c/cluster.json"),
             XDG_CACHE_HOME=self.path("cache"),
+            XDG_STATE_HOME=self.path("state"),
             EFFECTS=self.path("effects"),
         )
 

@@ -64,7 +64,10 @@ var adapters = []*adapter{
 	gateway("gateway-http", func(r *row) []string {
 		return []string{"--upstream", r.upstream.URL + "/mcp", "--credential-file", r.credentialFile}
 	}),
-	gateway("gateway-stdio", func(r *row) []string { return []string{"--", r.program(), "stdio"} }),
+	// Each start has a copy of the program at a new path.
+	gateway("gateway-stdio", func(r *row) []string {
+		return []string{"--server-name", "holder", "--", r.program(), "stdio"}
+	}),
 	{
 		name: "postgres", prepare: startDatabase, command: inGo("postgres"),
 		actsInDatabase: true, resolves: func(situation) bool { return true },

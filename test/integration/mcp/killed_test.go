@@ -113,6 +113,77 @@ while read -r line; do
   echo '{"jsonrpc":"2.0","id":'$id',"result":'$result'}'
 done`
 
+func TestARestartEndsTheHelpersPermitWithNoLockFile(t *testing.T) {
+	r := newRig(t)
+	dir, root := t.TempDir(), r.root(t)
+	must.Do(t, os.WriteFile(filepath.Join(dir, "go"), nil, 0o600))
+	command := []string{"--", "bash", "-c", "sleep 600 >&- &" + oneAtATime, dir}
+	// Another gateway of the service runs throughout, and has the first lock.
+	r.runGateway(t, command...)
+	g := r.runGateway(t, command...)
+	callUntilOpen(t, g, root, "do")
+	_, _ = g.Process.Kill(), g.Wait()
+	root.RevokeAndBeHeldUp()
+	r.runGateway(t, command...)
+	root.Revoke()
+}
+
+func TestARestartAfterAnOverlappingDeployTakesTheDeadGatewaysLock(t *testing.T) {
+	r := newRig(t)
+	dir, root := t.TempDir(), r.root(t)
+	must.Do(t, os.WriteFile(filepath.Join(dir, "go"), nil, 0o600))
+	command := []string{"--", "bash", "-c", "sleep 600 >&- &" + oneAtATime, dir}
+	earlier, g := r.runGateway(t, command...), r.runGateway(t, command...)
+	must.Do(t, earlier.Process.Signal(os.Interrupt))
+	must.Do(t, earlier.Wait())
+	callUntilOpen(t, g, root, "do")
+	_, _ = g.Process.Kill(), g.Wait()
+	root.RevokeAndBeHeldUp()
+	r.runGateway(t, command...)
+	root.Revoke()
+}
+
+func TestARestartPassesOverALockThatOnlyLooksCrashed(t *testing.T) {
+	r := newRig(t)
+	dir, root := t.TempDir(), r.root(t)
+	must.Do(t, os.WriteFile(filepath.Join(dir, "go"), nil, 0o600))
+	command := []string{"--", "bash", "-c", "sleep 600 >&- &" + oneAtATime, dir}
+	earlier, g := r.runGateway(t, command...), r.runGateway(t, command...)
+	// Like a start that fails, this leaves no mark of a clean stop, and no permit.
+	_, _ = earlier.Process.Kill(), earlier.Wait()
+	callUntilOpen(t, g, root, "do")
+	_, _ = g.Process.Kill(), g.Wait()
+	root.RevokeAndBeHeldUp()
+	r.runGateway(t, command...)
+	root.Revoke()
+}
+
+func TestAChangedLockFileProvesNothingAndSaysSo(t *testing.T) {
+	r := newRig(t)
+	dir, root := t.TempDir(), r.root(t)
+	must.Do(t, os.WriteFile(filepath.Join(dir, "go"), nil, 0o600))
+	lock := filepath.Join(dir, "lock")
+	flags := []string{"--lock-file", lock, "--", "bash", "-c", "sleep 600 >&- &" + oneAtATime, dir}
+	g := r.runGateway(t, flags...)
+	callUntilOpen(t, g, root, "do")
+	_, _ = g.Process.Kill(), g.Wait()
+	must.Do(t, os.WriteFile(lock+".copy", must.Get(os.ReadFile(lock)), 0o600))
+	must.Do(t, os.Rename(lock+".copy", lock))
+	root.RevokeAndBeHeldUp()
+	r.log = must.Get(os.Create(filepath.Join(dir, "log")))
+	defer r.log.Close()
+	r.runGateway(t, flags...)
+	localtest.Eventually(t, func() error {
+		if log := string(must.Get(os.ReadFile(r.log.Name()))); !strings.Contains(log, "may be a copy") {
+			return fmt.Errorf("the gateway has logged %q", log)
+		}
+		return nil
+	})
+	for range 5 {
+		root.RevokeAndBeHeldUp()
+	}
+}
+
 func TestTheDeclaredTimeWaitsForAStdioServersBacklog(t *testing.T) {
 	r := newRig(t)
 	must.Get(localtest.Connect(t, r.File).Cluster(client.Options{}).Declare(t.Context(), &apiv1.DeclareRequest{

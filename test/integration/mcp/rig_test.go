@@ -34,6 +34,8 @@ type rig struct {
 	// files is the folder that the tools act on.
 	files string
 	roots int
+	// log, if set, is the standard error of the next gateways.
+	log *os.File
 }
 
 func newRig(t *testing.T) *rig {
@@ -87,9 +89,14 @@ func (r *rig) startGateway(t *testing.T) *gateway {
 }
 
 func (r *rig) runGateway(t *testing.T, target ...string) *gateway {
-	arguments := append([]string{"mcp", "--service", service, "--listen", "127.0.0.1:0"}, target...)
-	g := &gateway{Cmd: exec.Command(r.binary, arguments...)}
+	// A test's gateways share its declarations, though each server has a folder of its own in its command.
+	arguments := []string{"mcp", "--service", service, "--server-name", "tools", "--listen", "127.0.0.1:0"}
+	g := &gateway{Cmd: exec.Command(r.binary, append(arguments, target...)...)}
 	g.Env, g.Stderr = append(os.Environ(), "ROOTFENCE_CLUSTER="+r.Path, "ROOTFENCE_KEY="+r.File.OperatorKey), os.Stderr
+	g.Env = append(g.Env, "XDG_STATE_HOME="+r.files+".state")
+	if r.log != nil {
+		g.Stderr = r.log
+	}
 	output, err := g.StdoutPipe()
 	must.Do(t, errors.Join(err, g.Start()))
 	t.Cleanup(func() { _, _ = g.Process.Kill(), g.Wait() })

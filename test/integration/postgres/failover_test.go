@@ -52,7 +52,7 @@ func TestAPromotedStandbyFindsWhatReachedItAndDeniesNothing(t *testing.T) {
 	scope := old.Transaction(pgx.TxOptions{}, nil).(guard.Scoped).VoidScope()
 	r.Must(r.act(old, "replicated", note("replicated")))
 	r.resolves(old, "void", ident.Failed)
-	standby.Await("2", "SELECT count(*) FROM rootfence.attempts_v1")
+	standby.Await("2", "SELECT count(*) FROM rootfence.attempts_v1 WHERE service <> ''")
 	standby.Promote()
 	r.Must(r.act(old, "left behind", note("left behind")))
 
@@ -80,12 +80,13 @@ func TestAProcessFollowsAFailoverAndCommitsOnlyWhereItWasAdmitted(t *testing.T) 
 		}
 	})
 	db := r.open(pool)
+	admitted := guard.Effect{Token: carrier.Token, Key: "k", VoidScope: scopeOf(db)}
 	standby.Promote()
 	failedOver.Store(true)
 	pool.Reset()
 
 	// A resolver on the old primary could have voided this attempt.
-	_, err := r.do(db, carrier, "k", note("admitted for the old primary"))
+	_, err := db.Do(r.Ctx, admitted, pgx.TxOptions{}, note("admitted for the old primary"))
 	r.Want(err, reason.Unavailable)
 	_, err = r.do(db, carrier, "k", note("admitted for the new"))
 	r.Must(err)
@@ -121,5 +122,5 @@ func TestAnEffectOutsideTheDatabaseIsNotVoided(t *testing.T) {
 		r.Acknowledge(root)
 		r.Certified(root, carrier, certificate.AcceptedBeforeCut, 1)
 	}
-	r.pg.Want("0", "SELECT count(*) FROM rootfence.attempts_v1")
+	r.pg.Want("0", "SELECT count(*) FROM rootfence.attempts_v1 WHERE service <> ''")
 }

@@ -52,6 +52,51 @@ func TestTwoPromotionsToOneTimelineAreTwoServers(t *testing.T) {
 	}
 }
 
+func TestARunningCopyDoesNotSpeakForTheOriginal(t *testing.T) {
+	r := start(t)
+	original := r.open(r.pg.Pool)
+	beforeTheCopy := scopeOf(original)
+	other := r.pg.StartStandby()
+	r.Must(other.Detach(r.Ctx))
+	atCopy := r.open(other.Connect(nil))
+	r.Until("the original has a new mark", func() bool { return scopeOf(original) != beforeTheCopy })
+
+	for name, c := range map[string]struct{ own, foreign *pgguard.DB }{
+		"the original's": {original, atCopy}, "the copy's": {atCopy, original},
+	} {
+		attempt := guard.Attempt{ID: name, VoidScope: scopeOf(c.own)}
+		if found, err := c.foreign.Resolve(r.Ctx, attempt); err == nil {
+			t.Errorf("the other server calls %s attempt %s", name, found.Outcome)
+		}
+		_, err := c.foreign.Transaction(pgx.TxOptions{}, note("x")).Act(r.Ctx, attempt, nil)
+		if !guard.IsNotDone(err) || errors.Is(err, guard.ErrVoided) {
+			t.Errorf("%s attempt got %v at the other server", name, err)
+		}
+		if found, err := c.own.Resolve(r.Ctx, attempt); found.Outcome != ident.Failed {
+			t.Errorf("%s attempt resolves as %q (%v) at its own server", name, found.Outcome, err)
+		}
+	}
+}
+
+func TestACopyAtAnotherAddressDoesNotSpeakForAnAttemptThatWasOpenWhenItWasTaken(t *testing.T) {
+	r := start(t)
+	original := r.open(r.pg.Pool)
+	attempt := guard.Attempt{ID: "a", VoidScope: scopeOf(original)}
+	other := r.pg.StartStandby()
+	r.Must(other.Detach(r.Ctx))
+	atCopy := r.open(other.Connect(nil))
+
+	_, err := atCopy.Transaction(pgx.TxOptions{}, note("x")).Act(r.Ctx, attempt, nil)
+	if !guard.IsNotDone(err) {
+		t.Errorf("at the copy the attempt got %v", err)
+	}
+	if found, err := atCopy.Resolve(r.Ctx, guard.Attempt{ID: "b", VoidScope: attempt.VoidScope}); err == nil {
+		t.Errorf("the copy calls an attempt %s", found.Outcome)
+	}
+	_, err = original.Transaction(pgx.TxOptions{}, note("x")).Act(r.Ctx, attempt, nil)
+	r.Must(err)
+}
+
 func TestSerializableEffectsDoNotConflictOverAPromotedServersIdentity(t *testing.T) {
 	r := start(t)
 	standby := r.pg.StartStandby()

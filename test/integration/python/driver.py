@@ -59,7 +59,7 @@ def guard_answer(request: Any) -> dict[str, object]:
         attempts.append(attempt)
         if not request["status"]:
             raise TimeoutError
-        return Result("the answer", status=request["status"])
+        return Result("" if attempt.key == "no body" else "the answer", status=request["status"])
 
     receipt = guard.run(
         request["token"],
@@ -153,7 +153,8 @@ def perform_as_agent(
     if op == "headers":
         return {"headers": protected_headers(token, service, key)}
     if op == "resolve":
-        threading.Thread(target=guard.run_resolver, args=(resolve, threading.Event()), daemon=True).start()
+        resolver = (resolve, threading.Event(), lambda scope: scope == "")
+        threading.Thread(target=guard.run_resolver, args=resolver, daemon=True).start()
         return {}
     began = time.process_time()
     for each in [f"{key}-{n}" for n in range(times)] or [key]:

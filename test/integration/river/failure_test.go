@@ -52,7 +52,7 @@ func TestAWorkerThatNeverCallsActIsNotVoidedByTheDatabasesResolver(t *testing.T)
 
 	r.Pending(fleet.Revocation("run"))
 	// The resolver has been at work, and has voided the transaction alone.
-	r.pg.Await("1", "SELECT count(*) FROM rootfence.attempts_v1")
+	r.pg.Await("1", "SELECT count(*) FROM rootfence.attempts_v1 WHERE service <> ''")
 	r.Pending(fleet.Revocation("run"))
 	close(release)
 	r.Acknowledge("run")

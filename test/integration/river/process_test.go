@@ -85,7 +85,7 @@ func TestAStoppedWholeWorkerHoldsTheRevokeUntilItHasEnded(t *testing.T) {
 	r.program = defaultWorker
 	job, worker := r.inMidEffect("invoices", "true", (*pgtest.Program).Pause)
 	r.Pending(fleet.Revocation("run"))
-	r.pg.Want("0", "SELECT count(*) FROM rootfence.attempts_v1")
+	r.pg.Want("0", "SELECT count(*) FROM rootfence.attempts_v1 WHERE service <> ''")
 	worker.Resume()
 	r.Acknowledge("run")
 	r.pg.Want("1", "SELECT count(*) FROM invoices")
@@ -99,7 +99,8 @@ func TestAKilledWholeWorkerHoldsTheRevokeAndDoesNotActAgain(t *testing.T) {
 		t.Run(table, func(t *testing.T) {
 			r := start(t)
 			r.program = defaultWorker
-			job, _ := r.inMidEffect(table, "true", (*pgtest.Program).Kill)
+			// The mark of the server's run is no part of the effect.
+			job, _ := r.inMidEffect(table, "NEW.id::text NOT LIKE 'postgres/%'", (*pgtest.Program).Kill)
 			r.reaches(job, snoozed)
 			r.Pending(fleet.Revocation("run"))
 			r.pg.Want(invoices, "SELECT count(*) FROM invoices")

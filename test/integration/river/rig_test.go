@@ -88,17 +88,15 @@ func startWorker(
 	t testing.TB, pool *pgxpool.Pool, timeout time.Duration,
 	worker river.Worker[invoice], middleware ...rivertype.Middleware,
 ) queue {
-	workers := river.NewWorkers()
-	river.AddWorker(workers, worker)
-	q, err := river.NewClient(riverpgxv5.New(pool), &river.Config{
-		Middleware:        middleware,
-		Workers:           workers,
-		JobTimeout:        timeout,
-		Queues:            map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 256}},
-		FetchCooldown:     time.Millisecond,
-		FetchPollInterval: 50 * time.Millisecond,
-		Logger:            slog.New(slog.DiscardHandler),
-	})
+	return startConfigured(t, pool, worker, &river.Config{Middleware: middleware, JobTimeout: timeout})
+}
+
+func startConfigured(t testing.TB, pool *pgxpool.Pool, worker river.Worker[invoice], config *river.Config) queue {
+	config.Workers, config.Logger = river.NewWorkers(), slog.New(slog.DiscardHandler)
+	config.Queues = map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 256}}
+	config.FetchCooldown, config.FetchPollInterval = time.Millisecond, 50*time.Millisecond
+	river.AddWorker(config.Workers, worker)
+	q, err := river.NewClient(riverpgxv5.New(pool), config)
 	if err == nil {
 		err = q.Start(t.Context())
 	}

@@ -121,6 +121,90 @@ func TestAWorkerWhoseMiddlewareIsOutsideTheFenceIsRefused(t *testing.T) {
 	r.ran(0)
 }
 
+func TestMiddlewareOutsideTheFenceIsRefused(t *testing.T) {
+	other := river.WorkerMiddlewareFunc(
+		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
+			return work(ctx)
+		})
+	const refused, completed = "state = 'discarded' AND errors::text LIKE '%NoEffects%'", "state = 'completed'"
+	for name, c := range map[string]struct {
+		place func(*river.Config, *riverguard.Middleware)
+		want  string
+	}{
+		"before": {func(c *river.Config, m *riverguard.Middleware) {
+			c.Middleware = []rivertype.Middleware{other, m}
+		}, refused},
+		"a plugin": {func(c *river.Config, m *riverguard.Middleware) {
+			c.Middleware, c.Plugins = []rivertype.Middleware{m}, []rivertype.Plugin{other}
+		}, refused},
+		"after": {func(c *river.Config, m *riverguard.Middleware) {
+			c.Middleware = []rivertype.Middleware{m, other}
+		}, completed},
+		"with no effects": {func(c *river.Config, m *riverguard.Middleware) {
+			c.Middleware, c.Plugins = []rivertype.Middleware{m}, []rivertype.Plugin{other}
+			m.NoEffects = []rivertype.WorkerMiddleware{other}
+		}, completed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			job := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1})
+			config := &river.Config{}
+			c.place(config, &riverguard.Middleware{Service: service, Guard: r.openDB().Guard()})
+			startConfigured(t, r.pg.Pool, river.WorkFunc(succeed), config)
+			r.reaches(job, c.want)
+		})
+	}
+}
+
+func TestAStepWhoseActWasNotDoneRunsAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		onlyAct []string
+		status  int
+	}{
+		"turned away":                {[]string{"invoice"}, 429},
+		"failed":                     {nil, 503},
+		"accepted, and then dropped": {nil, 202},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			job := r.enqueue(r.agent("run"), "acme", nil)
+			var asked, shippedUnpaid atomic.Int64
+			pay := guard.Func(func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
+				if asked.Add(1) == 1 {
+					return guard.Result{Status: c.status}, nil
+				}
+				return guard.Result{Status: 201}, nil
+			})
+			fence := &riverguard.Middleware{Service: service, Guard: r.openDB().Guard(), OnlyAct: c.onlyAct}
+			r.worker(fence, func(ctx context.Context, _ *river.Job[invoice]) error {
+				river.ResumableStep(ctx, "pay", nil, func(ctx context.Context) error {
+					return riverguard.Act(ctx, pay)
+				})
+				river.ResumableStep(ctx, "ship", nil, func(context.Context) error {
+					if asked.Load() == 1 && c.status != 202 {
+						shippedUnpaid.Add(1)
+					}
+					return nil
+				})
+				return nil
+			})
+			if c.onlyAct == nil {
+				r.reaches(job, snoozed)
+				open, err := r.Client.ListPermits(r.Ctx, &apiv1.ListPermitsRequest{Service: service})
+				r.Must(err)
+				_, err = r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
+					Permit: open.Permits[0].Permit, Outcome: "failed", Note: "the bank has not paid",
+				})
+				r.Must(err)
+			}
+			r.reaches(job, "state = 'completed'")
+			if asked.Load() != 2 || shippedUnpaid.Load() != 0 {
+				t.Errorf("it asked to pay %d times, and shipped %d times unpaid", asked.Load(), shippedUnpaid.Load())
+			}
+		})
+	}
+}
+
 func TestAKindThatOnlyActsDoesNotStartAfterTheRevoke(t *testing.T) {
 	r := start(t)
 	db, agent := r.openDB(), r.agent("run")
@@ -182,4 +266,107 @@ func TestAJobWhoseArgumentsCannotBeReadHoldsNoRevoke(t *testing.T) {
 	r.reaches(inserted.Job.ID, "state = 'discarded' AND errors::text LIKE '%cannot unmarshal%'")
 	r.Acknowledge("run")
 	r.ran(0)
+}
+
+func TestAJobDoesNotCompleteWithoutTheRestOfItsWorker(t *testing.T) {
+	inOrder := func(ctx context.Context, pay, ship func(context.Context) error) error {
+		if err := pay(ctx); err != nil {
+			return err
+		}
+		return ship(ctx)
+	}
+	inSteps := func(ctx context.Context, pay, ship func(context.Context) error) error {
+		river.ResumableStep(ctx, "pay", nil, pay)
+		river.ResumableStep(ctx, "ship", nil, ship)
+		return nil
+	}
+	const cancelled = "state = 'cancelled' AND errors::text LIKE '%rest of its worker%'"
+	for name, c := range map[string]struct {
+		work    func(ctx context.Context, pay, ship func(context.Context) error) error
+		bank    guard.Upstream
+		shipErr error
+		want    string
+	}{
+		"no answer":       {inOrder, answer(guard.Result{}, errBroke), nil, cancelled},
+		"503":             {inOrder, answer(guard.Result{Status: 503}, nil), nil, cancelled},
+		"503 in a step":   {inSteps, answer(guard.Result{Status: 503}, nil), nil, cancelled},
+		"the rest failed": {inOrder, answer(guard.Result{}, nil), errBroke, cancelled},
+		"202":             {inOrder, answer(guard.Result{Status: 202}, nil), nil, "state = 'completed'"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			job := r.enqueue(r.agent("run"), "acme", nil)
+			r.plainWorker(func(ctx context.Context, _ *river.Job[invoice]) error {
+				return c.work(ctx, func(ctx context.Context) error { return riverguard.Act(ctx, c.bank) },
+					func(context.Context) error { return c.shipErr })
+			})
+			r.reaches(job, snoozed)
+			open, err := r.Client.ListPermits(r.Ctx, &apiv1.ListPermitsRequest{Service: service})
+			r.Must(err)
+			_, err = r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
+				Permit: open.Permits[0].Permit, Outcome: "committed", ExternalRef: "payment 7", Note: "it was paid",
+			})
+			r.Must(err)
+			r.reaches(job, "finalized_at IS NOT NULL")
+			r.pg.Want("true", "SELECT ("+c.want+")::text FROM river_job WHERE id = $1", job)
+			r.ran(1)
+		})
+	}
+}
+
+// decorated adds middleware outside that of its worker.
+type decorated layered
+
+func (w decorated) Middleware(job *rivertype.JobRow) []rivertype.WorkerMiddleware {
+	return append([]rivertype.WorkerMiddleware{w.around}, w.Worker.Middleware(job)...)
+}
+
+// counting is middleware that counts as a run.
+func (r *rig) counting(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
+	r.runs.Add(1)
+	return work(ctx)
+}
+
+func TestMiddlewareAroundAWrappedWorkerIsRefused(t *testing.T) {
+	r := start(t)
+	live := r.enqueue(r.agent("live"), "acme", &river.InsertOpts{MaxAttempts: 1})
+	revoked := r.enqueue(r.agent("revoked"), "acme", nil)
+	r.Acknowledge("revoked")
+	r.startFenced(decorated{riverguard.Worker(river.WorkFunc(succeed)), r.counting})
+	r.reaches(live, "finalized_at IS NOT NULL")
+	r.pg.Want("true", "SELECT (errors::text LIKE '%riverguard.Worker%')::text FROM river_job WHERE id = $1", live)
+	// Each further attempt would run the middleware again.
+	r.reaches(revoked, cancelledAsRevoked)
+}
+
+func TestAWorkerMayBeWrappedTwice(t *testing.T) {
+	r := start(t)
+	job := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1})
+	inner := riverguard.Worker(layered{river.WorkFunc(succeed), r.counting})
+	r.startFenced(riverguard.Worker(decorated{inner, r.counting}))
+	r.reaches(job, "finalized_at IS NOT NULL")
+	r.pg.Want("completed", "SELECT state::text FROM river_job WHERE id = $1", job)
+	r.ran(2)
+}
+
+func TestAFenceThatExemptsAJobLeavesItsMiddlewareToTheOneThatFencesIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		exempt []string
+		want   string
+		runs   int64
+	}{
+		"the second fences it": {nil, cancelledAsRevoked, 0},
+		"both exempt it":       {[]string{"invoice"}, "state = 'completed'", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			job := r.enqueue(r.agent("run"), "acme", nil)
+			r.Acknowledge("run")
+			startWorker(t, r.pg.Pool, 0, riverguard.Worker(layered{river.WorkFunc(succeed), r.counting}),
+				&riverguard.Middleware{Service: "mail", Exempt: []string{"invoice"}},
+				&riverguard.Middleware{Service: service, Guard: r.openDB().Guard(), Exempt: c.exempt})
+			r.reaches(job, c.want)
+			r.ran(c.runs)
+		})
+	}
 }

@@ -66,6 +66,10 @@ func outsideAnswers(w *world) {
 			w.t.Errorf("%d: the permit is %v, want one that %q would end", status, permit, want.wouldEnd)
 		}
 	}
+	w.expect(a.begin(w.answered("no body", 202))(), "open")
+	if again := w.expect(a.begin(w.answered("no body", 200))(), "open"); !again.Replayed || again.Result != "" {
+		w.t.Errorf("after a 202 with no body, the same key got %+v", again)
+	}
 	w.cut()
 }
 

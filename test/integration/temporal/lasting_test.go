@@ -11,8 +11,12 @@ import (
 	enumspb "go.temporal.io/api/enums/v1"
 	historypb "go.temporal.io/api/history/v1"
 	"go.temporal.io/api/workflowservice/v1"
+	temporalclient "go.temporal.io/sdk/client"
+	"go.temporal.io/sdk/interceptor"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard/temporalguard"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
@@ -170,4 +174,60 @@ func childOfAStoppedRoot(r *rig) {
 	r.signal("late")
 	r.wantRevoked(late)
 	r.wantTree("stopped", "/waiting 0", "/waiting/held 0", "/waiting/held/act 1", "/late 0")
+}
+
+// runningActivity rebinds workflows, and not their activities. Only one that has not acted may begin again.
+func runningActivity(r *rig) {
+	idle := r.run("sinking", "unstarted", step{Do: "late"}, once)
+	r.untilCarrier("sinking", "act")
+	busy := r.run("sinking", "half done", step{Do: "stream"})
+	r.Until("the stream has begun", func() bool { return r.effects("sinking") > 0 })
+	r.createRoot("afloat")
+	for _, id := range []string{"unstarted", "half done"} {
+		r.Must(r.Rebind(r.untilCarrier("sinking", id), "afloat"))
+	}
+	r.Acknowledge("sinking")
+	r.wantResults(idle, fresh, fresh)
+	r.wantRevoked(busy)
+	if n := r.effects("afloat"); n != 2 {
+		r.Errorf("the second root has %d effects, want 2", n)
+	}
+}
+
+// continuingParent was cancelled before, so it does not hear from the sweeper.
+func continuingParent(r *rig) {
+	heir := step{Do: "start", ID: "outlasting", Shielded: true, Steps: []step{signal, once}}
+	r.run("looping", "looping", heir, signal, asNew)
+	r.createRoot("lasting")
+	r.Must(r.Rebind(r.untilCarrier("looping", "outlasting"), "lasting"))
+	r.untilAttempt("outlasting", 1)
+	r.Must(r.temporal.CancelWorkflow(r.Ctx, "looping", ""))
+	r.Acknowledge("looping")
+	r.signal("looping")
+	r.Until("the parent has its signal", func() bool { return r.describe("looping").PendingWorkflowTask == nil })
+	r.signal("outlasting")
+	r.wantResults(r.temporal.GetWorkflow(r.Ctx, "outlasting", ""), fresh)
+}
+
+// endedToken has tokens of another cluster, whose roots this one knows too, as after a restore.
+// The activities have no limit on their attempts.
+func endedToken(r *rig) {
+	lost := *r
+	lost.Fleet = fleet.Start(r.T, local.Spec{Services: fleet.StandIns("tickets"), Shards: 1})
+	lost.temporal = must.Get(temporalclient.NewClientFromExisting(r.temporal, temporalclient.Options{
+		Interceptors: []interceptor.ClientInterceptor{must.Get(temporalguard.New(lost.Client, secret))},
+	}))
+	defer lost.temporal.Close()
+	r.createRoot("restored")
+	r.wantFailure(lost.run("restored", "restored", once), "UNAUTHENTICATED")
+	lost.run("restored", "restored sleeper", sleep)
+	r.Acknowledge("restored")
+	r.wantCancelled("restored sleeper")
+
+	lost.run("elsewhere", "elsewhere", once)
+	r.Until("the activity of an unknown root is tried again", func() bool {
+		pending := r.describe("elsewhere").PendingActivities
+		return len(pending) == 1 && pending[0].Attempt > 1
+	})
+	r.Must(r.temporal.TerminateWorkflow(r.Ctx, "elsewhere", "", "the test has ended"))
 }

@@ -48,7 +48,8 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 		"child of a stopped root": childOfAStoppedRoot, "order of results": orderOfResults,
 		"arguments": argumentsAsCalled, "local activity after a kill": localAfterKill, "own failure": ownFailure,
 		"new start": newStartOfAnID, "bound child": reboundBoundChild, "copied header": copiedHeader,
-		"cancelled while held": cancelledWhileHeld,
+		"cancelled while held": cancelledWhileHeld, "running activity": runningActivity,
+		"continuing parent": continuingParent, "ended token": endedToken,
 	} {
 		running.Go(func() { r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) })
 	}

@@ -55,7 +55,7 @@ async function guardAnswer({ token, key, status, read, voidable, operation }: Re
     (attempt) => {
       upstreamKey = attempt.upstreamKey;
       if (!status) throw new Error("a timeout");
-      return { body: "the answer", status };
+      return { body: key === "no body" ? "" : "the answer", status };
     },
   );
   return { outcome, replayed, declaration, upstreamKey, result: new TextDecoder().decode(result) };
@@ -136,7 +136,8 @@ async function performAsAgent({ op, token, service, key, times, allow }: Request
     return { token: (await client.spawn(token, [{ name: key, services: [service], allow }]))[0].token };
   if (op === "headers") return { headers: protectedHeaders(token, service, key) };
   if (op === "resolve") {
-    void guard.runResolver((attempt) => ask("/resolve", attempt), new AbortController().signal);
+    const resolves = (scope: string) => scope === "";
+    void guard.runResolver((attempt) => ask("/resolve", attempt), new AbortController().signal, resolves);
     return {};
   }
   const call = (key: string) => {

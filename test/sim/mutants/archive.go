@@ -2,8 +2,6 @@ package main
 
 const archive = "internal/core/archive/"
 
-var staysCleared = edit{"internal/replica/suspicion.go", "\t\trule.cleared = false\n", ""}
-
 // archiveMutants has the rules of model/archive.pml, and the others of the archive and of a restore.
 var archiveMutants = []mutant{
 	{"NO_READ_BACK", []edit{
@@ -50,11 +48,7 @@ var archiveMutants = []mutant{
 	}},
 	{"REVOKE_HIDES_ROLLBACK", []edit{{archive + "controlrollback.go", "if !namesRevokedKeys(point) {", "if true {"}}},
 	{"SUSPECT_CHANGES", []edit{{archive + "pointmaker.go", "needsCurrentKeys(request)", "false"}}},
-	{"CHANGED_IS_IDLE", []edit{
-		{archive + "rollback.go", "w.host.Stream.touched || ", ""},
-		// The script's change is an open permit, which has no note below version 5.
-		{sink + "lostpermits.go", "return m.record.Attempts > m.record.NotedAttempts", "return false"},
-	}},
+	{"CHANGED_IS_IDLE", []edit{{archive + "rollback.go", "w.host.Stream.touched || ", ""}}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
 	{"SUSPECT_RENEWS", []edit{
 		{shard + "leader.go", "err != nil && !servedWhileSuspect(request)", "false"},
@@ -76,11 +70,10 @@ var archiveMutants = []mutant{
 		{shard + "inspect.go", "case r.archivist.Suspicion() != nil:", "case false:"}, suspectProgresses,
 	}},
 	{"SUSPICION_STAYS", []edit{{"internal/replica/ready.go", "e.health&healthSuspect == 0", "false"}}},
-	{"LAGGING_MEMBER_CLEARS", []edit{staysCleared}},
-	// The rule for a lagging member covers these two scripts as well. model/staggered.pml removes each rule alone.
-	{"ANY_FRAME_CLEARS", []edit{staysCleared, {"internal/replica/runs.go", "\tp.heard, p.heardAt,",
+	{"LAGGING_MEMBER_CLEARS", []edit{{"internal/replica/suspicion.go", "\t\trule.cleared = false\n", ""}}},
+	{"ANY_FRAME_CLEARS", []edit{{"internal/replica/runs.go", "\tp.heard, p.heardAt,",
 		"\tr.restart.cleared = r.restart.cleared || e.health&healthSuspect == 0\n\tp.heard, p.heardAt,"}}},
-	{"CLEARED_BEFORE_CATCHING_UP", []edit{staysCleared, {"internal/replica/suspicion.go",
+	{"CLEARED_BEFORE_CATCHING_UP", []edit{{"internal/replica/suspicion.go",
 		"r.log.at(r.commit).term == r.term && !r.restart.underFloor(r.log.last())", "true"}}},
 	{"SHIP_OVER_OTHER_HISTORY", []edit{
 		{archive + "batch.go", "err == nil && there.Info.TimeMs != s.info.TimeMs", "false"},

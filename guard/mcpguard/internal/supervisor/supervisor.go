@@ -151,7 +151,7 @@ func (p *Process) count(calls int) {
 
 func (p *Process) tell(word byte) { _, _ = p.lifeline.Write([]byte{word}) }
 
-// supervise is the whole life of the copy, and returns its exit status.
+// supervise is the whole life of the copy, and returns its exit status, which is 0 if nothing is left running.
 func supervise(notes, path string, arguments []string) int {
 	// It must outlive the command. A signal that is ignored, and not caught, would stay ignored in the command.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE)
@@ -160,7 +160,7 @@ func supervise(notes, path string, arguments []string) int {
 	removeNote, err := leaveNote(notes)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "could not note the start of %s: %v\n", path, err)
-		return 1
+		return 0
 	}
 	command, err := syscall.ForkExec(path, arguments, &syscall.ProcAttr{
 		Env: os.Environ(), Files: []uintptr{0, 1, 2, inheritedDescriptor},
@@ -168,7 +168,7 @@ func supervise(notes, path string, arguments []string) int {
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "could not start %s: %v\n", path, err)
 		removeNote()
-		return 1
+		return 0
 	}
 	os.Stdin.Close()
 	os.Stdout.Close()

@@ -31,5 +31,8 @@ func (o *Output) LastWriter() int { return 0 }
 // NoteServer does nothing here.
 func (p *Process) NoteServer(int) {}
 
+// Unseen says why the server's helpers cannot be seen.
+func (p *Process) Unseen() string { return "that needs Linux" }
+
 // HasHelpers cannot see any here.
 func (p *Process) HasHelpers() bool { return false }

@@ -31,6 +31,10 @@ type Request struct {
 	Attempt string
 	// HoldsRevoke means that a revoke waits for this call, and so must wait for the helpers that it leaves.
 	HoldsRevoke bool
+	// StaysOpen reports an answer that leaves the call's permit open. It is needed with HoldsRevoke.
+	StaysOpen func(Reply) bool
+	// FinishedWithin is how long the tool may work on after the call has ended, by its owner's word. It may be 0.
+	FinishedWithin time.Duration
 	// own means that the answer is for the gateway, which reads it whole.
 	own bool
 	// root pays for the room of any other large answer.
@@ -256,6 +260,16 @@ func (c *conn) setVersion(version, session string) {
 	c.version, c.session = version, session
 }
 
+// statusError is an HTTP answer with no result.
+type statusError struct {
+	status int
+	body   []byte
+}
+
+func (e statusError) Error() string {
+	return fmt.Sprintf("it answered with status %d and %.200q", e.status, e.body)
+}
+
 // resultOf returns the result of one of the gateway's own requests.
 func resultOf(reply Reply, err error) (mcpwire.Object, error) {
 	result := reply.Result()
@@ -267,7 +281,7 @@ func resultOf(reply Reply, err error) (mcpwire.Object, error) {
 	case reply.Text.Lost != nil:
 		return nil, fmt.Errorf("its answer cannot be read: %w", reply.Text.Lost)
 	case result == nil && reply.Status != 0:
-		return nil, fmt.Errorf("it answered with status %d and %.200q", reply.Status, reply.Text.Bytes)
+		return nil, statusError{reply.Status, reply.Text.Bytes}
 	case result == nil:
 		return nil, fmt.Errorf("it answered %.200q", reply.Text.Bytes)
 	}

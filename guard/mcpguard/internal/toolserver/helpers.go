@@ -12,13 +12,32 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// A helper is a process that a server has started, and that may act when no call is under way. So a carrier's last
-// permit at a process with helpers ends only once another has been opened for them, or the process has been killed.
+// A helper is a process that a server has started, and that may act when no call is under way. So a call's permit
+// at a process with helpers ends only once a hold has been opened for them, or the process has been killed.
+// Another call's permit would not do, since a declaration may end it.
 
-var errEnding = fmt.Errorf("%w: its process is ending, since it has helpers of a root that was stopped; try again",
-	ErrNotSent)
+// ErrHelpersLeft ends a call whose permit is all that covers the helpers. No declared time may end that.
+var ErrHelpersLeft = fmt.Errorf("%w: some of its helper processes may still run", ErrNoAnswer)
 
-var errHelpersLeft = fmt.Errorf("%w: some of its helper processes may still run", ErrNoAnswer)
+// HoldEnd is how a hold's work has ended.
+type HoldEnd int
+
+// The ends of a hold.
+const (
+	// HelpersLeft means that some may still run.
+	HelpersLeft HoldEnd = iota
+	HelpersEnded
+	// NoHelpersCame means that it was opened for a call in doubt, and that no helper was ever seen.
+	NoHelpersCame
+)
+
+// Fence tells a hold that it is waited for.
+type Fence interface {
+	// Met is closed when a revoke or a suspension waits.
+	Met() <-chan struct{}
+	// Lifted reports whether it is sure that none waits any more. Met then tells of the next.
+	Lifted(ctx context.Context) bool
+}
 
 // hold is one carrier's permit for a process's helpers.
 type hold struct {
@@ -27,48 +46,111 @@ type hold struct {
 	safe    bool
 	// over is closed once the helpers have ended by themselves.
 	over chan struct{}
+
+	// The table's lock guards the rest.
+	// doubts has the attempts of the carrier's calls that may yet start a helper. See doubts.go.
+	doubts map[string]bool
+	// refused means that it has no permit at a shared process, so that its calls' own permits must not wait for it.
+	refused bool
+	// sawHelpers is false for as long as it has been open only for doubts.
+	sawHelpers bool
 }
 
-// coverHelpers reports whether it is now sure that no helper acts after the acknowledgement of the carrier's revoke.
-// fenced belongs to a permit of the carrier's that is open until then.
-func (t *rootProcesses) coverHelpers(
-	p *rootProcess, carrier ident.Carrier, token string, fenced func() context.Context,
-) bool {
-	h := t.holdFor(p, carrier, token, fenced)
-	if h == nil {
-		return true
+// coverCall returns a call's answer once no helper of it can act after the acknowledgement of the carrier's revoke.
+// The call's own permit is open until then.
+func (t *rootProcesses) coverCall(
+	p *rootProcess, client Client, request Request, reply Reply, err error,
+) (Reply, error) {
+	if !request.HoldsRevoke || !p.started() {
+		return reply, err
 	}
-	<-h.decided
-	return h.safe
+	cover := func(doubt string) *hold {
+		h := t.holdFor(p, client.Carrier, client.Token, request.Fenced, doubt)
+		if h != nil {
+			<-h.decided
+		}
+		return h
+	}
+	doubt := ""
+	if !p.link.unseen && request.isInDoubt(reply, err) {
+		doubt = request.Attempt
+	}
+	h := cover(doubt)
+	if doubt != "" && p.shared && h.safe && !t.waitsFor(h, doubt) {
+		// Its root is fenced, so only its own permit can cover the helpers that are still to come.
+		if request.FinishedWithin == 0 && p.life.Err() == nil {
+			reply.MayLeaveHelpers = true
+			return reply, err
+		}
+		pause.For(p.life, request.FinishedWithin)
+		h = cover("")
+	}
+	if h != nil && !h.safe {
+		reply.Text.Release()
+		return Reply{}, ErrHelpersLeft
+	}
+	return reply, err
 }
 
-// holdFor returns nil if the process has no helpers.
+// holdFor returns nil if the process has no helpers, unless it is given the attempt of a call in doubt.
+// fenced belongs to a permit of the carrier's that is open until the hold is decided.
 func (t *rootProcesses) holdFor(
-	p *rootProcess, carrier ident.Carrier, token string, fenced func() context.Context,
+	p *rootProcess, carrier ident.Carrier, token string, fenced func() context.Context, doubt string,
 ) *hold {
 	t.mu.Lock()
 	h := p.holds[carrier]
 	t.mu.Unlock()
-	if h != nil || !p.started() || !p.link.process.command.HasHelpers() {
+	if h != nil && doubt == "" {
 		return h
+	}
+	hasHelpers := p.link.process.command.HasHelpers()
+	if !hasHelpers && doubt == "" {
+		return nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.holds[carrier] == nil {
-		h, awaited := &hold{decided: make(chan struct{}), over: make(chan struct{})}, fenced()
+	if h = p.holds[carrier]; h == nil {
+		h = &hold{decided: make(chan struct{}), over: make(chan struct{}), doubts: map[string]bool{}}
 		p.holds[carrier] = h
-		t.server.workers.Go(func() { t.runHold(awaited, p, h, token) })
+		awaited := fenced()
+		t.server.workers.Go(func() { t.runHold(awaited, p, h, carrier, token) })
 	}
-	return p.holds[carrier]
+	h.sawHelpers = h.sawHelpers || hasHelpers
+	if doubt != "" {
+		// It may now be open with no helper, so a person may truthfully settle it. No later call can rely on it.
+		p.setAside(h)
+		h.doubts[doubt] = true
+		t.server.workers.Go(func() { t.outlastDoubt(p, h, doubt) })
+	}
+	return h
 }
 
-// runHold asks for the permit until it gets one, is refused for good, or is awaited by a revoke.
-func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold, token string) {
+// setAside keeps later calls from relying on a hold. It needs the table's lock.
+func (p *rootProcess) setAside(h *hold) {
+	for carrier, other := range p.holds {
+		if other == h {
+			delete(p.holds, carrier)
+			p.holdsAside = append(p.holdsAside, h)
+		}
+	}
+}
+
+// runHold asks for the permit until it gets one, is refused for good, or is all that a fence still waits for.
+func (t *rootProcesses) runHold(
+	awaited context.Context, p *rootProcess, h *hold, carrier ident.Carrier, token string,
+) {
 	for held := false; p.life.Err() == nil && !p.link.broken(); {
-		err := t.server.sink.Hold(p.life, token, func(fenced context.Context) bool {
+		err := t.server.sink.Hold(p.life, token, func(fence Fence) HoldEnd {
+			t.setRefused(h, false)
 			held, h.safe = true, true
 			close(h.decided)
-			return t.outlastHelpers(fenced, p, h)
+			switch {
+			case !t.outlastFences(fence, p, h):
+				return HelpersLeft
+			case t.sawHelpers(h):
+				return HelpersEnded
+			}
+			return NoHelpersCame
 		})
 		if held {
 			return
@@ -76,6 +158,7 @@ func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold
 		why := reason.Of(err)
 		if why == reason.Suspended && p.shared {
 			// Nothing is killed here, so the call waits for the resume, or for the helpers' end.
+			t.setRefused(h, true)
 			select {
 			case <-h.over:
 			case <-p.life.Done():
@@ -83,27 +166,84 @@ func (t *rootProcesses) runHold(awaited context.Context, p *rootProcess, h *hold
 				continue
 			}
 		}
-		if why == reason.Suspended || !why.Temporary() && !why.Uncertain() || !pause.For(awaited, rootCheckInterval) {
+		if why != reason.Suspended && !why.Temporary() && !why.Uncertain() {
+			break
+		}
+		// While another call keeps the process alive, the root may be resumed.
+		if !p.shared && t.hasCalls(p, carrier) {
+			if pause.For(p.life, rootCheckInterval) && !t.helpersEnded(p, h) {
+				continue
+			}
+			break
+		}
+		if why == reason.Suspended || !pause.For(awaited, rootCheckInterval) {
 			break
 		}
 	}
 	if p.shared {
 		// The caller's own permit stays open meanwhile.
+		t.setRefused(h, true)
 		h.safe = t.outlastShared(p, h)
 	} else {
-		h.safe = t.kill(p)
+		h.safe = t.endWithCalls(p, h, carrier) || t.kill(p)
 	}
 	close(h.decided)
 }
 
-// outlastHelpers returns when the helpers have ended, by themselves or because of a fence.
-func (t *rootProcesses) outlastHelpers(fenced context.Context, p *rootProcess, h *hold) (over bool) {
-	select {
-	case <-fenced.Done():
-		if p.shared {
-			return t.outlastShared(p, h)
+// endWithCalls waits for the carrier's other calls, and reports whether the helpers were only theirs.
+// A suspension then costs the process nothing.
+func (t *rootProcesses) endWithCalls(p *rootProcess, h *hold, carrier ident.Carrier) bool {
+	for waits := true; waits; {
+		waits = t.hasCalls(p, carrier) && pause.For(p.life, rootCheckInterval)
+		if t.helpersEnded(p, h) {
+			return true
 		}
-		return t.kill(p)
+	}
+	return false
+}
+
+func (t *rootProcesses) hasCalls(p *rootProcess, carrier ident.Carrier) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return p.effects[carrier] > 0
+}
+
+func (t *rootProcesses) helpersEnded(p *rootProcess, h *hold) bool {
+	t.endHoldsIfDone(p)
+	select {
+	case <-h.over:
+		return true
+	default:
+		return false
+	}
+}
+
+// outlastFences returns when the helpers have ended, by themselves or because of a fence.
+func (t *rootProcesses) outlastFences(fence Fence, p *rootProcess, h *hold) (over bool) {
+	for {
+		select {
+		case <-fence.Met():
+			if p.shared {
+				return t.outlastShared(p, h)
+			}
+			if t.endsWithoutHelpers(p, h) {
+				return true
+			}
+			// The first helper may have come long after a resume.
+			if !fence.Lifted(p.life) {
+				return t.kill(p)
+			}
+		case <-p.life.Done():
+			return p.outlastHelpers(h)
+		case <-h.over:
+			return true
+		}
+	}
+}
+
+// outlastHelpers returns when the helpers have ended, by themselves or with the process.
+func (p *rootProcess) outlastHelpers(h *hold) (over bool) {
+	select {
 	case <-p.life.Done():
 		if p.shared {
 			// The gateway stops, or the process has ended. Close waits for this hold before it would end the process.
@@ -115,26 +255,37 @@ func (t *rootProcesses) outlastHelpers(fenced context.Context, p *rootProcess, h
 	}
 }
 
-// endHoldsIfDone ends all holds of a process that has no helper left.
+// endHoldsIfDone ends the holds of a process that has no helper left, unless one may still come.
 // It looks a second time under the lock, so that no call that has left a helper relies on a hold that ends.
 func (t *rootProcesses) endHoldsIfDone(p *rootProcess) {
 	t.mu.Lock()
-	held := len(p.holds)+len(p.fencedHolds) > 0
+	held := len(p.holds)+len(p.holdsAside) > 0
 	t.mu.Unlock()
 	command := p.link.process.command
-	if !held || command.HasHelpers() {
+	if !held {
 		return
 	}
+	hasHelpers := command.HasHelpers()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.link.broken() || command.HasHelpers() {
+	if p.link.broken() {
 		return
 	}
-	for _, h := range slices.AppendSeq(p.fencedHolds, maps.Values(p.holds)) {
-		close(h.over)
+	all := slices.AppendSeq(slices.Clone(p.holdsAside), maps.Values(p.holds))
+	if hasHelpers || slices.ContainsFunc(all, (*hold).mayEnd) && command.HasHelpers() {
+		for _, h := range all {
+			h.sawHelpers = true
+		}
+		return
 	}
-	clear(p.holds)
-	p.fencedHolds = nil
+	for _, h := range all {
+		if h.mayEnd() {
+			clear(h.doubts)
+			close(h.over)
+		}
+	}
+	maps.DeleteFunc(p.holds, func(_ ident.Carrier, h *hold) bool { return h.mayEnd() })
+	p.holdsAside = slices.DeleteFunc(p.holdsAside, (*hold).mayEnd)
 }
 
 // kill ends the process once its calls and tasks are over, whose outcomes would otherwise be lost.
@@ -163,7 +314,7 @@ func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier
 	t.mu.Unlock()
 	left, _ := t.leftHelpers.Get(task.Run)
 	if left || p != nil && p.shared && awaited && p.link.process.command.HasHelpers() {
-		return errHelpersLeft
+		return ErrHelpersLeft
 	} else if p == nil {
 		return nil
 	}
@@ -173,14 +324,14 @@ func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier
 	if awaited {
 		giveUp()
 	}
-	h := t.holdFor(p, carrier, token, func() context.Context { return asking })
+	h := t.holdFor(p, carrier, token, func() context.Context { return asking }, "")
 	if h == nil {
 		return nil
 	}
 	select {
 	case <-h.decided:
 		if !h.safe {
-			return errHelpersLeft
+			return ErrHelpersLeft
 		}
 		return nil
 	case <-ctx.Done():
@@ -189,7 +340,7 @@ func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier
 }
 
 // KillTask ends a task with its root's process, once the other work there is over, and then calls killed.
-// It does nothing at a URL or a shared process, or for a carrier that lives on under another root.
+// It does nothing at a URL, a shared or unseen process, or for a carrier that lives on under another root.
 func (s *Server) KillTask(ctx context.Context, task Task, carrier ident.Carrier, killed func()) {
 	t := &s.roots
 	t.mu.Lock()
@@ -198,7 +349,7 @@ func (s *Server) KillTask(ctx context.Context, task Task, carrier ident.Carrier,
 		token = p.tokens[carrier]
 	}
 	t.mu.Unlock()
-	if p == nil || p.shared || token != "" && !s.sink.IsRevoked(ctx, token) {
+	if p == nil || p.shared || p.link.unseen || token != "" && !s.sink.IsRevoked(ctx, token) {
 		return
 	}
 	t.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"mime"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/guard/internal/outbound"
@@ -28,8 +29,11 @@ const (
 
 // endpoint is a server that speaks Streamable HTTP. It follows no redirect.
 type endpoint struct {
-	upstream *outbound.Upstream
-	room     *spool.Room
+	// upstream has the gateway's credential, by which every answer is masked, and bare has none.
+	upstream, bare *outbound.Upstream
+	// own is set for a caller without a token.
+	own  atomic.Pointer[http.Header]
+	room *spool.Room
 }
 
 func (e *endpoint) do(ctx context.Context, method string, body []byte, header http.Header) (*http.Response, error) {
@@ -37,13 +41,18 @@ func (e *endpoint) do(ctx context.Context, method string, body []byte, header ht
 	if err != nil {
 		return nil, ErrNotSent
 	}
+	upstream := e.upstream
+	if own := e.own.Load(); own != nil {
+		upstream = e.bare
+		maps.Copy(request.Header, *own)
+	}
 	request.Header.Set("Accept", "application/json, "+mcpwire.EventStream)
 	request.Header.Set("Accept-Encoding", "identity")
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
 	maps.Copy(request.Header, header)
-	response, err := e.upstream.RoundTrip(request)
+	response, err := upstream.RoundTrip(request)
 	switch {
 	case errors.Is(err, outbound.ErrNotSent):
 		return nil, ErrNotSent

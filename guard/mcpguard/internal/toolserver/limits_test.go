@@ -45,9 +45,9 @@ func TestARootWithManySessionsLosesItsOwn(t *testing.T) {
 	table := &sessions{server: &Server{life: t.Context()}, byAgent: map[Agent]*session{}}
 	defer table.server.workers.Wait()
 	add := func(birth ident.Root, n int) Agent {
-		agent := Agent{ident.Carrier{Birth: birth}, strconv.Itoa(n)}
+		agent := Agent{Carrier: ident.Carrier{Birth: birth}, Session: strconv.Itoa(n)}
 		table.makeRoom(agent.Carrier)
-		table.byAgent[agent] = table.newSession(agent)
+		table.byAgent[agent] = table.newSession(Client{Agent: agent})
 		table.byAgent[agent].lastUsed = time.Unix(int64(n), 0)
 		return agent
 	}
@@ -71,8 +71,9 @@ func TestASessionThatHasEndedNeverBeginsAgain(t *testing.T) {
 	carrier := ident.Carrier{Birth: ident.NewRoot("root", 1), Ordinal: 1}
 	var clients []Client
 	for n := range 3 * remembered {
-		client := Client{Agent: Agent{carrier, strconv.Itoa(n)}, Stamp: Stamp{"run", table.stamped.Add(1)}}
-		s := table.newSession(client.Agent)
+		agent := Agent{Carrier: carrier, Session: strconv.Itoa(n)}
+		client := Client{Agent: agent, Stamp: Stamp{"run", table.stamped.Add(1)}}
+		s := table.newSession(client)
 		s.conn.session = "at the server"
 		table.drop(client.Agent, s)
 		clients = append(clients, client)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,8 @@ import (
 
 // discoverTimeout is how long to wait for an older server, which may ignore server/discover.
 const discoverTimeout = 5 * time.Second
+
+var errUnseen = errors.New("a revoke could not end the processes that the tool server starts")
 
 // link is the gateway's own connection to the server: one run of a command, or the handshakes with a URL.
 type link struct {
@@ -27,6 +30,8 @@ type link struct {
 	stateless, session *conn
 	// shared is set if the process serves all roots.
 	shared *rootProcess
+	// unseen means that the process may only stand for the server, so that its end proves nothing.
+	unseen bool
 	// greeted is the offer without its tools.
 	greeted Offer
 
@@ -73,13 +78,32 @@ func (s *Server) dialURL(ctx context.Context) (*link, error) {
 	return l, nil
 }
 
-// dialCommand starts the server, in the stateless protocol if it has that.
+// dialCommand starts the server, unless a revoke could neither see nor end what it leaves running.
 func (s *Server) dialCommand(ctx context.Context, tryStateless bool, notice func(mcpwire.Object)) (*link, error) {
+	l, err := s.greetCommand(ctx, tryStateless, notice)
+	if err != nil {
+		return nil, err
+	}
+	l.process.command.NoteServer(int(l.process.answerer.Load()))
+	why := l.process.command.Unseen()
+	if l.unseen = why != ""; l.unseen && !s.noHelpers {
+		l.process.stop()
+		return nil, fmt.Errorf("%w, since %s; run the gateway on Linux, in the server's own container if it has one, "+
+			"or give --no-helpers if the server leaves nothing running after an answer", errUnseen, why)
+	}
+	return l, nil
+}
+
+// greetCommand starts the server, in the stateless protocol if it has that.
+func (s *Server) greetCommand(ctx context.Context, tryStateless bool, notice func(mcpwire.Object)) (*link, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	p, output, err := s.startProcess()
 	if err != nil {
 		return nil, err
 	}
-	l := &link{process: p, run: rand.Text(), greeted: Offer{Stdio: true}}
+	l := &link{process: p, run: s.id + rand.Text(), greeted: Offer{Stdio: true}}
 	c := &conn{transport: p, unrelated: notice}
 	go p.read(output, s.room, func(message mcpwire.Object) { c.dispatch(message, nil) })
 	discovered := func() bool {
@@ -103,10 +127,15 @@ func (s *Server) dialCommand(ctx context.Context, tryStateless bool, notice func
 		return l, nil
 	}
 	ended := p.hasEnded() || errors.Is(err, ErrNotSent)
-	p.stop()
+	if ctx.Err() != nil {
+		p.command.Hurry()
+	}
+	if p.stop(); !p.command.KilledAll() && p.command.HasHelpers() {
+		return nil, ErrHelpersLeft
+	}
 	if tryStateless && ended {
 		// Some servers end when their first request is not initialize.
-		return s.dialCommand(ctx, false, notice)
+		return s.greetCommand(ctx, false, notice)
 	}
 	return nil, err
 }
@@ -169,5 +198,5 @@ func (s *Server) endSession(c *conn) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), noticeTimeout)
 	defer cancel()
-	s.endpoint.endSession(ctx, c.header())
+	c.endpoint().endSession(ctx, c.header())
 }

@@ -3,6 +3,7 @@ package toolserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type rootProcess struct {
 	// The table's lock guards the rest.
 	users    int
 	lastUsed time.Time
+	// leaving counts the users that will send nothing, and only wait until its start is over.
+	leaving int
 	// mayWork means that a task or a call with no result may still run in it.
 	mayWork bool
 	// tasks has the ids of those that may run, as long as the server has not called them failed or cancelled.
@@ -44,8 +47,8 @@ type rootProcess struct {
 	// effects counts each carrier's calls under way that hold a revoke, and holds has its permit for helpers.
 	effects map[ident.Carrier]int
 	holds   map[ident.Carrier]*hold
-	// fencedHolds wait for a shared process's helpers, and cover no later call.
-	fencedHolds []*hold
+	// holdsAside cover no later call: those of calls in doubt, and those that a fence has met at a shared process.
+	holdsAside []*hold
 	// ending means that its helpers have lost their authority. It takes no more calls, and is killed after the last.
 	ending bool
 }
@@ -76,6 +79,8 @@ type rootProcesses struct {
 
 	mu     sync.Mutex
 	byRoot map[ident.Root]*rootProcess
+	// retired has those that are ending, and have left byRoot.
+	retired map[*rootProcess]bool
 	// running has the processes by their link's run, until they have ended with all their helpers.
 	running map[string]*rootProcess
 	// lostUpTo has, by root, the Number of the last session that began before the root lost a process.
@@ -97,25 +102,13 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	mayWork, task := false, ""
 	defer func() {
 		// A task's own permit covers its helpers, until AfterTask.
-		isLast := t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task)
-		if isLast && task == "" && !t.coverHelpers(p, client.Carrier, client.Token, request.Fenced) {
-			reply.Text.Release()
-			reply, err = Reply{}, errHelpersLeft
+		t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task)
+		if task == "" {
+			reply, err = t.coverCall(p, client, request, reply, err)
 		}
 	}()
-	if !p.started() {
-		var fenced <-chan struct{}
-		if request.Fenced != nil {
-			fenced = request.Fenced().Done()
-		}
-		select {
-		case <-p.ready:
-		case <-ctx.Done():
-		case <-fenced:
-		}
-		if !p.started() {
-			return Reply{}, Route{}, ErrNotSent
-		}
+	if err := t.awaitStart(ctx, p, request); err != nil {
+		return Reply{}, Route{}, err
 	}
 	c := p.link.own()
 	reply, err = c.call(ctx, request)
@@ -124,12 +117,58 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	return reply, Route{Version: c.version, Run: p.link.run}, err
 }
 
+// awaitStart returns nil if the request may be sent. A start can leave helpers too, and no hold covers them yet.
+// So a call that holds a revoke stays until the process has started, or has been killed.
+func (t *rootProcesses) awaitStart(ctx context.Context, p *rootProcess, request Request) error {
+	if p.started() {
+		return nil
+	}
+	var fenced, givenUp <-chan struct{}
+	if request.Fenced != nil {
+		fenced = request.Fenced().Done()
+	}
+	if !request.HoldsRevoke {
+		givenUp = ctx.Done()
+	}
+	select {
+	case <-p.ready:
+		if p.err == nil {
+			return nil
+		}
+	case <-givenUp:
+	case <-fenced:
+	}
+	if !request.HoldsRevoke {
+		return ErrNotSent
+	}
+	t.mu.Lock()
+	p.leaving++
+	t.dropIfUnwanted(p)
+	t.mu.Unlock()
+	if <-p.ready; errors.Is(p.err, ErrHelpersLeft) {
+		return ErrHelpersLeft
+	}
+	return ErrNotSent
+}
+
+// dropIfUnwanted breaks off a start for which only fenced calls wait.
+func (t *rootProcesses) dropIfUnwanted(p *rootProcess) {
+	if !p.started() && p.leaving > 0 && p.leaving == p.users {
+		t.drop(p)
+	}
+}
+
 // take returns nil and no error if the client's state is lost.
 func (t *rootProcesses) take(client Client, isEffect bool) (*rootProcess, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	root, carrier := client.Carrier.Birth, client.Carrier.String()
 	t.dropIfBroken(t.byRoot[root])
+	if p := t.byRoot[root]; p != nil && p.ending {
+		// A carrier that was rebound or resumed goes on in another process, while this one finishes its work.
+		t.retire(p)
+		t.retired[p] = true
+	}
 	upTo, lost := t.lostUpTo.Get(string(root))
 	untold, _ := t.untold.Get(carrier)
 	if untold {
@@ -139,12 +178,9 @@ func (t *rootProcesses) take(client Client, isEffect bool) (*rootProcess, error)
 		return nil, nil
 	}
 	p := t.byRoot[root]
-	if p != nil && p.ending {
-		return nil, errEnding
-	}
 	if p == nil {
 		var victim *rootProcess
-		if len(t.byRoot) >= t.limit {
+		if len(t.byRoot)+len(t.retired) >= t.limit {
 			if victim = t.leastNeeded(); victim == nil {
 				return nil, errNoRoom
 			}
@@ -161,8 +197,7 @@ func (t *rootProcesses) take(client Client, isEffect bool) (*rootProcess, error)
 	return p, nil
 }
 
-// release reports whether the call was the last of its carrier's that held a revoke.
-func (t *rootProcesses) release(p *rootProcess, carrier ident.Carrier, isEffect, mayWork bool, task string) bool {
+func (t *rootProcesses) release(p *rootProcess, carrier ident.Carrier, isEffect, mayWork bool, task string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p.users, p.lastUsed, p.mayWork = p.users-1, time.Now(), p.mayWork || mayWork
@@ -170,13 +205,12 @@ func (t *rootProcesses) release(p *rootProcess, carrier ident.Carrier, isEffect,
 		p.tasks[task] = true
 	}
 	t.dropIfBroken(p)
+	t.dropIfUnwanted(p)
 	if isEffect {
 		if p.effects[carrier]--; p.effects[carrier] == 0 {
 			delete(p.effects, carrier)
-			return true
 		}
 	}
-	return false
 }
 
 // need is what would be lost with a process, from the least to the most.
@@ -236,11 +270,17 @@ func (t *rootProcesses) dropIfBroken(p *rootProcess) {
 }
 
 func (t *rootProcesses) drop(p *rootProcess) {
+	t.retire(p)
+	delete(t.retired, p)
+	p.end()
+}
+
+// retire gives a process no more calls, and has its carriers told that their state is lost.
+func (t *rootProcesses) retire(p *rootProcess) {
 	if t.byRoot[p.root] != p {
 		return
 	}
 	delete(t.byRoot, p.root)
-	p.end()
 	if p.started() {
 		t.lostUpTo.Put(string(p.root), t.server.sessions.stamped.Load())
 		for carrier := range p.tokens {
@@ -254,7 +294,11 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 	s := t.server
 	defer close(p.gone)
 	if victim != nil {
-		<-victim.gone
+		defer func() { <-victim.gone }()
+		select {
+		case <-victim.gone:
+		case <-p.life.Done():
+		}
 	}
 	starting, cancel := context.WithTimeout(p.life, connectTimeout)
 	p.link, p.err = s.dialCommand(starting, s.link.Load().stateless != nil, func(message mcpwire.Object) {
@@ -265,14 +309,16 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 	})
 	cancel()
 	if p.err != nil {
-		s.log.Warn("could not start the tool server for a root; if only one can run, it must be shared", "error", p.err)
+		if p.life.Err() == nil {
+			s.log.Warn("could not start the tool server for a root; if only one can run, it must be shared",
+				"error", p.err)
+		}
 		t.mu.Lock()
 		t.drop(p)
 		t.mu.Unlock()
 		close(p.ready)
 		return
 	}
-	p.link.process.command.NoteServer(int(p.link.process.answerer.Load()))
 	s.watch(p.link)
 	t.mu.Lock()
 	t.running[p.link.run] = p

@@ -50,17 +50,23 @@ type Sink interface {
 	// MayHaveOpenTask reports whether a resolver may still need the agent's session that has this id at the server.
 	// A carrier with no ordinal stands for all of its root's.
 	MayHaveOpenTask(ctx context.Context, agent Agent, session string) bool
-	// Hold runs a function under a permit of the carrier's, or returns why it got none. The function is given a
-	// context that ends when a revoke or a suspension waits, and reports whether all its work is over for certain.
-	Hold(ctx context.Context, token string, while func(fenced context.Context) (over bool)) error
+	// Hold runs a function under a permit of the carrier's, or returns why it got none. The function says how
+	// its work has ended.
+	Hold(ctx context.Context, token string, while func(Fence) HoldEnd) error
+	// AwaitEnd returns true once the attempt's permit is no longer open, or false when ctx ends.
+	AwaitEnd(ctx context.Context, attempt string) bool
 }
 
 // Config has either a URL or a Command.
 type Config struct {
 	URL, CredentialFile string
 	Command             []string
+	// Store may be nil.
+	Store outbound.Store
 	// Processes bounds the processes of the command that serve one root each. With 0, all roots share one.
 	Processes int
+	// NoHelpers allows a command whose helpers cannot be seen.
+	NoHelpers bool
 	// Inherit is given to the command as its file descriptor 3. It may be nil.
 	Inherit *os.File
 	// Notes is supervisor.Command's.
@@ -79,6 +85,8 @@ type Server struct {
 	inherit *os.File
 	notes   string
 	timeout time.Duration
+	// noHelpers is the Config's.
+	noHelpers bool
 	// endpoint is nil for a command.
 	endpoint *endpoint
 	audience Audience
@@ -91,6 +99,7 @@ type Server struct {
 	connecting singleflight.Group
 	sessions   sessions
 	roots      rootProcesses
+	lastWords  lastWords
 	// toolsChanged asks for the tools to be listed again.
 	toolsChanged chan struct{}
 
@@ -106,27 +115,36 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
 		command: config.Command, inherit: config.Inherit, notes: config.Notes, audience: config.Audience,
 		log: config.Log, sink: config.Sink, timeout: config.Timeout, toolsChanged: make(chan struct{}, 1),
+		noHelpers: config.NoHelpers,
 	}
 	s.id, s.room = rand.Text(), spool.NewRoom(s.log)
 	s.sessions = sessions{server: s, byAgent: map[Agent]*session{}}
 	s.roots = rootProcesses{
 		server: s, limit: config.Processes, byRoot: map[ident.Root]*rootProcess{}, running: map[string]*rootProcess{},
+		retired: map[*rootProcess]bool{},
 	}
 	switch {
 	case (config.URL == "") == (len(config.Command) == 0):
 		return nil, errors.New("the tool server needs either a URL or a command; give one")
 	case config.URL != "":
-		upstream, err := outbound.New(config.URL, config.CredentialFile, s.log)
+		upstream, err := outbound.New(config.URL, config.CredentialFile, config.Store, s.log)
 		if err != nil {
 			return nil, fmt.Errorf("the tool server: %w", err)
 		}
-		s.endpoint = &endpoint{upstream, s.room}
+		bare, err := upstream.WithoutCredential()
+		if err != nil {
+			return nil, fmt.Errorf("the tool server: %w", err)
+		}
+		s.endpoint = &endpoint{upstream: upstream, bare: bare, room: s.room}
 	case config.CredentialFile != "":
 		return nil, errors.New("a credential file is for a URL; give a command its credentials in the environment")
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	if _, err := s.replace(ctx, nil); err != nil {
 		s.Close()
+		if errors.Is(err, errUnseen) {
+			return nil, err
+		}
 		return nil, fmt.Errorf("connecting to the tool server: %w; check that it runs and speaks MCP", err)
 	}
 	s.workers.Go(s.maintain)
@@ -288,6 +306,8 @@ type Client struct {
 	// Capabilities are those of its session.
 	Capabilities mcpwire.Object
 	Stamp        Stamp
+	// own has the credentials of a caller without a token.
+	own http.Header
 }
 
 // Stamp ties an agent's session to the state that the server keeps for it, so that it ends when that is lost.
@@ -342,6 +362,9 @@ func (s *Server) Call(ctx context.Context, client Client, request Request) (Repl
 	if l.process == nil && c == l.session {
 		return s.callInSession(ctx, client, request)
 	}
+	if l.process == nil && client.lacksToken() {
+		c = &conn{transport: s.endpoint.as(client), version: c.version, unrelated: s.notice}
+	}
 	if client.Version != c.version && request.Method == "tools/call" {
 		// The agent's protocol version has no such headers.
 		request.ParamHeaders = http.Header{}
@@ -369,9 +392,13 @@ func (s *Server) callInSession(ctx context.Context, client Client, request Reque
 		return Reply{SessionLost: true}, Route{}, nil
 	}
 	defer s.sessions.release(own)
+	if reply, refused := credentialsRefused(client, err); refused {
+		return reply, Route{}, nil
+	}
 	if err != nil {
 		return Reply{}, Route{}, s.unreachable(err)
 	}
+	own.conn.renew(client)
 	reply, err := own.conn.call(ctx, request)
 	if reply.Result().AnnouncedTask() != nil {
 		own.madeTask.Store(true)

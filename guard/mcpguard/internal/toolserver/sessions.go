@@ -2,6 +2,7 @@ package toolserver
 
 import (
 	"context"
+	"crypto/sha256"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type Agent struct {
 	Carrier ident.Carrier
 	// Session is the client's session with the gateway, or "" if it has none.
 	Session string
+	// caller tells apart those that have neither a token nor a session.
+	caller [sha256.Size]byte
 }
 
 // name is "" for the gateway itself, which has no carrier.
@@ -94,7 +97,7 @@ func (t *sessions) take(ctx context.Context, client Client) (*session, error) {
 			return nil, nil
 		}
 		t.makeRoom(client.Carrier)
-		s = t.newSession(client.Agent)
+		s = t.newSession(client)
 		t.byAgent[client.Agent] = s
 	}
 	s.users++
@@ -116,14 +119,14 @@ func (t *sessions) take(ctx context.Context, client Client) (*session, error) {
 	}
 }
 
-func (t *sessions) newSession(agent Agent) *session {
+func (t *sessions) newSession(client Client) *session {
 	s := &session{ready: make(chan struct{})}
 	s.life, s.end = context.WithCancel(t.server.life)
-	s.conn = &conn{transport: t.server.endpoint, private: true, unrelated: func(message mcpwire.Object) {
+	s.conn = &conn{transport: t.server.endpoint.as(client), private: true, unrelated: func(message mcpwire.Object) {
 		if message.Method() == mcpwire.ToolsChanged {
 			s.ownTools.Store(true)
 		}
-		t.server.audience.TellOne(agent, message)
+		t.server.audience.TellOne(client.Agent, message)
 	}}
 	return s
 }
@@ -143,7 +146,7 @@ func (t *sessions) begin(ctx context.Context, s *session, client Client) error {
 	}
 	tried := make(chan struct{})
 	t.server.workers.Go(func() {
-		t.server.endpoint.listen(s.life, s.conn.header(), sync.OnceFunc(func() { close(tried) }),
+		s.conn.endpoint().listen(s.life, s.conn.header(), sync.OnceFunc(func() { close(tried) }),
 			func(message mcpwire.Object) { s.conn.dispatch(message, nil) })
 	})
 	select {

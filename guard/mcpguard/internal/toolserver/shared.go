@@ -10,7 +10,6 @@ import (
 
 // share makes the link's process one whose helpers can be covered, for as long as it runs.
 func (t *rootProcesses) share(l *link) {
-	l.process.command.NoteServer(int(l.process.answerer.Load()))
 	p := newRootProcess(t.server.life, "")
 	p.link, p.shared = l, true
 	close(p.ready)
@@ -36,14 +35,9 @@ func (t *rootProcesses) share(l *link) {
 // and the carrier may go on under another root, so its later calls need a hold of their own.
 func (t *rootProcesses) outlastShared(p *rootProcess, h *hold) (over bool) {
 	t.mu.Lock()
-	for carrier, other := range p.holds {
-		if other == h {
-			delete(p.holds, carrier)
-			p.fencedHolds = append(p.fencedHolds, h)
-		}
-	}
+	p.setAside(h)
 	t.mu.Unlock()
-	return t.outlastHelpers(context.Background(), p, h)
+	return p.outlastHelpers(h)
 }
 
 // callShared is a call of an agent at that process.
@@ -52,9 +46,7 @@ func (t *rootProcesses) callShared(ctx context.Context, p *rootProcess, client C
 	if reply.Result().AnnouncedTask().Text("taskId") != "" {
 		// The task's own permit covers its helpers, until AfterTask needs this.
 		t.sharersTokens.Put(client.Carrier.String(), client.Token)
-	} else if request.HoldsRevoke && !t.coverHelpers(p, client.Carrier, client.Token, request.Fenced) {
-		reply.Text.Release()
-		return Reply{}, errHelpersLeft
+		return reply, err
 	}
-	return reply, err
+	return t.coverCall(p, client, request, reply, err)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 )
@@ -29,6 +30,15 @@ type Route struct {
 // IsUnmistakable reports whether a process, a session or a date tells the task from a later one with its id.
 func (t Task) IsUnmistakable() bool { return t.Run != "" || t.Session != "" || t.CreatedAt != "" }
 
+// Elsewhere returns a task that may be another server's. Its route leads nowhere, so only its date can identify it.
+func (t Task) Elsewhere() Task {
+	t.Run = cmp.Or(t.Run, "elsewhere")
+	return t
+}
+
+// IsAnothers reports whether the task was begun in a process of another gateway, or of an earlier one.
+func (s *Server) IsAnothers(t Task) bool { return t.Run != "" && !strings.HasPrefix(t.Run, s.id) }
+
 // Runs reports whether the task was begun in a process of this server's that still runs.
 func (s *Server) Runs(t Task) bool {
 	l := s.link.Load()
@@ -47,12 +57,26 @@ func (t Task) Request(method string, params mcpwire.Fields) Request {
 
 // CallAboutTask is Call along the route of the call that made the task. Its error may also be ErrTaskLost.
 func (s *Server) CallAboutTask(ctx context.Context, client Client, task Task, request Request) (Reply, error) {
+	asked := question{task, request.Method}
+	if last, ok := s.lastWords.find(asked); ok && !s.Runs(task) {
+		return last, nil
+	}
+	reply, err := s.askAboutTask(ctx, client, task, request)
+	if err == nil && task.Run != "" {
+		s.lastWords.keep(asked, reply)
+	} else if last, ok := s.lastWords.find(asked); ok { // The process has ended meanwhile.
+		return last, nil
+	}
+	return reply, err
+}
+
+func (s *Server) askAboutTask(ctx context.Context, client Client, task Task, request Request) (Reply, error) {
 	l, err := s.current(ctx)
 	if err != nil {
 		return Reply{}, s.unreachable(err)
 	}
 	request.root = client.slot()
-	if c := s.follow(cmp.Or(s.roots.linkOf(task.Run), l), client.Agent, task.Route); c != nil {
+	if c := s.follow(cmp.Or(s.roots.linkOf(task.Run), l), client, task.Route); c != nil {
 		reply, err := task.callOn(ctx, c, request)
 		if !c.lostSession(ctx, reply) {
 			s.roots.noteTask(task, reply.Result().Text("status"))
@@ -99,17 +123,18 @@ func (t Task) callOn(ctx context.Context, c *conn, request Request) (Reply, erro
 }
 
 // follow returns nil if the route leads nowhere.
-func (s *Server) follow(l *link, agent Agent, route Route) *conn {
-	switch own := s.sessions.connOf(agent); {
+func (s *Server) follow(l *link, client Client, route Route) *conn {
+	switch own := s.sessions.connOf(client.Agent); {
 	case route.Version == "" || route.Run != l.run:
 		return nil
 	case l.process != nil:
 		return l.own()
 	case own != nil && own.session == route.Session && own.version == route.Version:
+		own.renew(client)
 		return own
 	}
 	return &conn{
-		transport: s.endpoint, version: route.Version, session: route.Session,
+		transport: s.endpoint.as(client), version: route.Version, session: route.Session,
 		private: true, unrelated: func(mcpwire.Object) {},
 	}
 }

@@ -117,7 +117,10 @@ func (j *judge) index() {
 		if call.Real {
 			*said |= becameReal
 		}
-		if call.LostReply {
+		// A reply that is lost when the drill asks again does not excuse a rebound carrier's earlier silence.
+		again := j.replays[call.Effect]
+		late := j.Effects.At(call.Effect).Class() == record.Rebound && len(again) > 0 && call.Ended > again[0].Sent
+		if call.LostReply && !late {
 			*said |= lostReply
 		}
 	}

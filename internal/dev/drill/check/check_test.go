@@ -193,6 +193,20 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			s.revoke(s.old)
 			s.Effects.At(s.send(s.moved, atomic)).Describe(record.Rebound, atomic, 0)
 		}},
+		{"a rebound carrier is starved after the load too", 5, "never accepted under its successor", func(s *scene) {
+			s.revoke(s.old)
+			id := s.send(s.moved, atomic)
+			s.Effects.At(id).Describe(record.Rebound, atomic, 0)
+			s.resend(id).Answer = record.Uncertain
+			_, call := s.Calls.Add()
+			call.Effect, call.Ended, call.LostReply = id, s.tick(), true
+		}},
+		{"a rebound carrier is answered only after the load", 0, "only after the load", func(s *scene) {
+			s.revoke(s.old)
+			id := s.send(s.moved, atomic)
+			s.Effects.At(id).Describe(record.Rebound, atomic, 0)
+			s.replay(id)
+		}},
 		{"a double commit in the ledger", 6, "twice", func(s *scene) { s.commit(s.ticket, s.old, ident.Committed) }},
 		{"a double commit at the upstream", 6, "twice", func(s *scene) { s.makeReal(s.sentLetter) }},
 		{"a double commit across a rebind", 6, "twice", func(s *scene) {

@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -165,9 +166,11 @@ func (j *judge) judgeAuthority(id record.EffectID, root record.RootID) {
 // judgeRebound judges a rebound carrier's attempt after its old root's acknowledgement.
 // judgeRefusal and judgeAuthority cover REVOKED and the receipt's root, which leaves silence.
 func (j *judge) judgeRebound(id record.EffectID) {
-	e := j.Effects.At(id)
-	answered := e.Answer == record.Confirmed || e.Answer == record.Revoked
-	if !answered && j.calls[id]&lostReply == 0 {
+	switch {
+	case j.Effects.At(id).Answer.IsDefinite() || j.calls[id]&lostReply != 0:
+	case slices.ContainsFunc(j.replays[id], func(r *record.Reply) bool { return r.Answer.IsDefinite() }):
+		j.breach(record.Progress, "a rebound carrier's effect got its answer only after the load", "%v", j.story(id))
+	default:
 		j.breach(record.LiveUndisturbed,
 			"a rebound carrier's effect was never accepted under its successor", "%v", j.story(id))
 	}

@@ -51,9 +51,9 @@ type Generator struct {
 	Config
 	rec *record.Record
 	w   *workload.Workload
-	// ctx ends when the generator stops waiting for answers.
-	ctx  context.Context
-	stop context.CancelCauseFunc
+	// ctx ends with life, or when the generator stops waiting for answers.
+	life, ctx context.Context
+	stop      context.CancelCauseFunc
 
 	services     []service
 	serviceNames []string
@@ -102,13 +102,12 @@ type service struct {
 func New(ctx context.Context, config Config) *Generator {
 	w := config.Workload
 	g := &Generator{
-		Config: config, rec: config.Record, w: w,
+		Config: config, rec: config.Record, w: w, life: ctx,
 		serviceRanks: NewZipf(w.Services, w.ServiceSkew),
 		carrierRanks: NewZipf(min(w.CarriersPerRoot, int(config.Client.Map().ManifestLimit)), w.CarrierSkew),
 		fetching:     make(chan struct{}, concurrentFetches),
 	}
-	g.ctx, g.stop = context.WithCancelCause(ctx)
-	g.timers = newTimers(g.ctx, g.rec)
+	g.begin()
 	for i, s := range g.rec.Services {
 		g.services = append(g.services, service{
 			s.Name, nodesOf(config.Client, s.Name), s.Proxies, time.Second + w.LongestEffect(i), new(counter),
@@ -117,6 +116,11 @@ func New(ctx context.Context, config Config) *Generator {
 	}
 	g.planSurges()
 	return g
+}
+
+func (g *Generator) begin() {
+	g.ctx, g.stop = context.WithCancelCause(g.life)
+	g.timers = newTimers(g.ctx, g.rec)
 }
 
 func nodesOf(c *client.Client, service string) (names []string) {

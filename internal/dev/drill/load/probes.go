@@ -1,6 +1,8 @@
 package load
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 
@@ -39,19 +41,29 @@ const oldestReplays, spreadReplays = 200, 2000
 // Recheck asks, after all faults, what a product that had forgotten something
 // would answer differently. Every revoked root tries an effect and a spawn, and
 // has its certificate fetched again, and old effects are replayed.
+// So is each rebound carrier's effect that has no answer, since it may be the generator that was late.
 func (g *Generator) Recheck() error {
-	if g.ctx.Err() != nil {
-		return g.settle() // Run has given up, and the checker will say what on.
+	if cause := context.Cause(g.ctx); errors.Is(cause, errGaveUp) {
+		g.rec.Complaints.Add(record.Progress, "requests were still under way long after the load", cause.Error)
+		g.Close()
+		g.begin()
+	} else if cause != nil {
+		return cause
 	}
 	rng, window := g.random(streamAudit, 0), make(chan struct{}, 32*runtime.GOMAXPROCS(0))
 	take, release := func() { window <- struct{}{} }, func() { <-window }
 	effects := int(g.rec.Effects.Len())
+	for id := range record.EffectID(effects) {
+		if e := g.rec.Effects.At(id); e.Class() == record.Rebound && !e.Answer.IsDefinite() {
+			g.replay(id, e.Root, "", untilDone, nil)
+		}
+	}
 	for n := range min(effects, oldestReplays+spreadReplays) {
 		id := record.EffectID(n)
 		if n >= oldestReplays {
 			id = record.EffectID(rng.IntN(effects))
 		}
-		if e := g.rec.Effects.At(id); e.Answer == record.Confirmed || e.Answer == record.Revoked {
+		if e := g.rec.Effects.At(id); e.Answer.IsDefinite() {
 			take()
 			g.replay(id, e.Root, g.anySink(e.Service()), untilDone, release)
 		}
@@ -76,8 +88,12 @@ func (g *Generator) Recheck() error {
 }
 
 func (g *Generator) refetch(r *root) {
-	first := g.rec.Roots.At(r.id).Revoke.Final
-	if again, err := g.fetchFinal(r); err == nil && first != "" && again != first {
+	revoke := g.rec.Roots.At(r.id).Revoke
+	switch again, err := g.fetchFinal(r); {
+	case err != nil:
+	case revoke.Final == "": // The first fetch has been complained of, or given up.
+		revoke.Final, revoke.Certified = again, g.rec.Now()
+	case again != revoke.Final:
 		g.rec.Complaints.Add(record.CertificateComplete, "a final certificate changed", func() string {
 			return g.rec.RootName(r.id)
 		})

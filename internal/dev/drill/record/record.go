@@ -131,6 +131,9 @@ const (
 	Confirmed
 )
 
+// IsDefinite reports whether asking again must give the same answer.
+func (a Answer) IsDefinite() bool { return a == Revoked || a == Confirmed }
+
 // Request is what every kind of request has.
 type Request struct {
 	// Sent is before the first attempt, and Done after the last.

@@ -143,7 +143,10 @@ export async function revokePage(page, signal, query) {
     // A block also cuts the roots that were created since the preview.
     const shown = new Set([...revocations, ...(await finding.catch(() => []))].map(keyOf));
     const cutSince = await matching(query, ["cut", "fenced", "acknowledged", "forced"], MAX_ENDED, signal).catch(
-      () => [],
+      (error) => {
+        verdict.append(failure("Roots that were cut since the preview may be missing here.", error));
+        return [];
+      },
     );
     revocations.push(...cutSince.filter((r) => !shown.has(keyOf(r))));
   }

@@ -195,6 +195,8 @@ class Client:
         With `block`, no root with the `labels` can be created until `unblock`, and none need match yet.
         """
         request = {**selection_request(roots, labels, issuer, request_id), "reason": reason}
+        if roots and not request_id and not any(isinstance(root, str) for root in roots):
+            del request["requestId"]  # Exact epochs need none, and the answer would wait for the id's shard.
         if block:
             return self._acknowledged("Revoke", {**request, "block": True}, read_any_revocations, retry_for)
         return self._acknowledged("Revoke", request, read_revocations, retry_for)
@@ -220,7 +222,7 @@ class Client:
 
         NotAcknowledged means that effects may still land. Epochs that are revoked are not in the list.
         """
-        request = {**selection_request(roots, labels, issuer, request_id), "reason": reason}
+        request = {**selection_request(roots, labels, issuer, request_id, "\nsuspend"), "reason": reason}
         return self._acknowledged("Suspend", request, read_suspensions, retry_for)
 
     def resume(
@@ -238,7 +240,7 @@ class Client:
         It ends your own key's suspensions, or those of the key that `suspended_by` names.
         With one epoch and the number of a `suspension`, it ends that one, whoever made it.
         """
-        request = {**selection_request(roots, labels, issuer, request_id), "suspension": suspension}
+        request = {**selection_request(roots, labels, issuer, request_id, "\nresume"), "suspension": suspension}
         if suspended_by:
             request["suspendedBy"] = suspended_by
         return self._acknowledged("Resume", request, read_resumed, retry_for)
@@ -316,7 +318,7 @@ class Client:
                 raise
 
         try:
-            return _persist(attempt, seconds)
+            return _persist(attempt, seconds, stops=method in ("Revoke", "Suspend"))
         except Error as error:
             # A later failure must not hide that the roots are already cut or changed.
             if unacknowledged:
@@ -327,8 +329,11 @@ class Client:
         return self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key)
 
 
-def _persist(attempt: Callable[[], T], seconds: float) -> T:
-    """Repeat a call that changes something. Its error speaks for all the attempts."""
+def _persist(attempt: Callable[[], T], seconds: float, *, stops: bool = False) -> T:
+    """Repeat a call that changes something. Its error speaks for all the attempts.
+
+    A call that `stops` exact epochs does so also if it cannot check its request id.
+    """
     uncertain = False
 
     def again(error: Error) -> bool:
@@ -340,7 +345,8 @@ def _persist(attempt: Callable[[], T], seconds: float) -> T:
         return retry(attempt, seconds, again)
     except Error as error:
         # REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
-        if not uncertain or error.kind == "unknown" or error.reason in ("REVOKED", "KEY_REUSED"):
+        holds = error.reason == "REVOKED" or (error.reason == "KEY_REUSED" and not stops)
+        if not uncertain or error.kind == "unknown" or holds:
             raise
         message = f"an earlier attempt may have taken effect, and the last one got {error}"
         raise Error("OUTCOME_UNKNOWN", message) from error

@@ -81,7 +81,7 @@ class Guard:
         `operation` labels the ledger's row. A carrier with a scope needs it to match, as "METHOD /path" or "tool:NAME".
         `read` says that the request only reads, which counts if the service declares that reads have no effects.
         `voidable` says whether the service's resolver can stop the attempt. By default it can only if run_resolver has
-        been called on this guard. `void_scope` tells the resolver where to void the attempt, in at most 128 bytes.
+        been called on this guard. `void_scope` names the place where it can be voided, in at most 128 bytes.
         `distinct` says that other carriers' calls with this key and payload are other effects. By default they share
         `upstream_key`, and this gets IN_PROGRESS while one of them has no answer.
         """
@@ -117,15 +117,25 @@ class Guard:
             # The permit ended unused. Only a new Admit tells why: a revoke, a stale view or a rebind.
         raise Error("UNAVAILABLE", f"the sink withdrew {_MAX_ROUNDS} permits in a row before their use; try again")
 
-    def run_resolver(self, resolve: Callable[[Attempt], Resolution], stop: threading.Event) -> None:
+    def run_resolver(
+        self,
+        resolve: Callable[[Attempt], Resolution],
+        stop: threading.Event,
+        resolves: Callable[[str], bool] | None = None,
+    ) -> None:
         """Settle the service's due, voidable permits until `stop` is set. Every process of a service may run this.
 
         `resolve` either finds the attempt's effect or voids the attempt, in one atomic step at the upstream. Found
         must mean finished. Any exception decides nothing. Up to 256 calls run at once, each on a thread, and need
         timeouts of their own.
+
+        `resolves` says whether all attempts with a void scope pass the place where `resolve` voids them. Without it
+        an attempt may be another upstream's, so the outcomes "failed" and "unknown" decide nothing.
         """
+        if resolves is not None and not callable(resolves):
+            raise TypeError('resolves must be a function, such as lambda scope: scope == "mail"')
         self._has_resolver = True
-        Resolver(self._sink, self._service, resolve).run(stop)
+        Resolver(self._sink, self._service, resolve, resolves).run(stop)
 
     def close(self, timeout: float = _PATIENCE) -> None:
         """Wait for what the sink still has to be told. Call it after the last run has returned."""

@@ -1,5 +1,7 @@
 """The values of the calls that renew, suspend and block roots, and their JSON forms."""
 
+import hashlib
+import itertools
 import math
 import secrets
 from collections.abc import Mapping, Sequence
@@ -37,17 +39,37 @@ def ttl_request(seconds: float | None) -> Json:
     return {"ttlMs": math.ceil(1000 * seconds)}
 
 
+def _place(name: str) -> int:
+    """Shards own ranges of the first 16 bits of a name's SHA-256. Names that share 10 nearly always share a shard."""
+    return int.from_bytes(hashlib.sha256(name.encode(errors="replace")).digest()[:2], "big") >> 6
+
+
+def _id_beside(roots: Sequence[Json], pin_suffix: str) -> str:
+    """Draw a request id that the first root's shard keeps, so that no other shard's fault holds up the call."""
+    stem = secrets.token_urlsafe(16)
+    if not roots:
+        return stem
+    place = _place(str(roots[0]["root"]))
+    return next(f"{stem}{n}" for n in itertools.count() if _place(f"{stem}{n}{pin_suffix}") == place)
+
+
 def selection_request(
-    roots: Sequence[str | RootEpoch], labels: Mapping[str, str] | None, issuer: str, request_id: str
+    roots: Sequence[str | RootEpoch],
+    labels: Mapping[str, str] | None,
+    issuer: str,
+    request_id: str,
+    pin_suffix: str = "",
 ) -> Json:
+    """A node keeps the call's id with `pin_suffix` after it."""
     if not isinstance(issuer, str):
         # A node reads null as no issuer, so the labels alone would choose more roots.
         raise Error("INVALID", f"issuer is {issuer!r:.60}; give it a key's name, or leave it out")
+    epochs = [epoch_request(root) for root in roots]
     return {
-        "roots": [epoch_request(root) for root in roots],
+        "roots": epochs,
         "labels": dict(labels or {}),
         "issuer": issuer,
-        "requestId": request_id or secrets.token_urlsafe(16),
+        "requestId": request_id or _id_beside(epochs, pin_suffix),
     }
 
 

@@ -126,7 +126,7 @@ def parse_url(url: str) -> tuple[str, int, bool]:
         host, port = parts.hostname, parts.port
     except ValueError:
         raise malformed from None
-    extra = "@" in parts.netloc or " " in url or parts.path not in ("", "/") or parts.query
+    extra = "@" in parts.netloc or " " in url or "#" in url or parts.path not in ("", "/") or parts.query
     if not host or parts.scheme not in ("http", "https") or extra:
         raise malformed
     secure = parts.scheme == "https"

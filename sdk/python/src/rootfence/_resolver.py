@@ -26,10 +26,13 @@ _ADAPTERS_SCOPE = re.compile(
 
 
 class Resolver:
-    def __init__(self, sink: Sink, service: str, resolve: Callable[[Attempt], Resolution]) -> None:
+    def __init__(
+        self, sink: Sink, service: str, resolve: Callable[[Attempt], Resolution], resolves: Callable[[str], bool] | None
+    ) -> None:
         self._sink = sink
         self._service = service
         self._resolve = resolve
+        self._resolves = resolves
         self._listing_fails = False
         self._lock = threading.Lock()
         self._running: set[str] = set()
@@ -37,6 +40,11 @@ class Resolver:
         self._setbacks: dict[str, tuple[int, float]] = {}
 
     def run(self, stop: threading.Event) -> None:
+        if self._resolves is None:
+            log.warning(
+                "this resolver can find attempts but not void them; "
+                "give its effects a void_scope, and run_resolver a function `resolves` that takes that scope"
+            )
         while not stop.is_set():
             began = time.monotonic()
             for permit in self._take(self._list_due()):
@@ -69,7 +77,7 @@ class Resolver:
 
     def _take(self, permits: list[Json]) -> list[Json]:
         """Those that have failed least go first, and among them the ones that a revoke waits for."""
-        due = {permit["attemptId"]: permit for permit in permits if _is_ours(permit)}
+        due = {permit["attemptId"]: permit for permit in permits if _is_ours(permit) and self._takes(permit)}
         now = time.monotonic()
         with self._lock:
             setbacks = self._setbacks = {name: self._setbacks.get(name, (0, now)) for name in due}
@@ -78,6 +86,12 @@ class Resolver:
             taken = ready[: _MAX_RUNNING - len(self._running)]
             self._running.update(taken)
         return [due[name] for name in taken]
+
+    def _takes(self, permit: Json) -> bool:
+        try:
+            return self._resolves is None or bool(self._resolves(permit.get("voidScope", "")))
+        except Exception:
+            return False  # A scope that it cannot read is another's.
 
     def _settle(self, permit: Json) -> None:
         attempt = _attempt_of(self._service, permit)
@@ -88,6 +102,11 @@ class Resolver:
                 return
             if found.outcome not in _DECIDED:
                 raise ValueError(f"the resolver returned {found.outcome!r}; return {', '.join(_DECIDED)} or open")
+            if found.outcome in ("failed", "unknown") and self._resolves is None:
+                raise LookupError(
+                    "the resolver has not found the attempt, which may be another upstream's; "
+                    "give run_resolver `resolves`, or run rootfence permit settle"
+                )
             request = settlement(permit["permit"], found.outcome, found.result)
             retry(lambda: self._sink("Settle", request), _SETTLE_FOR)
         except Exception as error:

@@ -92,6 +92,12 @@ func undo(ctx context.Context) ([]string, error) {
 
 type tickets struct{ client *client.Client }
 
+// isLive is true until the revoke of the root "sinking" is known to be acknowledged.
+func (t tickets) isLive(ctx context.Context) bool {
+	found, err := t.client.GetRevocation(ctx, &apiv1.RootEpoch{Root: "sinking", Epoch: 1})
+	return err != nil || found.State != "acknowledged"
+}
+
 func (t tickets) act(ctx context.Context, how string) ([]string, error) {
 	switch how {
 	case "idle":
@@ -103,6 +109,10 @@ func (t tickets) act(ctx context.Context, how string) ([]string, error) {
 	}
 	for n := 0; ; n++ {
 		activity.RecordHeartbeat(ctx)
+		for how == "late" && t.isLive(ctx) {
+			activity.RecordHeartbeat(ctx)
+			time.Sleep(50 * time.Millisecond)
+		}
 		if how == "hang" && n > 0 {
 			time.Sleep(50 * time.Millisecond)
 			continue

@@ -1,0 +1,75 @@
+package httpguard_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestObserveModePassesOnlyAllowedCalls(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		calls.Add(1)
+		_, _ = w.Write(must.Get(io.ReadAll(r.Body)))
+	}), false)
+	r.observe(t)
+	r.set(t, &apiv1.ProxySettings{Allow: []string{"POST /mail/*"}})
+	long := strings.Repeat("a=b&", 50_000)
+	for _, q := range []request{
+		{line: "POST /keys"}, {line: "DELETE /mail/a"}, {line: "POST /mail/a?_method=DELETE"},
+		{line: "POST /mail/a", headers: []string{"X-HTTP-Method-Override: DELETE"}},
+		{line: "POST /mail/a", body: long + "_method=DELETE"},
+	} {
+		q.send(t, r.proxies[0], reason.Forbidden)
+	}
+	if calls.Load() != 0 {
+		t.Error("a forbidden call arrived")
+	}
+	for _, body := range []string{"", long} {
+		got := request{line: "POST /mail/a", body: body}.send(t, r.proxies[0], "")
+		if got.outcome() != "unfenced" || got.body != body {
+			t.Errorf("an allowed call got %v and %d bytes", got.header, len(got.body))
+		}
+	}
+}
+
+func TestObserveModeKeepsWhatAnS3ClientHasSigned(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, r.Host, r.URL.Path, r.Header["Accept-Encoding"])
+	}), false, func(s *local.Service) {
+		s.Upstream = strings.TrimSuffix(s.Upstream, "/v1")
+		keys := "aws_access_key_id = A\naws_region = r\naws_secret_access_key = " + secret
+		must.Do(t, os.WriteFile(s.CredentialFile, []byte(keys), 0o600))
+	})
+	r.observe(t)
+	const signature = "AWS4-HMAC-SHA256 Credential=B/20270101/r/s3/aws4_request, SignedHeaders=%s, Signature=00"
+	own := strings.TrimPrefix(r.proxies[0], "http://")
+	request{line: "GET /"}.send(t, r.proxies[0], "")
+	for _, c := range []struct{ host, signed, want string }{
+		{own, "accept-encoding;host", own + "/bucket/a[gzip]"},
+		{"another-site.example", "host", string(reason.Invalid)},
+		{own, "host;range", string(reason.Invalid)},
+	} {
+		q := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, r.proxies[0]+"/bucket/a", nil))
+		q.Host = c.host
+		q.Header.Set("Authorization", fmt.Sprintf(signature, c.signed))
+		response, err := http.DefaultClient.Do(q)
+		must.Do(t, err)
+		body := must.Get(io.ReadAll(response.Body))
+		response.Body.Close()
+		if !strings.Contains(string(body), c.want) {
+			t.Errorf("%v got %s", c, body)
+		}
+	}
+}

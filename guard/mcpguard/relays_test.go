@@ -1,0 +1,79 @@
+package mcpguard_test
+
+import (
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/rootfence/rootfence/guard/mcpguard"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// relayArgument makes the test binary a client that joins its input and output to a daemon.
+const relayArgument = "relay-to"
+
+func relayTo(daemon string) {
+	conn := must.Get(net.Dial("tcp", daemon))
+	go func() {
+		_, _ = io.Copy(conn, os.Stdin)
+		conn.Close()
+	}()
+	_, _ = io.Copy(os.Stdout, conn)
+}
+
+// startDaemon runs the command for each connection, outside the gateway's reach.
+func startDaemon(t *testing.T, command []string) (address string) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer conn.Close()
+				server := exec.Command(command[0], command[1:]...)
+				server.Stdin, server.Stdout = conn, conn
+				_ = server.Run()
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAServerBehindDockerIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, startCluster(t), stdioStateless)
+	r.stopGateway()
+	docker := filepath.Join(t.TempDir(), "docker")
+	must.Do(t, os.Symlink(must.Get(os.Executable()), docker))
+	direct := []string{docker, relayArgument, startDaemon(t, r.config.Command)}
+	for _, command := range [][]string{append([]string{"sh", "-c", `cat | "$@" | cat`, "sh"}, direct...), direct} {
+		r.config.Command = command
+		gateway, err := mcpguard.New(t.Context(), localtest.Connect(t, r.cluster.File).Guard(service), r.config)
+		if err == nil {
+			gateway.Close()
+		}
+		if err == nil || !strings.Contains(err.Error(), "behind docker") {
+			t.Errorf("%q got %v", command, err)
+		}
+	}
+
+	r.config.NoHelpers = true
+	r.startGateway(t)
+	r.agent(t, stateless).warm().expectOutcomes("committed")
+
+	// To kill the client would not end this task.
+	a := r.agent(t, stateless)
+	r.setTask(t, `"status":"input_required","inputRequests":{"q":{"method":"sampling/createMessage"}}`)
+	a.startTask("")
+	a.RevokeAndBeHeldUp()
+	r.awaitPolls(t)
+	a.RevokeAndBeHeldUp()
+}

@@ -1,0 +1,150 @@
+package pgguard
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/rootfence/rootfence/internal/wire/externalref"
+)
+
+// A copy of a server's files that is simply started has the server's timeline, as the server has after a crash.
+// But it lacks what was written since it was taken. So each run of a server has a void row, whose time is raised just
+// before attempts are admitted. A scope's private part is that mark, "RUN TIME ADDRESS", and an attempt commits
+// or is voided only where the row has reached it. A copy is another run, and never raises that row.
+//
+// A copy does have the marks from before it was taken. So a later run speaks for an attempt only at the address
+// of the attempt's own run, where it cannot listen until that one has ended.
+
+const (
+	// markLifetime is how long attempts are admitted with one mark. It bounds the writes that marks cost.
+	markLifetime = 100 * time.Millisecond
+	// markTimeout bounds the try to write one on a reserved connection.
+	markTimeout = 2 * time.Second
+	// unmarked ends the scope of an attempt for which no mark could be written. It can be voided, and cannot commit.
+	unmarked = " old"
+	// pinned ends that of an attempt whose mark was late, as in a pooler's queue. A copy may have the last mark,
+	// so the attempt commits or is voided only in that very run.
+	pinned = " run"
+)
+
+const recordedAt = "(extract(epoch FROM recorded_at) * 1e6)::bigint"
+
+// runSuffix follows the timeline in the name of the session's server's run.
+const runSuffix = `'@' || (extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1e6)::bigint`
+
+// sessionAddress is where the server took the session. For a Unix socket it has only the port.
+const sessionAddress = `pg_catalog.concat(pg_catalog.host(pg_catalog.inet_server_addr()), ':',
+	pg_catalog.current_setting('port'))`
+
+// raiseMark is one message, and waits for no standby, since a promotion changes the timeline anyway.
+const raiseMark = `BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE;
+SET LOCAL synchronous_commit = local;
+INSERT INTO rootfence.attempts_v1 AS run (id, service, committed)
+	SELECT timeline || ` + runSuffix + `, '', false
+	FROM ` + currentTimeline + ` AS this (timeline) WHERE timeline IS NOT NULL
+	ON CONFLICT (id) DO UPDATE SET recorded_at = greatest(run.recorded_at + interval '1 ms', excluded.recorded_at)
+	RETURNING id || ' ' || ` + recordedAt + ` || ' ' || ` + sessionAddress + `;
+COMMIT`
+
+// markedScope is a scope, and when its mark was asked for.
+type markedScope struct {
+	text string
+	at   time.Time
+}
+
+// mark returns the scope with a new mark of the pool's server.
+func mark(ctx context.Context, pool *pgxpool.Pool, scope string) (marked *markedScope, err error) {
+	err = pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		at := time.Now()
+		results, err := conn.Conn().PgConn().Exec(ctx, raiseMark).ReadAll()
+		if err != nil {
+			// It may lead to a server that has become a standby.
+			_ = conn.Conn().Close(ctx)
+			return fmt.Errorf("marking the server's run in rootfence.attempts_v1: %w", err)
+		}
+		rows := results[len(results)-2].Rows
+		if len(rows) == 0 {
+			return errNoFsync
+		}
+		marked = &markedScope{externalref.WithPrivate(scope, string(rows[0][0])), at}
+		return nil
+	})
+	return marked, err
+}
+
+// markOf returns no run for a scope of release 0.4.0.
+func markOf(scope string) (run string, at int64, address string) {
+	var fields [3]string
+	copy(fields[:], strings.Split(externalref.Private(scope), " "))
+	at, _ = strconv.ParseInt(fields[1], 10, 64)
+	return fields[0], at, fields[2]
+}
+
+func runOf(scope string) string {
+	run, _, _ := markOf(scope)
+	return run
+}
+
+// anyMarkOf returns a scope that matches this one's run and its successors, whichever of its marks they have.
+func anyMarkOf(scope string) string {
+	run, _, address := markOf(scope)
+	return externalref.WithPrivate(scope, run+" 0 "+address)
+}
+
+// hasMarkOf returns an SQL condition: the session's server is the attempt's run, or has taken its place,
+// and has what that run had written when the attempt was admitted.
+func hasMarkOf(scope string) string {
+	run, at, address := markOf(scope)
+	if run == "" {
+		return "true"
+	}
+	isRun := textLiteral(run) + " = (" + currentTimeline + " || " + runSuffix + ")"
+	if strings.HasSuffix(scope, pinned) {
+		return isRun
+	}
+	return fmt.Sprintf("(%s = %s OR %s) AND EXISTS (SELECT FROM rootfence.attempts_v1 WHERE id = %s AND %s >= %d)",
+		textLiteral(address), sessionAddress, isRun, textLiteral(run), recordedAt, at)
+}
+
+// nextScope returns the scope of an attempt that is about to be admitted.
+func (db *DB) nextScope() string {
+	if last := db.scope.Load(); time.Since(last.at) < markLifetime {
+		return last.text
+	}
+	scope, _, _ := db.marking.Do("", func() (any, error) {
+		suffix := db.renewMark()
+		return db.scope.Load().text + suffix, nil
+	})
+	return scope.(string)
+}
+
+// renewMark returns pinned or unmarked if it wrote none.
+// It needs the caller's pool, which may be full, only if a reserved connection fails or reaches another run.
+func (db *DB) renewMark() (suffix string) {
+	last := db.scope.Load()
+	ctx, cancel := context.WithTimeout(context.Background(), markTimeout)
+	defer cancel()
+	switch next, err := mark(ctx, db.reserved, last.text); {
+	case err == nil && runOf(next.text) == runOf(last.text):
+		db.scope.CompareAndSwap(last, next)
+		return ""
+	case err == nil:
+		db.reserved.Reset()
+	case ctx.Err() != nil:
+		return pinned
+	}
+	ctx, cancel = context.WithTimeout(context.Background(), finishTimeout)
+	defer cancel()
+	switch err := db.learnScope(ctx); {
+	case err == nil:
+		return ""
+	case ctx.Err() != nil:
+		return pinned
+	}
+	return unmarked
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// A leader that hands over answers what it has taken, and refuses the rest, which then goes to its successor.
+// A request that got neither would end as OUTCOME_UNKNOWN.
+
+const (
+	// Requests get quiesceTime to finish, or up to quiesceLimit while they may be waiting for the other members.
+	quiesceTime, quiesceLimit = 50 * time.Millisecond, 500 * time.Millisecond
+	// quiesceCommits is how many commits a request may need: the one under way as it came, and its own.
+	quiesceCommits = 2
+	// lingerTime is how long a node that stops stays for the requests that are on their way to it.
+	lingerTime = 150 * time.Millisecond
+)
+
+// handover is the end of a leadership.
+type handover struct {
+	// successor is set from its beginning, which is at since.
+	successor topology.NodeID
+	since     Instant
+	// commits counts the times that all which was proposed, up to awaited, has been applied.
+	commits int
+	awaited uint64
+}
+
+// handOver takes no more requests, and has step end the Role when those under way are done.
+// A leader hands over to itself to raise the group's version.
+func (l *leadership) handOver(successor topology.NodeID) {
+	r := l.r
+	r.logger.Info("handing the leadership over", "to", successor)
+	l.handover = handover{successor: successor, since: r.now, awaited: l.lastIndex}
+	if r.node.resigned.Load() {
+		// A caller that is idle just now would otherwise send its next request to a node that has stopped.
+		for _, caller := range r.node.seen.callers() {
+			r.node.tellLocation(way{node: caller}, r.id, r.location())
+		}
+	}
+}
+
+// finishBy returns when the Role must end. A long poll holds it for quiesceTime only.
+func (l *leadership) finishBy() Instant {
+	for l.commits < quiesceCommits && l.r.applied.index >= l.awaited {
+		l.commits, l.awaited = l.commits+1, l.lastIndex
+	}
+	waitsForMembers := l.commits < quiesceCommits || len(l.confirming)+len(l.confirmed) > 0
+	switch {
+	case l.requests.Len() > 0 && waitsForMembers && !l.r.diskHasStalled():
+		return l.since + quiesceLimit
+	case l.requests.Len() > 0 || len(l.callbacks) > 0:
+		return l.since + quiesceTime
+	}
+	return l.since
+}
+
+// Resign has the node hand its leaderships over and seek no more, before it stops.
+func (n *Node) Resign() {
+	n.resigned.Store(true)
+	for _, r := range n.sortedReplicas() {
+		r.post(Internal, func() {
+			r.now = n.shell.Now()
+			r.followMapAsLeader()
+		})
+	}
+}
+
+// linger is called when a leadership ends, and when a request is refused.
+func (n *Node) linger() { n.lingerUntil.Store(int64(n.shell.Now() + lingerTime)) }
+
+// Lingers reports that a node which has resigned should not stop yet: it leads a group that another member could
+// lead, or requests may be on their way to it.
+func (n *Node) Lingers() bool {
+	return slices.ContainsFunc(n.Status(), func(s Status) bool {
+		caughtUp := 0
+		for _, p := range s.Progress {
+			if p.CaughtUp {
+				caughtUp++
+			}
+		}
+		// Without this node, the others must still be a majority. A leader with no Progress is in mid-transfer.
+		return s.Role == RoleLeader && (len(s.Progress) == 0 || caughtUp-1 > len(s.Voters)/2)
+	}) || n.shell.Now() < Instant(n.lingerUntil.Load())
+}

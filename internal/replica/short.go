@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/internal/replica/wal"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// A log that has lost entries is like an old disk, except that this is known. If most members have such a log, what
+// they confirmed may be on no other, and they must not take the longest that is left for whole. So a replica on one is
+// *short*: it answers no poll and does not join, until the answers to its own show that its loss harms nobody.
+// Nothing is thrown away meanwhile, so an error of reading may pass. model/short.pml checks this.
+
+// DamagedAdvice says, after a replica's name, what Status.Damaged means.
+const DamagedAdvice = "has lost entries or cannot read them, and waits for the other members; if all of them run, " +
+	"check its disk and restart it, or empty its data directory, which loses what only it has"
+
+// recovery is what a start has found of a group in the shared log.
+type recovery struct {
+	records []record
+	// had is the last entry that the log once had.
+	had position
+	// short says that the log has lost something, whichever group's. blind says that even had may be too low.
+	short, blind bool
+	mending      bool
+}
+
+// findLostEnd is called once the log is open. found says that the batch which an earlier start had lost was in it.
+func findLostEnd(marks Marks, log *wal.Log, found bool) (short bool, err error) {
+	lost := marks.Lost()
+	synced, _, known := marks.LastSynced()
+	switch {
+	case log.LastBatch() < synced && (lost == 0 || found):
+		lost = synced
+	case !known && log.EndIsDoubtful() && lost == 0:
+		lost = log.LastBatch() + 1
+	case found:
+		lost = 0
+	}
+	if lost != 0 {
+		log.SkipPast(max(lost, synced))
+	}
+	if lost != marks.Lost() {
+		err = marks.SetLost(lost)
+	}
+	return lost != 0, err
+}
+
+func (r *replica) setShort(short bool) {
+	n := r.node
+	switch was := r.short; {
+	case short && !was:
+		n.shortReplicas.Add(1)
+	case was && !short && n.shortReplicas.Add(-1) == 0 && n.config.Marks != nil && !n.settingAside():
+		n.mark(func() error { return n.config.Marks.SetLost(0) })
+	}
+	r.short = short
+}
+
+// noteLoss is called when the log has been replayed. Damage before its end shows only here.
+func (r *replica) noteLoss(had position) {
+	damaged := r.short
+	if r.had = had; had.index > r.saved.index && r.log.last().less(had) {
+		r.setShort(true)
+	}
+	if r.short && !damaged && r.saved.index == 0 {
+		r.logger.Warn("the replica has no store, as after a move away and back; waiting for one from the other members")
+	} else if r.short {
+		r.logger.Error("the log may lack entries that it had; waiting for members that have them; "+
+			"if none has, restore, or accept the loss by emptying the data directories of the members that say this",
+			"has", r.log.last().index, "had", had.index)
+	}
+}
+
+// lossIsCovered reports that the members which have answered hold all that this replica may have helped to commit.
+// A member answers only if it has lost nothing, or its own loss is covered.
+func (r *replica) lossIsCovered() bool {
+	var whole []topology.NodeID
+	best, voters, asOf := r.log.last(), r.members.voters, r.saved.index
+	for _, p := range r.restart.peers {
+		a := p.report
+		if a == nil || a.last.index == 0 || r.predatesUpgrade(a) {
+			continue
+		}
+		whole, best = append(whole, p.id), later(best, a.last)
+		if a.saved > asOf && !slices.Equal(a.savedMembers, r.members.all()) {
+			voters, asOf = a.savedMembers, a.saved
+		}
+	}
+	others := 0
+	for _, id := range voters {
+		if !slices.Contains(whole, id) {
+			others++
+		}
+	}
+	// A peer's list may include learners, which count for no majority.
+	othersAreFew := 2*others <= min(len(voters), len(r.group().Members))
+	return len(whole) > 0 && (othersAreFew && !r.waitsForOthers() || !r.blind && !best.less(r.had))
+}

@@ -1,0 +1,19 @@
+# An old disk spoke for a log that had lost its end
+
+**Found by** reading, and shown on real processes. One sink lagged, the second lost its log's end, and the third came back on a backup. The group served 2 of 12 confirmed rows, and nothing said so.
+It made no difference whether the backup was from before the upgrade to version 5 or after it.
+
+**Cause.** A [short](short-logs-follow-lagging-member.md) replica goes on once all the others have answered, and takes what they lack for unconfirmed. The records that named those entries as committed were lost with them.
+A disk from before the upgrade also answered until it heard of version 5, and was then set aside.
+
+**Fix.** `last-batch` now has each group's newest committed entry too. The replica reports it, and no log short of it gets a vote, so the group stops.
+And where version 5 is known, an answer that reports an earlier one covers nothing.
+
+**Not chosen.** Waiting whenever the answers lack any entry that the log had. One damaged disk would then stop a group after each loss of power that caught an entry on its way.
+
+**Cost.** About eight more bytes for each group in `last-batch`. Earlier programs pass over them.
+
+**Not covered.** No record names the last batch as committed. If only that is missing on the lagging member, and the old disk is from after the upgrade, it is lost unseen.
+It cannot be told from a batch that was never confirmed, and no member has it undamaged.
+
+**Tests.** `TestADiskFromBeforeTheUpgradeCoversNoLoss` and `TestAnOldDiskDoesNotHideWhatAShortLogHadCommitted`.

@@ -1,0 +1,31 @@
+"""An archive is moved, and the old place is kept. The cluster is restored from the old place, with the description that
+it was made from. The restore must refuse, or the old nodes must stop. With --control the archive is not moved."""
+
+from site_lab import *
+
+
+def scene(control):
+    with tempfile.TemporaryDirectory() as folder:
+        first, second = folder + "/first", folder + "/second"
+        with Site([{"name": "payments", "handler": "payments", "partitions": 1}], archive={"location": first}) as s:
+            job, trust = s.carrier("run", ["payments"]), s.out + "/trust.json"
+            if not control:
+                subprocess.run(["cp", "-r", first, second])
+                s.must("archive", "set", second, "--dir", s.out)
+                for name in s.names():
+                    s.install(name, ["node.json", "keys.json"])
+                    s.restart(name)
+                if not until(lambda: s.cli("archive", "check", second, "--trust", trust)[0] == 0, 60, 1):
+                    raise Broken("the move did not finish")
+            description = s.dir + "/description.json"
+            code, text = s.cli("init", description, "--out", s.dir + "/new", "--restore-from", first, "--trust", trust)
+            if code != 0:
+                return False, f"the restore refused: {text}"
+            until(lambda: all(p.poll() is not None for p in s.running.values()), 15)
+            alive = sum(p.poll() is None for p in s.running.values())
+            body = {"token": job["token"], "key": "k", "payload": b64(b'{"to":"a","cents":1}')}
+            answer = s.call("payments", "Sink/Commit", body, seconds=3).reason or "committed"
+            return answer == "committed", f"{alive} old nodes run after the restore, and an old token got: {answer}"
+
+
+main(scene)
