@@ -260,6 +260,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [With no `--lock-file`, a gateway's crash left its revokes to a person](mcp-crash-without-lock-file-holds-revoke.md)
 - [A declared time ended the permit of a helper that could not be killed](mcp-declared-time-ends-hold-of-live-helper.md)
 - [An empty cursor hid the rest of a server's tools](mcp-empty-cursor-ends-list.md)
+- [A hold under which no helper ran was committed after a crash](mcp-empty-hold-committed-after-crash.md)
 - [A tool server's JSON-RPC error had no receipt](mcp-error-has-no-receipt.md)
 - [The gateway could not read every event stream](mcp-event-stream-forms.md)
 - [A full gateway killed a revoked root's running task](mcp-evicted-task-loses-outcome.md)
@@ -268,6 +269,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A declaration about one MCP error ended permits after every other](mcp-final-status-covers-timeouts.md)
 - [The gateway masked no former secret](mcp-former-secret-not-masked.md)
 - [A restart took a killed supervisor for proof that its helpers were dead](mcp-helper-outlives-killed-supervisor.md)
+- [A hold that a person settled before its call left later helpers uncovered](mcp-hold-settled-before-its-call.md)
 - [Resting carriers used up the gateway's CPU](mcp-idle-holds-stall-other-roots.md)
 - [A lock file on a volume proved nothing after a `chown`](mcp-lock-on-a-volume-proves-nothing.md)
 - [The gateway panicked when a task's session was lost](mcp-lost-session-panics.md)
@@ -276,7 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [In observe mode the gateway lent its credential to anyone](mcp-observe-lends-credential.md)
 - [A tool that threw a parse error after acting was certified as refused](mcp-parse-error-after-acting.md)
 - [A helper relied on the permit of a read, which a declaration ended](mcp-read-leaves-helper-uncovered.md)
-- [A startup worker has no hold if a call with no effects started its process](mcp-read-starts-uncovered-worker.md)
+- [A startup worker had no hold if a call with no effects started its process](mcp-read-starts-uncovered-worker.md)
 - [A revoke locked a rebound carrier out of a stdio server](mcp-rebound-carrier-locked-out.md)
 - [A rebound carrier did not get the result of the task for which a revoke waited](mcp-rebound-carrier-loses-task-result.md)
 - [After an overlapping deploy, a crashed gateway's restart took another default lock](mcp-restart-takes-another-default-lock.md)
@@ -289,7 +291,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A task that waited for a sample held its revoke](mcp-sampling-task-holds-revoke.md)
 - [A carrier with a scope could steer a sibling's task of any tool](mcp-scope-skips-task-calls.md)
 - [A hold that a person had settled still covered later helpers](mcp-settled-hold-still-covers.md)
-- [A task that a person settles leaves its helper with no hold](mcp-settled-task-leaves-helper-uncovered.md)
+- [A task that a person settled left its helper with no hold](mcp-settled-task-leaves-helper-uncovered.md)
 - [Another root's child process cost a fenced call its answer](mcp-shared-call-stranded-by-anothers-child.md)
 - [A hold that a person had settled still covered new helpers](mcp-shared-helper-outlives-second-root.md)
 - [A stdio server's worker acted after the acknowledgement](mcp-startup-helper-acts-after-ack.md)

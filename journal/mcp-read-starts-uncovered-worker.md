@@ -1,9 +1,14 @@
-# A startup worker has no hold if a call with no effects started its process
+# A startup worker had no hold if a call with no effects started its process
 
-Found by a tester of the MCP gateway. A stdio server starts a worker as it starts, and a root's first call is to a tool that is truly declared `--no-effects`. The worker acts after a suspension has taken hold, and after a revoke that meets the start. **This is still open.**
+Found by a tester of the MCP gateway. A stdio server starts a worker as it starts, and a root's first call was to a tool that is truly declared `--no-effects`. The worker acted after a suspension had taken hold, and after a revoke that met the start.
 
-**Cause.** `coverCall` and `awaitStart` cover helpers only for a call that holds a revoke.
+**Cause.** A start was covered only by the permit of its call, and no revoke waits for such a call. A question about a task, which has no permit, could start a process too. So could a declared read, whose permit ends when the gateway is silent.
 
-**Not tried.** Opening a hold after any call that met a start would mend the suspension only, since no revoke waits for that call's permit. A whole fix needs a hold before the process is started.
+**Fix.** For all three, a spare hold is opened before the process is started (`takeUnderHold`). It waits for the start as a call with effects does, and ends once the helpers have a hold of their own or are gone. If the sink refuses it, nothing is started.
 
-**Test.** test/cases/mcp-temporal/mcp-read-starts-uncovered-worker.py, also with `--revoke`.
+**Tried on paper.** Opening a hold after the call would mend the suspension only, since nothing holds a revoke during the start.
+
+**Cost.** One more permit for each such start, which leaves no row unless there was a helper. A revoke waits for the start's end or its kill.
+A start that a revoke breaks off leaves no row, as with any call, since a server that has not answered cannot be told from its helpers. A start that is under way when its call is first declared to have no effects gets no spare.
+
+**Test.** `TestAStartIsCoveredWhateverItIsFor`, in guard/mcpguard.

@@ -8,6 +8,6 @@ Found by a tester of the MCP gateway. A call timed out with no helper, and a per
 
 **Tried on paper.** Passing over only a hold that has never seen a helper misses one whose helpers have ended, and one that saw another carrier's.
 
-**Cost.** Each call in doubt has a hold of its own, so one helper may count as several effects. A person who settles that hold before its call still leaves that call's later helpers uncovered.
+**Cost.** Each call in doubt has a hold of its own, so one helper may count as several effects. That call's own later helpers are [another bug](mcp-hold-settled-before-its-call.md).
 
 **Test.** `TestACallInDoubtMayYetStartAHelper` in guard/mcpguard, "its settled hold covers no later call".

@@ -1,9 +1,16 @@
-# A task that a person settles leaves its helper with no hold
+# A task that a person settled left its helper with no hold
 
-Found by a tester of the MCP gateway. A task started a helper, and was cancelled or failed with no result. A person truthfully settled it. The helper acted after a suspension had taken hold, or after a revoke at a shared process. **This is still open.**
+Found by a tester of the MCP gateway. A task started a helper, and was cancelled or failed with no result. A person truthfully settled it. The helper acted after a suspension had taken hold, or after a revoke at a shared process.
 
-**Cause.** A task's own permit covers its helpers until `AfterTask`, which the resolver calls only when it sees a final result.
+**Cause.** A task's own permit covered its helpers until `AfterTask`, which the resolver calls only when it sees a final result.
 
-**Not tried.** Opening a hold when the resolver sees such an end would race with the person. Treating each task as [a call in doubt](mcp-timed-out-call-leaves-helper-uncovered.md) would not, but gives every task a second permit.
+**Fix.** Each stdio task has a spare hold, which ends once the task's permit has, and the helpers have a hold of their own or are gone. A spare is never an effect.
+It is opened before the call is sent if the agent takes tasks, since a fence may come before the answer. A server that gives a task unasked gets it after the answer. If the root is fenced by then, there is none, and the gateway can only look for helpers a second after the settlement.
 
-**Test.** test/cases/mcp-temporal/mcp-settled-task-leaves-helper-uncovered.py, also with `--failed` and `--shared`.
+**Tried on paper.** Opening a hold when the resolver sees such an end races with the person. Treating a task as [a call in doubt](mcp-timed-out-call-leaves-helper-uncovered.md) would keep one permit open for each past task, for as long as a browser runs.
+
+**A first attempt** marked the kind of hold in the public part of its void scope. No resolver then knew it for the gateway's, so the mark is in the private part.
+
+**Cost.** Each stdio call whose agent takes tasks has a second permit. While a task runs, the gateway lists the service's permits once a second, also at a shared process.
+
+**Test.** `TestAPersonsSettlementUncoversNoHelper`, in guard/mcpguard. `TestAFenceEvictsItsRoot` counts a task's permits, and now expects exactly two at a stdio server.

@@ -85,14 +85,13 @@ func (v *sinkView) openAttempts(ctx context.Context) (map[string]guard.Attempt, 
 	return v.open, v.err
 }
 
-func (v *sinkView) AwaitEnd(ctx context.Context, attempt string) bool {
+func (v *sinkView) ListOpen(ctx context.Context) (isOpen func(string) bool, ok bool) {
 	for ctx.Err() == nil {
-		open, err := v.openAttempts(ctx)
-		if _, isOpen := open[attempt]; err == nil && !isOpen {
-			return true
+		if open, err := v.openAttempts(ctx); err == nil {
+			return func(attempt string) bool { return open[attempt].ID != "" }, true
 		}
 	}
-	return false
+	return nil, false
 }
 
 func (v *sinkView) MayHaveOpenTask(ctx context.Context, agent toolserver.Agent, session string) bool {

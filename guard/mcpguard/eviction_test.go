@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -85,8 +86,12 @@ func longWaitForResult(t *testing.T, r *rig) {
 	task, waited := a.startTask(""), make(chan reply)
 	go func() { waited <- a.ask("tasks/result", task) }()
 	r.awaitReceived(t, "tasks/result", 1)
-	if open := len(a.OpenPermits()); open != 1 {
-		t.Errorf("%d permits are open, want only the task's", open)
+	want := 1
+	if r.stdio && runtime.GOOS == "linux" {
+		want++ // The task has a spare hold.
+	}
+	if open := len(a.OpenPermits()); open != want {
+		t.Errorf("%d permits are open, want only the task's %d", open, want)
 	}
 	r.setTask(t, `"status":"completed","result":{}`)
 	a.expectOutcomes("committed")

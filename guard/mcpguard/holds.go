@@ -18,20 +18,29 @@ import (
 // helperScope marks a hold: a permit that is open while the helper processes of a stdio server run.
 const helperScope = "mcp/helpers"
 
+// kindMarks are the private parts of holds' void scopes. One that has seen helpers has none.
+var kindMarks = map[toolserver.HoldKind]string{
+	toolserver.MayGetHelpers: "hold=empty",
+	toolserver.BesideATask:   "hold=spare",
+}
+
 // liftedTimeout is how long a kill may wait to hear whether a suspension is over.
 const liftedTimeout = 10 * time.Second
 
-var errNoHelpersCame = errors.New("the call that was in doubt has left no helper")
+var errNoHelpersCame = errors.New("no helper came, or another permit stands for it")
 
 func isHold(attempt guard.Attempt) bool { return strings.HasPrefix(attempt.VoidScope, helperScope) }
 
 // Hold implements toolserver.Sink.
 func (v *sinkView) Hold(
-	ctx context.Context, carrierToken string, while func(toolserver.Fence) toolserver.HoldEnd,
+	ctx context.Context, carrierToken string, kind toolserver.HoldKind, while func(toolserver.Fence) toolserver.HoldEnd,
 ) error {
 	effect := guard.Effect{
 		Token: carrierToken, Key: rand.Text(), Operation: "helper processes", Call: token.NoCall,
 		Voidable: true, VoidScope: helperScope + v.place.mark(), Distinct: true,
+	}
+	if mark := kindMarks[kind]; mark != "" {
+		effect.VoidScope = externalref.WithPrivate(effect.VoidScope, mark)
 	}
 	act := func(_ context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		live, end := context.WithCancel(attempt.Fenced())
@@ -66,7 +75,9 @@ func (f *holdFence) watch() {
 	f.sink.holds.Store(f.attempt.ID, end)
 }
 
-func (f *holdFence) Met() <-chan struct{} { return f.met.Done() }
+func (f *holdFence) Attempt() string { return f.attempt.ID }
+
+func (f *holdFence) Context() context.Context { return f.met }
 
 func (f *holdFence) Lifted(ctx context.Context) bool {
 	// It watches before it asks, so that no suspension falls between the two.
@@ -86,8 +97,14 @@ func (v *sinkView) resolveHold(attempt guard.Attempt) guard.Resolution {
 	if end, own := v.holds.Load(attempt.ID); own && (attempt.Awaited || attempt.Suspended) {
 		end.(context.CancelFunc)()
 	}
-	if attempt.HolderState == ident.HolderStopped && attempt.ExternalRef == "" {
-		return guard.Resolution{Outcome: ident.Committed}
+	switch mark := externalref.Private(attempt.VoidScope); {
+	case attempt.HolderState != ident.HolderStopped || attempt.ExternalRef != "":
+		return guard.Resolution{Outcome: ident.Open}
+	case mark == kindMarks[toolserver.BesideATask]:
+		return guard.Resolution{Outcome: ident.Failed}
+	case mark == kindMarks[toolserver.MayGetHelpers]:
+		// Only the dead gateway knew whether one came.
+		return guard.Resolution{Outcome: ident.Unknown}
 	}
-	return guard.Resolution{Outcome: ident.Open}
+	return guard.Resolution{Outcome: ident.Committed}
 }

@@ -155,7 +155,7 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if err == nil && seen.Kind != guard.Started && ref.Run != "" {
 		// The process may be killed now, and could not be asked again.
 		r.ended.Put(attempt.ID, seen)
-		if err = r.server.AfterTask(ctx, ref, attempt.Carrier, attempt.Awaited); unseenHelpers {
+		if err = r.server.AfterTask(ctx, ref, attempt.ID, attempt.Carrier, attempt.Awaited); unseenHelpers {
 			err = errAnothersHelpers
 		}
 	}

@@ -4,6 +4,7 @@ package mcp
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -126,6 +127,46 @@ func TestARestartEndsTheHelpersPermitWithNoLockFile(t *testing.T) {
 	root.RevokeAndBeHeldUp()
 	r.runGateway(t, command...)
 	root.Revoke()
+}
+
+func TestARestartMakesUpNoHelper(t *testing.T) {
+	r := newRig(t)
+	const server = `
+while read -r line; do
+  [[ $line =~ \"id\":([0-9]+) ]] || continue
+  answer='"result":{"supportedVersions":["2026-07-28"],"capabilities":{"tools":{}},"tools":[]}'
+  case $line in
+  *'"name":"fail"'*) answer='"error":{"code":-32603,"message":"broke"}' ;;
+  *'"name":"task"'*) answer='"result":{"resultType":"task","taskId":"t1","createdAt":"noon","status":"working"}' ;;
+  *tasks/get*) [ -e "$0/done" ] && answer='"result":{"taskId":"t1","createdAt":"noon","status":"completed","result":{}}'
+  esac
+  echo '{"jsonrpc":"2.0","id":'${BASH_REMATCH[1]}','$answer'}'
+done`
+	dir, inDoubt, withTask := t.TempDir(), r.root(t), r.root(t)
+	flags := []string{"--lock-file", filepath.Join(dir, "lock"), "--", "bash", "-c", server, dir}
+	g := r.runGateway(t, flags...)
+	callUntilOpen(t, g, withTask, "task")
+	callUntilOpen(t, g, inDoubt, "fail")
+	_, _ = g.Process.Kill(), g.Wait()
+	must.Do(t, os.WriteFile(filepath.Join(dir, "done"), nil, 0o600))
+	r.runGateway(t, flags...)
+	withTask.Revoke()
+	withTask.CheckCertified(1)
+
+	operator := localtest.Connect(t, r.File)
+	inDoubt.RevokeAndBeHeldUp()
+	localtest.Eventually(t, func() error {
+		page, err := operator.ListAcceptances(t.Context(), &apiv1.ListAcceptancesRequest{Root: inDoubt.Name, Epoch: 1})
+		for _, row := range page.GetAcceptances() {
+			if row.Operation == "helper processes" {
+				if row.Outcome != "unknown" {
+					t.Errorf("a hold under which no helper ran is %s", row.Outcome)
+				}
+				return nil
+			}
+		}
+		return errors.Join(err, errors.New("the hold has not ended"))
+	})
 }
 
 func TestARestartAfterAnOverlappingDeployTakesTheDeadGatewaysLock(t *testing.T) {

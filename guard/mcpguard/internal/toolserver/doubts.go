@@ -1,8 +1,11 @@
 package toolserver
 
 import (
+	"context"
 	"errors"
 	"time"
+
+	"github.com/rootfence/rootfence/ident"
 )
 
 // A call is in doubt if it has ended with its permit open: the tool may work on, and start a helper later.
@@ -16,12 +19,30 @@ func (r Request) isInDoubt(reply Reply, err error) bool {
 // mayEnd needs the table's lock.
 func (h *hold) mayEnd() bool { return len(h.doubts) == 0 || h.refused }
 
-// outlastDoubt lets the hold end once the attempt's permit has.
-func (t *rootProcesses) outlastDoubt(p *rootProcess, h *hold, attempt string) {
-	if t.server.sink.AwaitEnd(p.life, attempt) {
+// outlastDoubt lets the hold end once the attempt's permit has. If a person settles the hold before that,
+// another takes its place. A root that can get none loses its own process.
+func (t *rootProcesses) outlastDoubt(p *rootProcess, h *hold, carrier ident.Carrier, token, attempt string) {
+	for {
 		t.mu.Lock()
-		defer t.mu.Unlock()
+		own := h.attempt
+		t.mu.Unlock()
+		isOpen, ok := t.server.sink.ListOpen(p.life)
+		if !ok {
+			return
+		}
+		doubt := ""
+		if isOpen(attempt) {
+			doubt = attempt
+		}
+		if own != "" && !isOpen(own) {
+			t.holdFor(p, carrier, token, context.Background, doubt)
+		} else if doubt != "" {
+			continue
+		}
+		t.mu.Lock()
 		delete(h.doubts, attempt)
+		t.mu.Unlock()
+		return
 	}
 }
 

@@ -19,6 +19,19 @@ import (
 // ErrHelpersLeft ends a call whose permit is all that covers the helpers. No declared time may end that.
 var ErrHelpersLeft = fmt.Errorf("%w: some of its helper processes may still run", ErrNoAnswer)
 
+// HoldKind is what is known of a hold as it opens, which is all that is left of it if the gateway dies.
+type HoldKind int
+
+// The kinds of hold.
+const (
+	// HasHelpers means that some have been seen.
+	HasHelpers HoldKind = iota
+	// MayGetHelpers means that none has yet.
+	MayGetHelpers
+	// BesideATask means that another permit stands for all that happens under it.
+	BesideATask
+)
+
 // HoldEnd is how a hold's work has ended.
 type HoldEnd int
 
@@ -27,15 +40,17 @@ const (
 	// HelpersLeft means that some may still run.
 	HelpersLeft HoldEnd = iota
 	HelpersEnded
-	// NoHelpersCame means that it was opened for a call in doubt, and that no helper was ever seen.
+	// NoHelpersCame means that no helper was ever seen, or that it was a spare.
 	NoHelpersCame
 )
 
 // Fence tells a hold that it is waited for.
 type Fence interface {
-	// Met is closed when a revoke or a suspension waits.
-	Met() <-chan struct{}
-	// Lifted reports whether it is sure that none waits any more. Met then tells of the next.
+	// Attempt is the id of the hold's attempt.
+	Attempt() string
+	// Context ends when a revoke or a suspension waits.
+	Context() context.Context
+	// Lifted reports whether it is sure that none waits any more. Context then tells of the next.
 	Lifted(ctx context.Context) bool
 }
 
@@ -48,6 +63,8 @@ type hold struct {
 	over chan struct{}
 
 	// The table's lock guards the rest.
+	// attempt is "" until its permit is open.
+	attempt string
 	// doubts has the attempts of the carrier's calls that may yet start a helper. See doubts.go.
 	doubts map[string]bool
 	// refused means that it has no permit at a shared process, so that its calls' own permits must not wait for it.
@@ -120,7 +137,7 @@ func (t *rootProcesses) holdFor(
 		// It may now be open with no helper, so a person may truthfully settle it. No later call can rely on it.
 		p.setAside(h)
 		h.doubts[doubt] = true
-		t.server.workers.Go(func() { t.outlastDoubt(p, h, doubt) })
+		t.server.workers.Go(func() { t.outlastDoubt(p, h, carrier, token, doubt) })
 	}
 	return h
 }
@@ -140,8 +157,14 @@ func (t *rootProcesses) runHold(
 	awaited context.Context, p *rootProcess, h *hold, carrier ident.Carrier, token string,
 ) {
 	for held := false; p.life.Err() == nil && !p.link.broken(); {
-		err := t.server.sink.Hold(p.life, token, func(fence Fence) HoldEnd {
-			t.setRefused(h, false)
+		kind := MayGetHelpers
+		if t.sawHelpers(h) {
+			kind = HasHelpers
+		}
+		err := t.server.sink.Hold(p.life, token, kind, func(fence Fence) HoldEnd {
+			t.mu.Lock()
+			h.attempt, h.refused = fence.Attempt(), false
+			t.mu.Unlock()
 			held, h.safe = true, true
 			close(h.decided)
 			switch {
@@ -222,7 +245,7 @@ func (t *rootProcesses) helpersEnded(p *rootProcess, h *hold) bool {
 func (t *rootProcesses) outlastFences(fence Fence, p *rootProcess, h *hold) (over bool) {
 	for {
 		select {
-		case <-fence.Met():
+		case <-fence.Context().Done():
 			if p.shared {
 				return t.outlastShared(p, h)
 			}
@@ -300,8 +323,15 @@ func (t *rootProcesses) kill(p *rootProcess) (killedAll bool) {
 }
 
 // AfterTask covers the helpers that a task has left. The task's permit may be settled once it has returned nil.
-func (s *Server) AfterTask(ctx context.Context, task Task, carrier ident.Carrier, awaited bool) error {
-	t := &s.roots
+func (s *Server) AfterTask(ctx context.Context, task Task, attempt string, carrier ident.Carrier, awaited bool) error {
+	err := s.roots.coverTask(ctx, task, carrier, awaited)
+	if err == nil {
+		s.roots.releaseSpare(ctx, attempt)
+	}
+	return err
+}
+
+func (t *rootProcesses) coverTask(ctx context.Context, task Task, carrier ident.Carrier, awaited bool) error {
 	t.mu.Lock()
 	p, token := t.running[task.Run], ""
 	if p != nil {

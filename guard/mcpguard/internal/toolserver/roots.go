@@ -91,23 +91,29 @@ type rootProcesses struct {
 	leftHelpers recent.Map[bool]
 	// sharersTokens has those of the carriers that have begun a task at a shared process.
 	sharersTokens recent.Map[string]
+	// spares has each *spare by the attempt of its call, until it is released.
+	spares sync.Map
 }
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.
 func (t *rootProcesses) call(ctx context.Context, client Client, request Request) (reply Reply, _ Route, err error) {
-	p, err := t.take(client, request.HoldsRevoke)
+	p, err := t.take(client, request.HoldsRevoke, request.HoldsRevoke && !request.DeclaredRead)
+	if errors.Is(err, errStartNeedsHold) {
+		p, err = t.takeUnderHold(ctx, client, request.HoldsRevoke)
+	}
 	if p == nil {
 		return Reply{SessionLost: err == nil}, Route{}, err
 	}
 	mayWork, task := false, ""
+	var s *spare
 	defer func() {
-		// A task's own permit covers its helpers, until AfterTask.
 		t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task)
-		if task == "" {
-			reply, err = t.coverCall(p, client, request, reply, err)
-		}
+		reply, err = t.afterCall(s, p, client, request, reply, err)
 	}()
 	if err := t.awaitStart(ctx, p, request); err != nil {
+		return Reply{}, Route{}, err
+	}
+	if s, err = t.spareBefore(p, client, request); err != nil {
 		return Reply{}, Route{}, err
 	}
 	c := p.link.own()
@@ -159,7 +165,8 @@ func (t *rootProcesses) dropIfUnwanted(p *rootProcess) {
 }
 
 // take returns nil and no error if the client's state is lost.
-func (t *rootProcesses) take(client Client, isEffect bool) (*rootProcess, error) {
+// coversStart means that a permit of the client's stays open until the process has started.
+func (t *rootProcesses) take(client Client, isEffect, coversStart bool) (*rootProcess, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	root, carrier := client.Carrier.Birth, client.Carrier.String()
@@ -178,6 +185,9 @@ func (t *rootProcesses) take(client Client, isEffect bool) (*rootProcess, error)
 		return nil, nil
 	}
 	p := t.byRoot[root]
+	if !coversStart && (p == nil || !p.started()) {
+		return nil, errStartNeedsHold
+	}
 	if p == nil {
 		var victim *rootProcess
 		if len(t.byRoot)+len(t.retired) >= t.limit {
@@ -190,11 +200,16 @@ func (t *rootProcesses) take(client Client, isEffect bool) (*rootProcess, error)
 		t.byRoot[root] = p
 		t.server.workers.Go(func() { t.run(p, victim) })
 	}
+	p.use(client, isEffect)
+	return p, nil
+}
+
+// use counts one more user, until release. It needs the table's lock.
+func (p *rootProcess) use(client Client, isEffect bool) {
 	p.users, p.tokens[client.Carrier] = p.users+1, client.Token
 	if isEffect {
 		p.effects[client.Carrier]++
 	}
-	return p, nil
 }
 
 func (t *rootProcesses) release(p *rootProcess, carrier ident.Carrier, isEffect, mayWork bool, task string) {

@@ -52,9 +52,10 @@ type Sink interface {
 	MayHaveOpenTask(ctx context.Context, agent Agent, session string) bool
 	// Hold runs a function under a permit of the carrier's, or returns why it got none. The function says how
 	// its work has ended.
-	Hold(ctx context.Context, token string, while func(Fence) HoldEnd) error
-	// AwaitEnd returns true once the attempt's permit is no longer open, or false when ctx ends.
-	AwaitEnd(ctx context.Context, attempt string) bool
+	Hold(ctx context.Context, token string, kind HoldKind, while func(Fence) HoldEnd) error
+	// ListOpen tells which attempts had an open permit at some time after it was called. It takes up to a second,
+	// and longer while the sink does not answer. ok is false if ctx ends first.
+	ListOpen(ctx context.Context) (isOpen func(attempt string) bool, ok bool)
 }
 
 // Config has either a URL or a Command.

@@ -42,11 +42,14 @@ func (t *rootProcesses) outlastShared(p *rootProcess, h *hold) (over bool) {
 
 // callShared is a call of an agent at that process.
 func (t *rootProcesses) callShared(ctx context.Context, p *rootProcess, client Client, request Request) (Reply, error) {
+	s, err := t.spareBefore(p, client, request)
+	if err != nil {
+		return Reply{}, err
+	}
 	reply, err := p.link.own().call(ctx, request)
 	if reply.Result().AnnouncedTask().Text("taskId") != "" {
-		// The task's own permit covers its helpers, until AfterTask needs this.
+		// AfterTask needs this.
 		t.sharersTokens.Put(client.Carrier.String(), client.Token)
-		return reply, err
 	}
-	return t.coverCall(p, client, request, reply, err)
+	return t.afterCall(s, p, client, request, reply, err)
 }

@@ -89,6 +89,8 @@ func (s *Server) askAboutTask(ctx context.Context, client Client, task Task, req
 		return Reply{}, ErrTaskLost
 	}
 	switch found, _, err := s.Call(ctx, client, task.Request("tasks/get", nil)); {
+	case errors.Is(err, ErrNotSent):
+		return Reply{}, err
 	case err != nil:
 		return Reply{}, ErrNotSent
 	case found.SessionLost:

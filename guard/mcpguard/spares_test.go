@@ -1,0 +1,149 @@
+package mcpguard_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/test/guardtest"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestAStartIsCoveredWhateverItIsFor(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a process adopt a daemon")
+	}
+	cluster, setups := startCluster(t), []setup{stdioStateless}
+	forEach(t, cluster, "a question about a task", setups, pollStartsAWorker)
+	guardtest.Declare(t, cluster, service, &apiv1.Declarations{NoEffects: []string{"tool:do"}})
+	forEach(t, cluster, "a call with no effects", setups, workerHoldsARevoke)
+	forEach(t, cluster, "a revoke meets it", setups, func(t *testing.T, r *rig) {
+		a := r.agent(t, r.version)
+		note, answer := a.meetStart(t)
+		// Without a hold, the gateway might kill the helper just in time.
+		a.awaitHold("")
+		a.Revoke()
+		expectGone(t, int(note.Int("pid")))
+		<-answer
+	})
+	forEach(t, cluster, "with no helper, it is no effect", setups, func(t *testing.T, r *rig) {
+		a := r.agent(t, r.version).warm()
+		a.Revoke()
+		a.CheckCertified(0)
+	})
+}
+
+func TestAPersonsSettlementUncoversNoHelper(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a process adopt a daemon")
+	}
+	cluster, setups := startCluster(t), []setup{stdioStateless}
+	forEach(t, cluster, "of a cancelled task", setups, func(t *testing.T, r *rig) {
+		a := r.agent(t, r.version)
+		r.setTask(t, `"status":"cancelled"`)
+		helper := int(a.call("", `{"helper":true,`+r.taskOrders()[1:], "").result().Int("pid"))
+		a.settleCall()
+		must.Do(t, a.Suspend(time.Minute))
+		expectGone(t, helper)
+	})
+	forEach(t, cluster, "of a task that a shared process gave after the fence", setups, taskAfterAFence)
+	forEach(t, cluster, "of a hold before its call", setups, func(t *testing.T, r *rig) {
+		holdIsSettledFirst(t, r, `{"error":`+rpcError(-32603)+`}`)
+	})
+	forEach(t, cluster, "of a hold before its task", setups, func(t *testing.T, r *rig) {
+		r.setTask(t, `"status":"cancelled"`)
+		holdIsSettledFirst(t, r, r.taskOrders())
+	})
+}
+
+func expectGone(t *testing.T, helper int) {
+	t.Helper()
+	if helper == 0 || syscall.Kill(helper, 0) == nil {
+		t.Error("the helper still runs after the acknowledgement")
+	}
+}
+
+// awaitHold returns an open hold of the root's, other than this one.
+func (a *agent) awaitHold(except string) (permit string) {
+	operator := localtest.Connect(a.t, a.rig.cluster.File)
+	localtest.Eventually(a.t, func() error {
+		page, err := operator.ListPermits(a.t.Context(), &apiv1.ListPermitsRequest{Root: a.Name})
+		at := slices.IndexFunc(page.GetPermits(), func(p *apiv1.Permit) bool {
+			return p.Operation == "helper processes" && p.Permit != except
+		})
+		if at < 0 {
+			return errors.Join(err, errors.New("no hold has been opened"))
+		}
+		permit = page.Permits[at].Permit
+		return nil
+	})
+	return permit
+}
+
+// A new gateway starts the root's process to look for a task that the server may have kept.
+func pollStartsAWorker(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"completed","result":{}`)
+	task := a.startTask("")
+	a.ask("tasks/get", task).says(t, "completed")
+	must.Do(t, a.Suspend(time.Minute))
+	a.Resume()
+	must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "worker"), nil, 0o600))
+	r.restart(t)
+	a.ask("tasks/get", task).says(t, "completed")
+	a.Revoke()
+	a.CheckCertified(2)
+}
+
+func taskAfterAFence(t *testing.T, r *rig) {
+	r.shareProcess(t)
+	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
+	a.capabilities = mcpwire.Fields{"extensions": mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}}
+	r.setTask(t, `"status":"cancelled"`)
+	orders := fmt.Sprintf(`{"helper":true,"say":[%s],"waitForFile":%q,%s`, progress, goOn, r.taskOrders()[1:])
+	answered := make(chan reply, 1)
+	go func() { answered <- a.ask("tools/call", toolCall("", orders)) }()
+	localtest.Eventually(t, func() error {
+		if len(r.received("tools/call")) < 2 {
+			return errors.New("the call has not been sent")
+		}
+		return nil
+	})
+	a.RevokeAndBeHeldUp()
+	must.Do(t, os.WriteFile(goOn, nil, 0o600))
+	helper := int((<-answered).expect(t, "").result().Int("pid"))
+	a.settleCall()
+	for range 8 {
+		a.RevokeAndBeHeldUp()
+	}
+	if helper == 0 {
+		t.Fatal("the server has not named its helper")
+	}
+	must.Do(t, syscall.Kill(helper, syscall.SIGKILL))
+	a.Revoke()
+}
+
+func holdIsSettledFirst(t *testing.T, r *rig, orders string) {
+	a, later := r.agent(t, r.version), filepath.Join(t.TempDir(), "later")
+	a.call("", fmt.Sprintf(`{"leaveAfter":%q,%s`, later, orders[1:]), "")
+	first := a.awaitHold("")
+	must.Get(localtest.Connect(t, r.cluster.File).SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
+		Permit: first, Outcome: "committed", Note: "no helper runs",
+	}))
+	a.awaitHold(first)
+	helper := r.leaveHelper(t, later)
+	a.settleCall()
+	must.Do(t, a.Suspend(time.Minute))
+	expectGone(t, helper)
+}
