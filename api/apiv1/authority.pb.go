@@ -1929,7 +1929,10 @@ type ListRootsRequest struct {
 	// In place of the roots that have the labels, those that nearly have them, as after a slip in typing.
 	Similar bool `protobuf:"varint,260,opt,name=similar,proto3" json:"similar,omitempty"`
 	// Only the roots that this key may revoke, if it is limited to some issuers' roots and may read more.
-	Revocable     bool `protobuf:"varint,261,opt,name=revocable,proto3" json:"revocable,omitempty"`
+	Revocable bool `protobuf:"varint,261,opt,name=revocable,proto3" json:"revocable,omitempty"`
+	// In place of all that the filters match, the earlier epochs of these that are pending or forced. Each has only its
+	// root, epoch and state, which a limited key is told even of another issuer's. A node before 0.5.0 ignores this.
+	Before        []*commonv1.RootEpoch `protobuf:"bytes,262,rep,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2032,6 +2035,13 @@ func (x *ListRootsRequest) GetRevocable() bool {
 		return x.Revocable
 	}
 	return false
+}
+
+func (x *ListRootsRequest) GetBefore() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.Before
+	}
+	return nil
 }
 
 type ListRootsResponse struct {
@@ -2376,7 +2386,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"incidentId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x03\n" +
 	"\x10ListRootsRequest\x12B\n" +
 	"\x06labels\x18\x01 \x03(\v2*.rootfence.v1.ListRootsRequest.LabelsEntryR\x06labels\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1a\n" +
@@ -2389,7 +2399,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"ignoreCase\x12\x14\n" +
 	"\x05shard\x18- \x01(\tR\x05shard\x12\x19\n" +
 	"\asimilar\x18\x84\x02 \x01(\bR\asimilar\x12\x1d\n" +
-	"\trevocable\x18\x85\x02 \x01(\bR\trevocable\x1a9\n" +
+	"\trevocable\x18\x85\x02 \x01(\bR\trevocable\x120\n" +
+	"\x06before\x18\x86\x02 \x03(\v2\x17.rootfence.v1.RootEpochR\x06before\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x01\n" +
@@ -2548,77 +2559,78 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	38, // 19: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
 	42, // 20: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
 	39, // 21: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	30, // 22: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	33, // 23: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
-	0,  // 24: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
-	1,  // 25: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	44, // 26: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
-	45, // 27: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
-	4,  // 28: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	8,  // 29: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	11, // 30: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	13, // 31: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
-	16, // 32: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	46, // 33: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
-	47, // 34: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
-	48, // 35: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
-	20, // 36: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	18, // 37: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	19, // 38: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	41, // 39: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	41, // 40: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	23, // 41: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	24, // 42: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	26, // 43: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	28, // 44: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	41, // 45: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	31, // 46: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	49, // 47: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	41, // 48: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	50, // 49: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	51, // 50: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	52, // 51: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	53, // 52: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	54, // 53: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	55, // 54: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	26, // 55: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 56: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 57: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	56, // 58: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 59: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	6,  // 60: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 61: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 62: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 63: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 64: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	57, // 65: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	58, // 66: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	59, // 67: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	21, // 68: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	43, // 69: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	43, // 70: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	42, // 71: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 72: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 73: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 74: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	27, // 75: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	29, // 76: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	30, // 77: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	32, // 78: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	60, // 79: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	34, // 80: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	61, // 81: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	62, // 82: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	63, // 83: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	64, // 84: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	65, // 85: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	66, // 86: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	67, // 87: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	56, // [56:88] is the sub-list for method output_type
-	24, // [24:56] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	41, // 22: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
+	30, // 23: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	33, // 24: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	0,  // 25: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
+	1,  // 26: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
+	44, // 27: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
+	45, // 28: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
+	4,  // 29: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	8,  // 30: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	11, // 31: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	13, // 32: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	16, // 33: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	46, // 34: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	47, // 35: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	48, // 36: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	20, // 37: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	18, // 38: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	19, // 39: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	41, // 40: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	41, // 41: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	23, // 42: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	24, // 43: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	26, // 44: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	28, // 45: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	41, // 46: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	31, // 47: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	49, // 48: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	41, // 49: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	50, // 50: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	51, // 51: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	52, // 52: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	53, // 53: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	54, // 54: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	55, // 55: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	26, // 56: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 57: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 58: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	56, // 59: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 60: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	6,  // 61: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 62: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 63: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 64: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 65: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	57, // 66: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	58, // 67: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	59, // 68: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	21, // 69: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	43, // 70: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	43, // 71: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	42, // 72: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 73: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 74: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 75: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	27, // 76: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	29, // 77: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	30, // 78: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	32, // 79: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	60, // 80: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	34, // 81: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	61, // 82: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	62, // 83: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	63, // 84: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	64, // 85: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	65, // 86: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	66, // 87: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	67, // 88: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	57, // [57:89] is the sub-list for method output_type
+	25, // [25:57] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_authority_proto_init() }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -19,7 +21,7 @@ import (
 func TestLeastAuthority(t *testing.T) {
 	t.Parallel()
 	onShift(t, local.Spec{Shards: 2, Colocate: true}, aScopedCarrier, aLimitedRevoker,
-		aLimitedRevokerThatMayReadAll, aLimitedKeysPageTokens, aKeyRevokedWhileItsCallsWait)
+		aLimitedRevokerThatMayReadAll, aLimitedKeysPageTokens, aKeyRevokedWhileItsCallsWait, anotherIssuersEarlierEpoch)
 }
 
 func aScopedCarrier(s *shift) {
@@ -83,6 +85,40 @@ func aLimitedRevokerThatMayReadAll(s *shift) {
 	s.revoke("--label", "env=prod", "--key", key).ends(0, "6 of 6 acknowledged")
 	s.are("acknowledged", own...)
 	s.are("live", others...)
+}
+
+func anotherIssuersEarlierEpoch(s *shift) {
+	former, formerAPI := s.newKey("former", "issuer")
+	next, _ := s.newKey("next", "issuer:former")
+	key, limited := s.newKey("next-on-call", "revoker:next")
+	permits := map[string]string{}
+	for _, root := range []string{"settled", "forced"} {
+		token := localtest.Carrier(s, formerAPI, root, "crm")
+		permits[root] = s.run("permit", "admit", "crm", "key", "--holder", "h", "--token", token).ends(0)
+		s.revoke(root, "--wait", "0s").ends(3)
+		s.run("root", "reauthorize", root, "--after-epoch", "1", "--key", next).ends(0)
+		s.revoke(root, "--afresh", "--key", key).ends(3, "under "+root+"/1, an earlier epoch")
+	}
+	s.run("permit", "settle", permits["settled"], "--outcome", "committed", "--note", "seen").ends(0)
+	s.run("permit", "abandon", permits["forced"], "--note", "unknown", "--yes").ends(0)
+	s.revoke("settled", "--epoch", "1").ends(0)
+	s.revoke("forced", "--epoch", "1").ends(3, "forced")
+	s.run("revocation", "settled", "--key", key).ends(0)
+	s.run("revocation", "forced").ends(3, "under forced/1, an earlier epoch")
+	s.run("revocation", "forced", "--epoch", "2").ends(0)
+
+	// The key learns the state and no more, and only of a root that it may read.
+	request := &apiv1.ListRootsRequest{Before: []*apiv1.RootEpoch{{Root: "forced", Epoch: 2}}}
+	page, err := limited.ListRoots(s.Context(), request)
+	state := &apiv1.Revocation{Root: "forced", Epoch: 1, State: "forced", Forced: true}
+	want := &apiv1.ListRootsResponse{Roots: []*apiv1.Root{{Root: "forced", Epoch: 1, Revocation: state}}}
+	if !proto.Equal(page, want) {
+		s.Fatalf("it is told %v (%v)", page, err)
+	}
+	s.run("root", "reauthorize", "forced", "--after-epoch", "2", "--key", former).ends(0)
+	request.Before[0].Epoch = 3
+	_, err = limited.ListRoots(s.Context(), request)
+	s.want(err, reason.Forbidden)
 }
 
 func aLimitedKeysPageTokens(s *shift) {

@@ -56,10 +56,11 @@ func (r *stopReport) set() incident.Epochs { return r.known.Epochs }
 // checkList fails if the list, which may be nil, stands for more than the report shows to have stopped.
 func (r *stopReport) checkList(ctx context.Context, c *client.Client, list *incident.List) error {
 	goesOn, mayLand := list.CheckStopped(r.known)
-	if mayLand = errors.Join(mayLand, list.CheckEarlier(ctx, c, r.set())); mayLand != nil {
+	unknown, earlier := list.CheckEarlier(ctx, c, r.set())
+	if mayLand = errors.Join(mayLand, earlier); mayLand != nil {
 		mayLand = ExitError{exitNotAcknowledged, mayLand}
 	}
-	return errors.Join(mayLand, goesOn)
+	return errors.Join(mayLand, goesOn, unknown)
 }
 
 func (r *stopReport) writeText(w io.Writer) error {

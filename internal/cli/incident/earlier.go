@@ -8,14 +8,17 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/ident"
 )
 
-// CheckEarlier fails if the list, which may be nil, names a root by its id alone, and a call may still land under an
-// earlier epoch of it that the set lacks. A root can be reauthorized while its revoke is pending.
-func (l *List) CheckEarlier(ctx context.Context, c *client.Client, set Epochs) error {
+// renewedPerCall bounds the roots whose earlier epochs one call asks for.
+const renewedPerCall = 1000
+
+// CheckEarlier is for the roots that the list, which may be nil, names by their id alone. It says if a call may still
+// land under an earlier epoch that the set lacks, or if that is not known.
+// A root can be reauthorized while its revoke is pending, or after that was forced.
+func (l *List) CheckEarlier(ctx context.Context, c *client.Client, set Epochs) (unknown, mayLand error) {
 	if l == nil {
-		return nil
+		return nil, nil
 	}
 	renewed := set.Where(func(r *apiv1.Revocation) bool {
 		_, byID := slices.BinarySearch(l.meant, Ref{Root: r.Root}.key())
@@ -23,37 +26,54 @@ func (l *List) CheckEarlier(ctx context.Context, c *client.Client, set Epochs) e
 	}).distinct().Newest()
 	s, err := newSearch(c, CallTimeout)
 	if err != nil {
-		return err
+		return err, nil
 	}
-	byShard, newest := map[string]Epochs{}, map[string]uint32{}
+	byShard := map[string]Epochs{}
 	for _, r := range renewed {
 		shard := s.shardOf(r.Root)
-		byShard[shard], newest[r.Root] = append(byShard[shard], r), r.Epoch
+		byShard[shard] = append(byShard[shard], r)
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	var pending Epochs
-	var failures []error
-	inSet := set.places()
+	var open Epochs
 	for _, shard := range s.shards.Shards {
-		if len(byShard[shard.Name]) == 0 {
-			continue
+		found, err := unacknowledgedBefore(ctx, c, shard.Name, byShard[shard.Name])
+		if open = append(open, found...); err != nil {
+			unknown = errors.Join(unknown, fmt.Errorf("it is not known whether the epochs before %s have stopped: %w",
+				byShard[shard.Name].Some(), err))
 		}
-		filter := &apiv1.ListRootsRequest{States: []string{"cut", "fenced"}, Shard: shard.Name}
+	}
+	inSet := set.places()
+	open = open.Where(func(r *apiv1.Revocation) bool {
+		_, named := inSet[keyOf(r)]
+		return !named
+	})
+	if len(open) > 0 {
+		mayLand = fmt.Errorf("a call may still land under %s, an earlier epoch whose revoke is pending or forced; "+
+			"`rootfence revocation` with its --epoch says why, to a key that may read it", open.distinct().Some())
+	}
+	return unknown, mayLand
+}
+
+// unacknowledgedBefore returns the earlier epochs of these, which are of one shard, that are pending or forced.
+func unacknowledgedBefore(ctx context.Context, c *client.Client, shard string, epochs Epochs) (found Epochs, _ error) {
+	for part := range slices.Chunk(epochs, renewedPerCall) {
+		// A node of an earlier release goes by the shard and the states alone.
+		filter := &apiv1.ListRootsRequest{States: []string{"cut", "fenced", "forced"}, Shard: shard}
+		newest := map[string]uint32{}
+		for _, r := range part {
+			filter.Before = append(filter.Before, &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch})
+			newest[r.Root] = r.Epoch
+		}
 		err := EachRoot(ctx, c, filter, func(root *apiv1.Root) error {
-			if _, named := inSet[ident.NewRoot(root.Root, root.Epoch)]; !named && root.Epoch < newest[root.Root] {
-				pending = append(pending, root.Revocation)
+			if root.Epoch < newest[root.Root] {
+				found = append(found, root.Revocation)
 			}
 			return nil
 		})
 		if err != nil {
-			failures = append(failures, fmt.Errorf("it is not known whether the epochs before %s have stopped: %w",
-				byShard[shard.Name].Some(), err))
+			return found, err
 		}
 	}
-	if len(pending) > 0 {
-		failures = append(failures, fmt.Errorf("a call may still land under %s, an earlier epoch whose revoke is "+
-			"pending; `rootfence revocation` with its --epoch names what it waits for", pending.distinct().Some()))
-	}
-	return errors.Join(failures...)
+	return found, nil
 }

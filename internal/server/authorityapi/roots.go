@@ -117,6 +117,9 @@ func (a *Server) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.L
 
 // ListRoots implements apiv1.AuthorityServer.
 func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*apiv1.ListRootsResponse, error) {
+	if len(r.Before) > 0 {
+		return a.listEarlier(ctx, r)
+	}
 	_, err := a.authorize(ctx, access.Auditor, access.Revoker, access.LimitedRevoker)
 	if err := cmp.Or(err, a.checkFilter(r)); err != nil {
 		return nil, err
