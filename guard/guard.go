@@ -41,6 +41,8 @@ type Guard struct {
 	// lock and stopSweeping are set by NewUnderLock.
 	lock         *Lock
 	stopSweeping func()
+	// inherited has the voidable permits of dead holders that the last sweep saw, until RunResolver takes them.
+	inherited atomic.Pointer[[]*apiv1.Permit]
 	// hasResolver is set by RunResolver.
 	hasResolver    atomic.Bool
 	warnUnvoidable sync.Once

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -47,14 +48,17 @@ func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 	defer workers.Wait()
 	listings, done := make(chan []*apiv1.Permit), make(chan resolved, maxResolving)
 	workers.Go(func() { g.poll(ctx, resolver, listings) })
-	plan := schedule{running: map[string]bool{}}
+	plan, inherited := schedule{running: map[string]bool{}}, map[string]*apiv1.Permit{}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case permits := <-listings:
-			plan.replace(permits, time.Now())
+			plan.replace(g.withInherited(permits, resolver, inherited), time.Now())
 		case r := <-done:
+			if r.err == nil {
+				delete(inherited, r.permit.AttemptId)
+			}
 			failures := plan.finish(r, time.Now())
 			if failures == 1 && ctx.Err() == nil && !errors.Is(r.err, errStillAtWork) {
 				g.log.Warn("could not resolve a permit; trying again", "attempt", r.permit.AttemptId, "err", r.err)
@@ -64,6 +68,25 @@ func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 			workers.Go(func() { done <- resolved{permit, g.resolve(ctx, resolver, permit)} })
 		}
 	}
+}
+
+// withInherited adds the permits that no other node can void, since a node's poll has only the partitions that it
+// leads. It keeps them in inherited, by attempt id, from one sweep to the next.
+func (g *Guard) withInherited(
+	due []*apiv1.Permit, resolver Resolver, inherited map[string]*apiv1.Permit,
+) []*apiv1.Permit {
+	if swept := g.inherited.Swap(nil); swept != nil {
+		clear(inherited)
+		for _, p := range *swept {
+			if g.isOnlyKnownHere(p.Holder) && g.isFor(resolver, p.VoidScope, p.Holder) {
+				inherited[p.AttemptId] = p
+			}
+		}
+	}
+	for _, p := range due {
+		delete(inherited, p.AttemptId)
+	}
+	return slices.AppendSeq(due, maps.Values(inherited))
 }
 
 func (g *Guard) poll(ctx context.Context, resolver Resolver, listings chan<- []*apiv1.Permit) {

@@ -120,8 +120,15 @@ func (g *Guard) reportDeadHolders(ctx context.Context) (found int64, complete bo
 	var reported atomic.Int64
 	var reports errgroup.Group
 	reports.SetLimit(maxResolving)
+	var inherited []*apiv1.Permit
 	for _, p := range permits {
-		if !g.lock.isEarlier(p.Holder) || p.HolderState == ident.HolderStopped {
+		if !g.lock.isEarlier(p.Holder) {
+			continue
+		}
+		if p.HolderState == ident.HolderStopped {
+			if p.Voidable {
+				inherited = append(inherited, p)
+			}
 			continue
 		}
 		reports.Go(func() error {
@@ -132,6 +139,7 @@ func (g *Guard) reportDeadHolders(ctx context.Context) (found int64, complete bo
 			return err
 		})
 	}
+	g.inherited.Store(&inherited)
 	complete = reports.Wait() == nil && complete
 	return reported.Load(), complete
 }

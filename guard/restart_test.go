@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"strconv"
 	"testing"
+	"testing/synctest"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -85,5 +88,49 @@ func TestAResolverIsGivenOnlyVoidableAttemptsAndMayWait(t *testing.T) {
 	<-ended
 	if settled.Permit != "1" || settled.Outcome != "refused" || sink.outcomes()[0] != "open" {
 		t.Errorf("it settled %v, and the outcomes are %v", settled, sink.outcomes())
+	}
+}
+
+// followerSink leads no partition, so it lists nothing as due. Its holders have all been reported as stopped.
+type followerSink struct{ *fakeSink }
+
+func (s followerSink) ListPermits(
+	ctx context.Context, r *apiv1.ListPermitsRequest,
+) (*apiv1.ListPermitsResponse, error) {
+	if r.DueOnly {
+		return &apiv1.ListPermitsResponse{}, nil
+	}
+	page, err := s.fakeSink.ListPermits(ctx, r)
+	for _, p := range page.Permits {
+		p.HolderState = ident.HolderStopped
+	}
+	return page, err
+}
+
+func TestAFollowerVoidsTheAttemptsThatOnlyItKnows(t *testing.T) {
+	for alone, first := range map[bool]string{true: "failed", false: "open"} {
+		synctest.Test(t, func(t *testing.T) {
+			sink, quiet := &fakeSink{}, slog.New(slog.DiscardHandler)
+			const unvoidable = 1
+			for i, g := range []*guard.Guard{
+				// The nodes of release 0.4.0 had the first three.
+				guard.NewUnderLock(sink, quiet, guard.HeldLock("upgraded")),
+				guard.NewUnderLock(sink, quiet, guard.HeldLock("upgraded")),
+				guard.NewUnderLock(sink, quiet, guard.HeldLock("other node")),
+				guard.NewInNode(sink, quiet, guard.HeldLock("upgraded")),
+				guard.NewEmbedded(sink, quiet, guard.HeldLock("upgraded"), true),
+			} {
+				closeGuard(t, g)
+				leaveOpen(t, g, strconv.Itoa(i))
+				sink.change(func() { sink.attempts[i].voidable = i != unvoidable })
+			}
+			g := guard.NewEmbedded(followerSink{sink}, quiet, guard.HeldLock("upgraded"), alone)
+			defer closeGuard(t, g)
+			runResolver(t, g, unselective{voidsAll})
+			want := []string{first, "open", "open", "open", "open"}
+			if ledger := sink.outcomes(); !slices.Equal(ledger, want) {
+				t.Errorf("with alone %v the ledger has %v, want %v", alone, ledger, want)
+			}
+		})
 	}
 }

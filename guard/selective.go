@@ -48,11 +48,18 @@ func NewEmbedded(sink Sink, log *slog.Logger, lock *Lock, alone bool) *Guard {
 
 // isPeers reports whether this guard is a node's, and the holder is known to be of the same guard in some node.
 func (g *Guard) isPeers(holder string) bool {
-	if g.nodeMark != "" && strings.HasSuffix(holder, g.nodeMark+string(scopeOfHolder(holder))+ident.GuardMark) {
-		return true
-	}
-	// Release 0.4.0 wrote no mark, so only the node that now has their lock knows its attempts.
-	return g.alone && g.lock != nil && g.lock.isEarlier(holder)
+	return g.nodeMark != "" && hasMark(holder, g.nodeMark) || g.isOnlyKnownHere(holder)
+}
+
+func hasMark(holder, mark string) bool {
+	return strings.HasSuffix(holder, mark+string(scopeOfHolder(holder))+ident.GuardMark)
+}
+
+// isOnlyKnownHere reports whether the holder is of this node's embedded upstream under release 0.4.0.
+// That wrote no mark, so only the node that now has their lock knows its attempts.
+func (g *Guard) isOnlyKnownHere(holder string) bool {
+	return g.alone && g.lock != nil && g.lock.isEarlier(holder) &&
+		!hasMark(holder, handlerMark) && !hasMark(holder, embeddedMark)
 }
 
 // isEmbeddeds reports whether the attempt has no scope, and went to the upstream that this guard's node embeds.
