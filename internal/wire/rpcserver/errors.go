@@ -37,6 +37,10 @@ var errEvicted = reason.Overloaded.Errorf("the connection was closed to make roo
 
 var errTooLarge = reason.TooLarge.Errorf("the request has more than %d bytes; split it", limits.Message)
 
+var errCompressed = reason.Invalid.Errorf("a gRPC message is marked as compressed; send it with no compression")
+
+var errCutShort = reason.Invalid.Errorf("the stream ended in the middle of a message; send that again, whole")
+
 // unreadable gives a reason to a decoder's error.
 func unreadable(cause error) error {
 	if refusal, ok := errors.AsType[*reason.Error](cause); ok {

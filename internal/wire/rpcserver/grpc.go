@@ -50,6 +50,7 @@ func NewGRPCServer(observe Observer, callers Callers) *GRPCServer {
 	s := &GRPCServer{observe: observe, callers: callers}
 	s.Server = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpcCodec{encoding.GetCodecV2(protocodec.Name)}),
+		grpc.RPCDecompressor(refusedGzip{}), //nolint:staticcheck // Its replacement is global.
 		grpc.MaxRecvMsgSize(maxReceived),
 		grpc.MaxConcurrentStreams(maxStreams),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
@@ -125,7 +126,7 @@ func (s *GRPCServer) serveStream(
 	}
 	c := s.newCall(ctx)
 	defer c.memory.Release()
-	return s.finish(ctx, method, handle(server, callStream{stream, c}))
+	return s.finish(ctx, method, handle(server, callStream{stream, c, receiverOf(stream, info)}))
 }
 
 func (s *GRPCServer) finish(ctx context.Context, method string, err error) error {
@@ -181,10 +182,11 @@ func (c *call) receive(next func() error) error {
 
 type callStream struct {
 	grpc.ServerStream
-	call *call
+	call    *call
+	receive func(any) error
 }
 
-func (s callStream) RecvMsg(message any) error { return s.call.decode(s.ServerStream.RecvMsg, message) }
+func (s callStream) RecvMsg(message any) error { return s.call.decode(s.receive, message) }
 
 func (s callStream) SendMsg(message any) error {
 	return s.ServerStream.SendMsg(&sending{message, s.call.stream})
