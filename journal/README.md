@@ -151,7 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A label in the other Unicode form matched nothing](block-unicode-form.md)
 - [A URL in a body can lead a client to send its token elsewhere](body-url-leads-token-away.md)
 - [A second boundary took an override past the check](boundary-decoy-passes-override.md)
-- [A broken gRPC message ends its stream before earlier calls are answered](broken-message-drops-earlier-answers.md)
+- [A broken gRPC message ended its stream before earlier calls were answered](broken-message-drops-earlier-answers.md)
 - [A bundle passed with data in a directory's entry](bundle-hides-data-in-a-directory.md)
 - [A busy node was taken for stopped, and cut off from its calls](busy-node-taken-for-stopped.md)
 - [A COMMIT that was cancelled before its standby had it was confirmed](cancelled-commit-before-standby.md)
@@ -177,7 +177,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A group waited for a vouch in the upgrade, and status did not say so](doubted-disk-not-in-status.md)
 - [One down partition kept a whole shard out of the restore points](down-partition-stops-restore-points.md)
 - [The drill reported its own lateness as a broken promise](drill-blames-late-retries.md)
-- [A limited key is not told of a root's earlier, pending epoch](earlier-epoch-called-stopped.md)
+- [A root was called stopped while its earlier epoch was forced, or hidden from a limited key](earlier-epoch-called-stopped.md)
 - [A `service set` just after a proxy's first start kept half of a list](early-set-forgets-configured-headers.md)
 - [An answer in an EBCDIC charset showed the credential](ebcdic-answer-shows-credential.md)
 - [After an edit of the header lists, another request got the first one's receipt](edit-undone-replays-another-request.md)
@@ -360,6 +360,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Following a 303 could give `KEY_REUSED`](redirect-key-reused.md)
 - [A 307's location was written to the archive](redirect-query-in-archive.md)
 - [A refused `service add` used up the service's name](refused-service-add-burns-name.md)
+- [An `Unblock` got `NOT_FOUND`, and lifted a new block at one shard](refused-unblock-lifts-block.md)
 - [A leaked key that was removed from the trust file was believed again](removed-key-comes-back.md)
 - [A replaced sink passed requests without a token after `observe off`](removed-proxy-still-observes.md)
 - [A repeated 307 said `not_processed` of a key that had taken effect](repeated-307-says-not-processed.md)
@@ -488,7 +489,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A bad sector in the log keeps a node from starting](unreadable-log-stops-start.md)
 - [In a rolling upgrade from 0.3.0, an old leader cannot follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
 - [An upgraded node without room for a snapshot waits for a person](upgrade-needs-room-for-snapshot.md)
-- [An attempt that a follower of 0.4.0 left open holds its revoke after the upgrade](upgraded-follower-never-voids.md)
+- [An attempt that a follower of 0.4.0 left open held its revoke after the upgrade](upgraded-follower-never-voids.md)
 - [A slow upload was admitted by the old settings](upload-outlasts-service-set.md)
 - [An answer in UTF-16 showed the credential](utf16-answer-shows-credential.md)
 - [A varying prefix made an allowed tenant's header count for nothing](varying-prefix-swallows-tenant-header.md)

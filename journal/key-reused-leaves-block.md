@@ -6,4 +6,4 @@
 
 **Fix.** The answer is then `OUTCOME_UNKNOWN`, and says that the block is set and that no root was revoked. Claiming the id first would need a new kind of pin. It costs nothing.
 
-**Test.** "a block races for its request id", in `TestOnRealProcesses`. `Unblock` was not checked for the same race.
+**Test.** "a block races for its request id", in `TestOnRealProcesses`. `Unblock` had [the same race](refused-unblock-lifts-block.md).

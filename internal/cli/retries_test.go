@@ -14,7 +14,7 @@ func TestAnAnswerIsTrueOfWhatHappened(t *testing.T) {
 	t.Parallel()
 	onShift(t, local.Spec{Colocate: true, Shards: 2}, aResumeThatEndsOnlySome, aResumeRepeatedAfterARevoke,
 		retriesOfCallsThatMatchedNothing, anAccentInTheOtherForm, aBlockAfterTheSameRevoke, incidentsSinceYearOne,
-		anUnblockRepeatedAfterAnotherSpelling, anAddressWithADottedCapital)
+		anUnblockRepeatedAfterAnotherSpelling, anAddressWithADottedCapital, anUnblockWithTheIDOfABlock)
 }
 
 func (s *shift) resume(request *apiv1.ResumeRequest, want reason.Reason) {
@@ -113,6 +113,17 @@ func anUnblockRepeatedAfterAnotherSpelling(s *shift) {
 	if again, err := s.api.Unblock(s.Context(), request); err != nil || len(again.Remaining) != 1 {
 		s.Fatalf("the repeat got %v (%v), want the later block to remain", again, err)
 	}
+}
+
+func anUnblockWithTheIDOfABlock(s *shift) {
+	labels := map[string]string{"owner": "hal@example.com"}
+	_, err := s.api.Revoke(s.Context(), &apiv1.RevokeRequest{Labels: labels, Block: true, RequestId: "hal"})
+	s.must(err)
+	s.block("owner=Hal@example.com").ends(0)
+	if _, err = s.api.Unblock(s.Context(), &apiv1.UnblockRequest{Labels: labels, RequestId: "hal"}); err == nil {
+		s.Fatal("it has taken the id")
+	}
+	s.run("blocks").ends(0, "owner=Hal@", "owner=hal@")
 }
 
 func anAddressWithADottedCapital(s *shift) {

@@ -119,7 +119,7 @@ func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string
 	}
 	spellings, whole, err := a.pinned(ctx, pinID, asked)
 	if err == nil && !whole {
-		if spellings, err = a.spellingsToLift(ctx, r.Labels, actor, id); err == nil {
+		if spellings, err = a.spellingsToLift(ctx, r.Labels); err == nil {
 			spellings, err = a.fix(ctx, pinID, asked, spellings)
 			err = afterBlock(err)
 		}
@@ -128,24 +128,27 @@ func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string
 		err = reason.NotFound.Errorf("no block has exactly the labels %s, or none had when this requestId was first "+
 			"used, so nothing was lifted; see ListBlocks", selector.Spell(r.Labels))
 	}
+	var lifts []*pb.SetBlock
 	for i := 0; err == nil && i < len(spellings); i++ {
-		lifted, own := &pb.BlockRecord{}, id
-		if err := proto.Unmarshal([]byte(spellings[i]), lifted); err != nil {
-			return err
+		lifted := &pb.BlockRecord{}
+		err = proto.Unmarshal([]byte(spellings[i]), lifted)
+		if lifted.Actor = actor; maps.Equal(lifted.Labels, r.Labels) {
+			// It goes first, since its owner refuses an id that a block has used, and nothing may have changed by then.
+			lifts = slices.Insert(lifts, 0, &pb.SetBlock{Block: lifted, RequestId: id})
+		} else {
+			lifts = append(lifts, &pb.SetBlock{Block: lifted, RequestId: fmt.Sprintf("%s\nspelling %d", id, i)})
 		}
-		if lifted.Actor = actor; !maps.Equal(lifted.Labels, r.Labels) {
-			own = fmt.Sprintf("%s\nspelling %d", id, i)
-		}
-		err = afterBlock(a.setBlock(ctx, lifted, own))
+	}
+	for i := 0; err == nil && i < len(lifts); i++ {
+		err = afterBlock(a.setBlock(ctx, lifts[i].Block, lifts[i].RequestId))
 	}
 	return err
 }
 
 // spellingsToLift returns the labels of each standing block that has just these, encoded as keys of a pin.
 // If none stands, it returns the given ones, unless their owner says that they were never blocked.
-func (a *Server) spellingsToLift(
-	ctx context.Context, labels map[string]string, actor, requestID string,
-) (spellings []ident.Root, _ error) {
+// It must change nothing, since another call with the same request id may yet pin another answer.
+func (a *Server) spellingsToLift(ctx context.Context, labels map[string]string) (spellings []ident.Root, _ error) {
 	encode := func(labels map[string]string) ident.Root {
 		return ident.Root(store.Encode(&pb.BlockRecord{Labels: labels}))
 	}
@@ -158,14 +161,14 @@ func (a *Server) spellingsToLift(
 	if len(spellings) > 0 {
 		return spellings, nil
 	}
-	// The block may have been lifted, or a shard may be silent. The owner takes a request id only once.
-	request := &pb.SetBlock{Block: &pb.BlockRecord{Labels: labels, Actor: actor}, RequestId: requestID}
-	call := &relay.Call{To: a.config.Caller.Map().Shard(blocks.Slot(labels)), Writes: true, Urgent: true}
-	switch _, err := relay.Ask(ctx, a.config.Caller, request, call); {
-	case reason.Of(err) == reason.NotFound:
-		return nil, unlisted
+	// The block may have been lifted, or a shard may be silent. A copy of revision 0 is older than any,
+	// so the owner keeps what it has, and answers with that.
+	call := &relay.Call{To: a.config.Caller.Map().Shard(blocks.Slot(labels)), Urgent: true}
+	switch stored, err := relay.Ask(ctx, a.config.Caller, &pb.BlockRecord{Labels: labels}, call); {
 	case err != nil:
 		return nil, err
+	case stored.GetRevision() == 0:
+		return nil, unlisted
 	}
 	return []ident.Root{encode(labels)}, nil
 }
