@@ -37,7 +37,8 @@ func addRestoreFlags(command *cobra.Command, from, trustFile *string, followKeys
 	flags.BoolVar(followKeys, "follow-keys", false, followKeysUsage)
 	unpinned := flags.Bool("without-trust", false,
 		"if no trust.json is left, believe the archive's own keys, which whoever can write to it can change")
-	flags.BoolVar(older, "older-point", false, "if the newest restore point is not whole, restore an older one")
+	flags.BoolVar(older, "older-point", false,
+		"if the newest restore point is not whole, or the archive has moved, restore an older one")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		switch pinned := flags.Changed("trust"); {
 		case *from == "" && (pinned || *older || *followKeys || *unpinned):
@@ -67,6 +68,9 @@ func writeRestored(w io.Writer, s *generations.Source) {
 		s.Map.ClusterId, timeText(s.KnownUntilMs()))
 	if s.PassedOver {
 		say(w, "The archive has later history, which is not whole and was left out.")
+	}
+	if s.MovedTo != "" {
+		say(w, "The archive had been moved to %s. History there was left out, and nodes that use it run on.", s.MovedTo)
 	}
 	if s.CopiedTo != "" {
 		say(w, "The archive was copied to %s, which the new cluster uses.", s.CopiedTo)

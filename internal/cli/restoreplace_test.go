@@ -29,3 +29,47 @@ func TestARestoreSaysWhetherItTookTheArchiveOver(t *testing.T) {
 	restore(0, "rehearsal", "copy", "moved was NOT taken over")
 	restore(0, "next", "moved/", "moved was taken over. Old nodes stop only if it is still their archive")
 }
+
+func TestARestoreRefusesThePlaceThatTheArchiveHasLeft(t *testing.T) {
+	s := startSite(t, payments())
+	s.describeNext(paymentsOnly)
+	s.awaitPoint()
+	s.Must(s.Cluster.Stop())
+	copyOf := func(from, to string) {
+		s.Must(os.CopyFS(filepath.Join(s.d.dir, to), os.DirFS(filepath.Join(s.d.dir, from))))
+	}
+	// A restore takes its place over, so each is from a backup.
+	backups := 0
+	restore := func(status int, place, flags string, texts ...string) {
+		t.Helper()
+		backups++
+		name := fmt.Sprint("backup-", backups)
+		copyOf(place, name)
+		s.exits(status, "init next.json --trust trust.json --restore-from "+name+" --out out-"+name+flags, texts...)
+	}
+	set := func(place string) { s.exits(0, "archive set "+place+" --dir "+s.spec.Dir) }
+	finishMoveTo := func(place string) {
+		s.spec.Archive = ""
+		s.start()
+		s.d.await("is sound", "archive", "check", place, "--trust", "trust.json")
+		s.Must(s.Cluster.Stop())
+	}
+	second := filepath.Join(s.d.dir, "second")
+
+	copyOf("archive", "second")
+	set("second")
+	restore(1, "archive", "", "moved to "+second)
+	set("archive") // No node has moved yet.
+	restore(0, "archive", "")
+
+	set("second")
+	finishMoveTo("second")
+	s.exits(1, initNext+"refused", "nothing was restored", "moved to "+second, "--older-point")
+	restore(0, "archive", " --older-point", "had been moved to "+second)
+	restore(0, "second", "")
+
+	set("archive")
+	finishMoveTo("archive")
+	restore(1, "second", "", "moved to "+s.archive)
+	restore(0, "archive", "")
+}

@@ -4,7 +4,7 @@
 //
 //	generation-N/generation.json   whose the folder is and, after a restore, what it began from
 //	generation-N/_points/          the restore points: see package archive
-//	generation-N/_moves/           how far the nodes are in a move to this place: see move.go
+//	generation-N/_moves/           the moves to this place and away from it: see move.go and departure.go
 //	generation-N/GROUP/            one group's stream and packs: see package archive
 //
 // Only an operator's command claims a folder. A node writes nowhere else, so one whose directory is not

@@ -33,7 +33,7 @@ type Restore struct {
 	// TrustFile, if set, has the only keys that are believed. FollowKeys adds those that they lead to.
 	TrustFile  string
 	FollowKeys bool
-	// Older lets it pass over restore points that are not whole, and generations that have none.
+	// Older lets it pass over restore points that are not whole, generations that have none, and a move.
 	Older bool
 }
 
@@ -47,6 +47,8 @@ type Source struct {
 	Missing []string
 	// MovedFrom is the archive's place before this one, if that may have what this one lacks.
 	MovedFrom string
+	// MovedTo is the place for which the cluster had left this one.
+	MovedTo string
 	// Pinned says that its keys were checked against a trust file, and PassedOver that the archive has a newer part.
 	Pinned, PassedOver bool
 	// Location is the archive's. Begin sets CopiedTo if the new cluster gets another, and so takes nothing over.
@@ -99,10 +101,16 @@ func findSource(store archive.Store, pinned *certificate.Trust, r Restore) (*Sou
 	if err != nil {
 		return nil, err
 	}
+	var movedTo string
 	for f := (folder{store, newest}); ; {
 		record, err := f.recordByPoint(pinned)
 		if record == nil {
 			return nil, err
+		}
+		if movedTo == "" {
+			if movedTo, err = f.checkNotLeft(r); err != nil {
+				return nil, err
+			}
 		}
 		source, err := f.source(record, pinned, r)
 		_, notWhole := errors.AsType[*archive.NotWholeError](err)
@@ -111,6 +119,7 @@ func findSource(store archive.Store, pinned *certificate.Trust, r Restore) (*Sou
 		switch {
 		case err == nil:
 			source.nextGeneration, source.PassedOver = newest+1, source.PassedOver || f.generation != newest
+			source.MovedTo = movedTo
 			return source, nil
 		case older && hasEarlier && (empty || notWhole):
 			f.generation = record.From.Generation
