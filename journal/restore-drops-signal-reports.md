@@ -1,10 +1,17 @@
-# A restore drops the audit log's reports on providers' signals
+# A restore dropped the audit log's reports on providers' signals
 
-**Open. Found by** a tester of the operator's tools. After a restore, `audit` lacked `signal-revoked` and `signal-missed`, and the manual named only API keys, nodes and services. The revokes' own events stay.
+**Found by** a tester of the operator's tools. After a restore, `audit` lacked `signal-revoked` and `signal-missed`, so nothing said whose agents a refused signal had left running.
 
-**Cause.** Those events go to the control group, which has no stream in the archive. The same holds for webhooks, providers, secrets and versions. The manual now names them all.
+**Cause.** Those events went to the control group, which has no stream in the archive.
 
-**No fix has been tried.** Each way needs a new cluster version. A shard has no command that records only an event, and replicas of version 5 would not apply one. A restore point could carry the events, but it is written whole every few seconds, and they have no bound.
-The first way is the smaller one: record each report at the shard that holds its signal's claim, and have `followMisses` ask the shards too.
+**Fix.** Since cluster version 5 the first shard records them, and knows a repeat by its table of signals. Both are in its stream, so a restore has each report from before its "known until".
+It takes them while it waits for the archive too, as the control group did. `status` looks for misses in both logs, and so names one of the last hour after a restore.
 
-**Test.** `test/cases/archive/restore-drops-signal-reports.py` shows it.
+**Cost.** A shard has one more command. A signal that must be refused gets a 503 while that shard has no leader. One that is repeated across the rise to version 5, or days later, may be reported twice.
+Each authority node of a cluster with a provider makes one more read every 2 s.
+
+**Open.** The control group's other events are still lost: those about API keys, secrets, nodes, versions, services, webhooks and providers, and the reports from before version 5.
+Each is made by the entry that makes its change, so it cannot move to a shard. A copy that followed it would lag behind "known until", and a restore point is written whole every few seconds, so it cannot carry a log.
+That leaves a stream for the control group, which was not built. test/cases/archive/restore-drops-setup-events.py shows it.
+
+**Tests.** `TestARestoreKeepsTheReportsOnSignals` and `TestARestoreHasEachReportOnASignalOnce`.

@@ -52,7 +52,10 @@ func newKey(f *fleet.Fleet, id string, bits int) jose.JSONWebKey {
 }
 
 func newProvider(t *testing.T) *provider {
-	f := fleet.Start(t, local.Spec{Colocate: true, Shards: 3, Services: fleet.StandIns("tickets")})
+	return providerOf(t, fleet.Start(t, local.Spec{Colocate: true, Shards: 3, Services: fleet.StandIns("tickets")}))
+}
+
+func providerOf(t *testing.T, f *fleet.Fleet) *provider {
 	p := &provider{Fleet: f, key: newKey(f, "1", 2048), queued: map[string]string{}, answers: map[string]string{}}
 	server := httptest.NewServer(p)
 	t.Cleanup(server.Close)

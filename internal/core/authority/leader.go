@@ -148,6 +148,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.takeClaimSignal(request, replica.AnswerTo(request, reply))
 	case *pb.FixSignal:
 		r.takeFixSignal(request, replica.AnswerTo(request, reply))
+	case *pb.RecordEvent:
+		r.takeReport(request, replica.AnswerTo(request, reply))
 	case *pb.MarkObserved:
 		r.takeMarkObserved(request, replica.AnswerTo(request, reply))
 	case *pb.Subscribe:
@@ -177,7 +179,8 @@ func servedWhileSuspect(request proto.Message) bool {
 	switch request.(type) {
 	case *pb.Cut, *pb.Finish, *pb.CheckRoots, *pb.Pin, *pb.SelectRoots, *pb.SelectSubject, *pb.FindSignal,
 		*pb.SetBlock, *pb.BlockRecord, *pb.ListBlocks, *pb.Await, *pb.AwaitFinal, *pb.ListRoots, *pb.Inspect,
-		*pb.ListCuts, *pb.ListAudit, *pb.GetGauges, *pb.RenewRoot, *pb.GetOwners, *pb.FixSignal, *pb.ClaimSignal:
+		*pb.ListCuts, *pb.ListAudit, *pb.GetGauges, *pb.RenewRoot, *pb.GetOwners, *pb.FixSignal, *pb.ClaimSignal,
+		*pb.RecordEvent:
 		return true
 	}
 	return false

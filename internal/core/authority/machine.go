@@ -263,6 +263,9 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return result{refusal: m.signals.claim(c.ClaimSignal, timeMs)}
 	case *pb.ShardEntry_FixSignal:
 		return result{fixed: m.signals.fix(c.FixSignal, timeMs)}
+	case *pb.ShardEntry_RecordEvent:
+		m.recordReport(c.RecordEvent, timeMs)
+		return result{}
 	case *pb.ShardEntry_MarkObserved:
 		m.observed.apply(c.MarkObserved)
 		return result{}

@@ -100,6 +100,34 @@ func TestARestoreKnowsTheSignalsThatAreDone(t *testing.T) {
 	})
 }
 
+func TestARestoreHasEachReportOnASignalOnce(t *testing.T) {
+	g := newArchivingRig(t)
+	near := g.nameIn("run", 0)
+	report := func(id, action string) error {
+		_, err := g.ask(near, &pb.RecordEvent{Id: id, Event: &apiv1.AuditEvent{Action: action, Detail: id}})
+		return err
+	}
+	g.rise(topology.FourthVersion)
+	if report("early", "signal-missed") == nil {
+		t.Fatal("it is proposed while a replica may not know the command")
+	}
+	g.rise(topology.FifthVersion)
+	g.beginArchiving()
+	if report("forged", "revoke") == nil {
+		t.Fatal("it records a revoke")
+	}
+	g.want(report("a", "signal-missed"), "")
+	g.want(report("a", "signal-missed"), "")
+	g.certify("run")
+	g.replace(near)
+	g.want(report("a", "signal-missed"), "")
+	g.want(report("b", "signal-missed"), "")
+	got := g.shardOf(near).machine.audit.List(&pb.ListAudit{Action: "signal-missed"}).Events
+	if len(got) != 2 || got[0].Detail != "a" || got[1].Detail != "b" {
+		t.Fatalf("the log has %v", got)
+	}
+}
+
 func TestARestoreHasTheAuditLogFromBeforeTheArchive(t *testing.T) {
 	atBothVersions(t, func(g archivingRig) func() {
 		near := g.nameIn("run", 0)

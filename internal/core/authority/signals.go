@@ -32,7 +32,8 @@ const (
 	signalSpanKey, signalQueue, signalDigest = "s", "q", "d"
 )
 
-// signals has the digests of those that are done or fixed, and of claimed tokens, and a queue of times and digests.
+// signals has the digests of those that are done or fixed, of claimed tokens and of reports, and a queue of times
+// and digests.
 type signals struct{ table *store.Table[[]byte] }
 
 func openSignals(state store.Reader) signals {
@@ -80,6 +81,20 @@ func (s signals) add(digest, value []byte, timeMs int64) {
 	s.table.Put(signalSpanKey, store.Encode(q.Span))
 }
 
+func reportDigest(report *pb.RecordEvent) []byte {
+	digest := sha256.Sum256([]byte("report " + report.Id))
+	return digest[:]
+}
+
+// recordReport adds a report on a signal to the audit log, once. A restore has a shard's log, and not the control
+// group's.
+func (m *machine) recordReport(report *pb.RecordEvent, timeMs int64) {
+	if digest := reportDigest(report); !m.signals.isDone(digest) {
+		m.signals.add(digest, member, timeMs)
+		m.audit.Append(report.Event)
+	}
+}
+
 // findSignal needs the leadership to be confirmed.
 func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb.SignalState]) {
 	token := signalDigest + string(request.Token)
@@ -104,6 +119,18 @@ func (r *leadership) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answ
 func (r *leadership) takeFixSignal(request *pb.FixSignal, reply replica.Answer[*pb.FixSignal]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_FixSignal{FixSignal: request}}
 	r.submitSignal(entry, request.Digest, topology.FifthVersion, func(res result) { reply(res.fixed, res.refusal) })
+}
+
+func (r *leadership) takeReport(request *pb.RecordEvent, reply replica.Answer[*pb.Empty]) {
+	// The log's other events are its own, and incidents are made from them.
+	if !strings.HasPrefix(request.Event.GetAction(), "signal-") {
+		reply(nil, reason.Invalid.Errorf(
+			"shard %s records only reports on signals; check the nodes' versions", r.group.Name))
+		return
+	}
+	entry := &pb.ShardEntry{Command: &pb.ShardEntry_RecordEvent{RecordEvent: request}}
+	done := func(res result) { reply(&pb.Empty{}, res.refusal) }
+	r.submitSignal(entry, reportDigest(request), topology.FifthVersion, done)
 }
 
 // submitSignal hurries the entry, since a claim comes before the cuts.

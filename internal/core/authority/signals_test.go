@@ -91,7 +91,8 @@ func TestASignalsFirstBoundStands(t *testing.T) {
 // Old disks may lack a root, so the provider must not be told of success.
 func TestASuspectShardTakesEachStepOfASignalButTheLast(t *testing.T) {
 	for _, step := range []proto.Message{
-		&pb.ClaimSignal{}, &pb.FindSignal{}, &pb.SelectSubject{}, &pb.FixSignal{}, &pb.Cut{}, &pb.SignalDone{},
+		&pb.ClaimSignal{}, &pb.FindSignal{}, &pb.SelectSubject{}, &pb.FixSignal{}, &pb.Cut{}, &pb.RecordEvent{},
+		&pb.SignalDone{},
 	} {
 		if _, last := step.(*pb.SignalDone); servedWhileSuspect(step) == last {
 			t.Errorf("a %T is served: %t", step, last)

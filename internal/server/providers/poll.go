@@ -56,7 +56,8 @@ func (r *Receiver) Run(ctx context.Context) {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	fetching.Go(func() { jobs.Keep(ctx, tick, r.keyURLs, r.keepKeys) })
-	fetching.Go(func() { r.followMisses(ctx) })
+	fetching.Go(func() { r.followMisses(ctx, reportKeeper) })
+	fetching.Go(func() { r.followMisses(ctx, controlGroup) })
 	fetching.Go(func() { jobs.Keep(ctx, tick, r.debts.shards, r.debts.keepPaying) })
 	jobs.Keep(ctx, tick, r.streams, r.follow)
 }

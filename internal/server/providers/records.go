@@ -98,7 +98,8 @@ func (r *Receiver) recordMiss(ctx context.Context, p *apiv1.Provider, s *signal,
 
 // record adds an event to the audit log, unless that has one with the same action and id.
 func (r *Receiver) record(ctx context.Context, p *apiv1.Provider, action, id, detail string) error {
-	if r.config.Caller.Map().ClusterVersion() < topology.FourthVersion {
+	m := r.config.Caller.Map()
+	if m.ClusterVersion() < topology.FourthVersion {
 		return nil // An older leader would refuse it.
 	}
 	request := &pb.RecordEvent{
@@ -107,21 +108,28 @@ func (r *Receiver) record(ctx context.Context, p *apiv1.Provider, action, id, de
 			TimeMs: time.Now().UnixMilli(), Actor: actorOf(p), Action: action, Target: p.Name, Detail: detail,
 		},
 	}
-	call := &relay.Call{To: r.config.Caller.Map().Group(topology.Control)}
-	_, err := relay.Ask(ctx, r.config.Caller, request, call)
+	to := reportKeeper(m)
+	if m.ClusterVersion() < topology.FifthVersion {
+		to = controlGroup(m)
+	}
+	_, err := relay.Ask(ctx, r.config.Caller, request, &relay.Call{To: to})
 	return err
 }
 
-// followMisses keeps the audit log's newest misses at hand, so that `rootfence status` names one after the node that
-// had it has restarted.
-func (r *Receiver) followMisses(ctx context.Context) {
+// reportKeeper has the reports in its log, and so in the archive. Before version 5, controlGroup took them.
+func reportKeeper(m *topology.Map) *topology.Group { return m.Shard(0) }
+
+func controlGroup(m *topology.Map) *topology.Group { return m.Group(topology.Control) }
+
+// followMisses keeps the newest misses of a group's log at hand, so that `rootfence status` names one after the node
+// that had it has restarted.
+func (r *Receiver) followMisses(ctx context.Context, in func(*topology.Map) *topology.Group) {
 	for after, wait := uint64(0), time.Duration(0); pause.For(ctx, wait); {
 		if wait = tick; len(r.config.Cache.State().Providers) == 0 {
 			continue
 		}
 		request := &pb.ListAudit{After: after, SinceMs: time.Now().Add(-missShown).UnixMilli(), Action: missAction}
-		call := &relay.Call{To: r.config.Caller.Map().Group(topology.Control)}
-		page, err := relay.Ask(ctx, r.config.Caller, request, call)
+		page, err := relay.Ask(ctx, r.config.Caller, request, &relay.Call{To: in(r.config.Caller.Map())})
 		if err != nil {
 			continue
 		}

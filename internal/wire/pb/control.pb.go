@@ -1068,7 +1068,7 @@ func (x *Founded) GetGroup() uint32 {
 	return 0
 }
 
-// Adds to the audit log something that was done on one node. Reply: Empty.
+// Adds to the audit log something that was done on one node. A shard takes it since version 5. Reply: Empty.
 type RecordEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An id is recorded once.

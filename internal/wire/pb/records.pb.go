@@ -46,6 +46,7 @@ type ShardEntry struct {
 	//	*ShardEntry_SignalDone
 	//	*ShardEntry_ClaimSignal
 	//	*ShardEntry_FixSignal
+	//	*ShardEntry_RecordEvent
 	//	*ShardEntry_MarkObserved
 	//	*ShardEntry_StoreRevisions
 	//	*ShardEntry_Batch
@@ -240,6 +241,15 @@ func (x *ShardEntry) GetFixSignal() *FixSignal {
 	return nil
 }
 
+func (x *ShardEntry) GetRecordEvent() *RecordEvent {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_RecordEvent); ok {
+			return x.RecordEvent
+		}
+	}
+	return nil
+}
+
 func (x *ShardEntry) GetMarkObserved() *MarkObserved {
 	if x != nil {
 		if x, ok := x.Command.(*ShardEntry_MarkObserved); ok {
@@ -422,6 +432,10 @@ type ShardEntry_FixSignal struct {
 	FixSignal *FixSignal `protobuf:"bytes,161,opt,name=fix_signal,json=fixSignal,proto3,oneof"`
 }
 
+type ShardEntry_RecordEvent struct {
+	RecordEvent *RecordEvent `protobuf:"bytes,177,opt,name=record_event,json=recordEvent,proto3,oneof"`
+}
+
 type ShardEntry_MarkObserved struct {
 	MarkObserved *MarkObserved `protobuf:"bytes,122,opt,name=mark_observed,json=markObserved,proto3,oneof"`
 }
@@ -503,6 +517,8 @@ func (*ShardEntry_SignalDone) isShardEntry_Command() {}
 func (*ShardEntry_ClaimSignal) isShardEntry_Command() {}
 
 func (*ShardEntry_FixSignal) isShardEntry_Command() {}
+
+func (*ShardEntry_RecordEvent) isShardEntry_Command() {}
 
 func (*ShardEntry_MarkObserved) isShardEntry_Command() {}
 
@@ -2333,7 +2349,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xac\x0e\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xf6\x0e\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -2354,7 +2370,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"signalDone\x12H\n" +
 	"\fclaim_signal\x18\x8c\x01 \x01(\v2\".rootfence.internal.v1.ClaimSignalH\x00R\vclaimSignal\x12B\n" +
 	"\n" +
-	"fix_signal\x18\xa1\x01 \x01(\v2 .rootfence.internal.v1.FixSignalH\x00R\tfixSignal\x12J\n" +
+	"fix_signal\x18\xa1\x01 \x01(\v2 .rootfence.internal.v1.FixSignalH\x00R\tfixSignal\x12H\n" +
+	"\frecord_event\x18\xb1\x01 \x01(\v2\".rootfence.internal.v1.RecordEventH\x00R\vrecordEvent\x12J\n" +
 	"\rmark_observed\x18z \x01(\v2#.rootfence.internal.v1.MarkObservedH\x00R\fmarkObserved\x12P\n" +
 	"\x0fstore_revisions\x18\x19 \x01(\v2%.rootfence.internal.v1.StoreRevisionsH\x00R\x0estoreRevisions\x124\n" +
 	"\x05batch\x18\x1a \x01(\v2\x1c.rootfence.internal.v1.BatchH\x00R\x05batch\x12?\n" +
@@ -2603,30 +2620,31 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*SignalDone)(nil),        // 39: rootfence.internal.v1.SignalDone
 	(*ClaimSignal)(nil),       // 40: rootfence.internal.v1.ClaimSignal
 	(*FixSignal)(nil),         // 41: rootfence.internal.v1.FixSignal
-	(*MarkObserved)(nil),      // 42: rootfence.internal.v1.MarkObserved
-	(*StoreRevisions)(nil),    // 43: rootfence.internal.v1.StoreRevisions
-	(*ArchiveEntry)(nil),      // 44: rootfence.internal.v1.ArchiveEntry
-	(*Empty)(nil),             // 45: rootfence.internal.v1.Empty
-	(*RenewRoot)(nil),         // 46: rootfence.internal.v1.RenewRoot
-	(*Expire)(nil),            // 47: rootfence.internal.v1.Expire
-	(*Finish)(nil),            // 48: rootfence.internal.v1.Finish
-	(*SetBlock)(nil),          // 49: rootfence.internal.v1.SetBlock
-	(*BlockRecord)(nil),       // 50: rootfence.internal.v1.BlockRecord
-	(*Suspend)(nil),           // 51: rootfence.internal.v1.Suspend
-	(*Resume)(nil),            // 52: rootfence.internal.v1.Resume
-	(*apiv1.CarrierSpec)(nil), // 53: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 54: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 55: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 56: rootfence.internal.v1.Adoption
-	(*SuspensionRecord)(nil),  // 57: rootfence.internal.v1.SuspensionRecord
-	(*CutRecord)(nil),         // 58: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 59: rootfence.internal.v1.Location
-	(Residence)(0),            // 60: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 61: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 62: rootfence.v1.Survivor
-	(*Release)(nil),           // 63: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 64: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 65: rootfence.internal.v1.Extent
+	(*RecordEvent)(nil),       // 42: rootfence.internal.v1.RecordEvent
+	(*MarkObserved)(nil),      // 43: rootfence.internal.v1.MarkObserved
+	(*StoreRevisions)(nil),    // 44: rootfence.internal.v1.StoreRevisions
+	(*ArchiveEntry)(nil),      // 45: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 46: rootfence.internal.v1.Empty
+	(*RenewRoot)(nil),         // 47: rootfence.internal.v1.RenewRoot
+	(*Expire)(nil),            // 48: rootfence.internal.v1.Expire
+	(*Finish)(nil),            // 49: rootfence.internal.v1.Finish
+	(*SetBlock)(nil),          // 50: rootfence.internal.v1.SetBlock
+	(*BlockRecord)(nil),       // 51: rootfence.internal.v1.BlockRecord
+	(*Suspend)(nil),           // 52: rootfence.internal.v1.Suspend
+	(*Resume)(nil),            // 53: rootfence.internal.v1.Resume
+	(*apiv1.CarrierSpec)(nil), // 54: rootfence.v1.CarrierSpec
+	(*PartitionLeaf)(nil),     // 55: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 56: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 57: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 58: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 59: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 60: rootfence.internal.v1.Location
+	(Residence)(0),            // 61: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 62: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 63: rootfence.v1.Survivor
+	(*Release)(nil),           // 64: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 65: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 66: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2643,59 +2661,60 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	39, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
 	40, // 12: rootfence.internal.v1.ShardEntry.claim_signal:type_name -> rootfence.internal.v1.ClaimSignal
 	41, // 13: rootfence.internal.v1.ShardEntry.fix_signal:type_name -> rootfence.internal.v1.FixSignal
-	42, // 14: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
-	43, // 15: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
-	1,  // 16: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	44, // 17: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
-	45, // 18: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	18, // 19: rootfence.internal.v1.ShardEntry.refile:type_name -> rootfence.internal.v1.Refile
-	9,  // 20: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	46, // 21: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
-	47, // 22: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
-	48, // 23: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
-	49, // 24: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
-	50, // 25: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
-	51, // 26: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
-	52, // 27: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
-	0,  // 28: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 29: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 30: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 31: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	53, // 32: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	25, // 33: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	54, // 34: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	55, // 35: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	26, // 36: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 37: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	27, // 38: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	56, // 39: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 40: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	28, // 41: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	57, // 42: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
-	58, // 43: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 44: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	59, // 45: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	60, // 46: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	61, // 47: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	62, // 48: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	55, // 49: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	63, // 50: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	64, // 51: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	29, // 52: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	19, // 53: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
-	17, // 54: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
-	12, // 55: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
-	30, // 56: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	65, // 57: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	31, // 58: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	24, // 59: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	32, // 60: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	22, // 61: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	42, // 14: rootfence.internal.v1.ShardEntry.record_event:type_name -> rootfence.internal.v1.RecordEvent
+	43, // 15: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
+	44, // 16: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	1,  // 17: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
+	45, // 18: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	46, // 19: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	18, // 20: rootfence.internal.v1.ShardEntry.refile:type_name -> rootfence.internal.v1.Refile
+	9,  // 21: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	47, // 22: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
+	48, // 23: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
+	49, // 24: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
+	50, // 25: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
+	51, // 26: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
+	52, // 27: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
+	53, // 28: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
+	0,  // 29: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	3,  // 30: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	5,  // 31: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	7,  // 32: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	54, // 33: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	25, // 34: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	55, // 35: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	56, // 36: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	26, // 37: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 38: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	27, // 39: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	57, // 40: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 41: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	28, // 42: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	58, // 43: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	59, // 44: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 45: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	60, // 46: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	61, // 47: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	62, // 48: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	63, // 49: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	56, // 50: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	64, // 51: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	65, // 52: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	29, // 53: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	19, // 54: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	17, // 55: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	12, // 56: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	30, // 57: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	66, // 58: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	31, // 59: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	24, // 60: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	32, // 61: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	22, // 62: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2704,6 +2723,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_archive_proto_init()
+	file_rootfence_internal_v1_control_proto_init()
 	file_rootfence_internal_v1_feed_proto_init()
 	file_rootfence_internal_v1_lifecycle_proto_init()
 	file_rootfence_internal_v1_observe_proto_init()
@@ -2725,6 +2745,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_SignalDone)(nil),
 		(*ShardEntry_ClaimSignal)(nil),
 		(*ShardEntry_FixSignal)(nil),
+		(*ShardEntry_RecordEvent)(nil),
 		(*ShardEntry_MarkObserved)(nil),
 		(*ShardEntry_StoreRevisions)(nil),
 		(*ShardEntry_Batch)(nil),
