@@ -376,9 +376,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A node could not start without a credential file that was replaced](restart-needs-replaced-credential-file.md)
 - [A restore said that a whole ledger lacked rows](restore-calls-whole-ledger-missing.md)
 - [A restore dropped allow lists, providers and undelivered events](restore-drops-restrictions-and-events.md)
-- [A restore drops the audit log's reports on providers' signals](restore-drops-signal-reports.md)
+- [A restore dropped the audit log's reports on providers' signals](restore-drops-signal-reports.md)
 - [A restore changed upstream keys, so a repeat paid twice](restore-forgets-header-lists.md)
-- [A restore from the place that the archive had left said that the old nodes stop](restore-from-former-place.md)
+- [A restore from the place that the archive had left lacked all later history](restore-from-former-place.md)
 - [A restore in the middle of a move called rows lost that the old place had](restore-in-a-move-hides-old-place.md)
 - [A restore lacked amendments from before the time that it called known](restore-lacks-known-amendment.md)
 - [A restore printed the old upstream's resolver for the new one](restore-prints-old-resolver.md)

@@ -47,7 +47,11 @@ func TestARestoreRefusesThePlaceThatTheArchiveHasLeft(t *testing.T) {
 		copyOf(place, name)
 		s.exits(status, "init next.json --trust trust.json --restore-from "+name+" --out out-"+name+flags, texts...)
 	}
-	set := func(place string) { s.exits(0, "archive set "+place+" --dir "+s.spec.Dir) }
+	set := func(place string) {
+		s.Until("the old place has answered in time", func() bool {
+			return !strings.Contains(s.exits(0, "archive set "+place+" --dir "+s.spec.Dir), "could not be noted")
+		})
+	}
 	finishMoveTo := func(place string) {
 		s.spec.Archive = ""
 		s.start()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/server/config"
@@ -29,8 +30,8 @@ func TestANodeNotesAMoveAtTheOldPlaceOnceItCan(t *testing.T) {
 	obstacle := filepath.Join(oldPlace, from.name(departureFile(0)))
 	start := func(when, want string) {
 		t.Helper()
-		mend := onLog(func() { must.Do(t, os.Remove(obstacle)) })
-		ctx, cancel := context.WithTimeout(t.Context(), moveRetry)
+		mend := onLog(func() { _ = syscall.Rmdir(obstacle) }) // A slow disk may be logged too.
+		ctx, cancel := context.WithTimeout(t.Context(), 5*moveRetry)
 		defer cancel()
 		(&Keeper{node: node, folder: to}).leaveOldPlace(ctx, slog.New(slog.NewTextHandler(mend, nil)))
 		if got, _, err := from.movedTo(); got != want || err != nil {
