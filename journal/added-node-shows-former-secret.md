@@ -6,7 +6,7 @@
 
 **Fix.** A peer counts only if it has taken the note, and the node's own map must give it a replica. Until then the node asks again, at a request, every 2 s.
 
-**Cost.** An added node's proxy answers 503 until it has a replica, and for up to 2 s after.
+**Cost.** An added node's proxy answers 503 until it has a replica, and for up to 2 s after. [A later fix](proxy-with-no-replica-never-serves.md) ended the need for a replica.
 
 **Test.** `TestANodeWithNoReplicaHasNotToldItsPeers` in internal/server/admin.
 

@@ -77,6 +77,9 @@ type Implementation struct {
 	CheckSettings func(*apiv1.ProxySettings) error
 	// Hear, if it is set, answers the notes of Service.Peers. It must be quick.
 	Hear func(note []byte) []byte
+	// Informed, if it is set, reports that HTTP's handler has what it needs of its peers.
+	// A node with no replica of the service is not ready until then.
+	Informed func() bool
 }
 
 // Run runs the node whose node.json is at configPath, until ctx ends. It calls
@@ -114,6 +117,7 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 			}
 			return nil
 		},
+		Informed:  func(name string) bool { return codes[name].Informed == nil || codes[name].Informed() },
 		Connect:   peers.Store,
 		Watch:     cache.Store,
 		Atomic:    map[string]service.Atomic{},

@@ -133,6 +133,12 @@ func (p *Proxy) Check(settings *apiv1.ProxySettings) error {
 // Hear answers a note from Config.Peers at another proxy.
 func (p *Proxy) Hear(note []byte) []byte { return p.live.keeper.Hear(note) }
 
+// Informed reports that the proxy knows what to mask. Until then it refuses, and this may wait seconds for its peers.
+func (p *Proxy) Informed() bool {
+	_, _ = p.live.bySettings() // They may name the credential. Check says why they cannot be used.
+	return p.live.keeper.Informed()
+}
+
 // Handler serves agents. It returns only when its effect has ended, even if the caller
 // has gone, so http.Server.Shutdown waits for every permit that can still be settled.
 func (p *Proxy) Handler(g *guard.Guard) http.Handler {

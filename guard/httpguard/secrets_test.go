@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -187,5 +188,38 @@ func TestRotatingAKeyOfThePathUnderLoad(t *testing.T) {
 		for _, proxy := range r.proxies {
 			read.send(t, proxy, reason.AnswerUnavailable)
 		}
+	}
+}
+
+func TestANodeWithNoReplicaIsReadyAndServesOnceItCanMask(t *testing.T) {
+	t.Parallel()
+	quote := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, secret) })
+	r := newRigOn(t, local.Spec{SinksPerService: 4, Partitions: 1}, quote, false)
+	read := request{line: "GET /", token: r.root(t).Token}
+	for _, proxy := range r.proxies {
+		read.send(t, proxy, "")
+	}
+	for _, node := range r.nodes {
+		must.Do(t, r.Kill(node))
+	}
+	last := r.File.Nodes[slices.IndexFunc(r.File.Nodes, func(n client.ClusterNode) bool { return n.Name == r.nodes[3] })]
+	must.Do(t, os.Remove(filepath.Join(last.DataDir, service+".masked")))
+	must.Do(t, os.WriteFile(r.credentialFile, []byte("Authorization: Bearer the-next-secret"), 0o600))
+	awaitReadiness := func(want string) {
+		localtest.Eventually(t, func() error {
+			if got := (request{line: "GET /readyz"}).sendOnce(t.Context(), last.URL); !strings.Contains(got.body, want) {
+				return fmt.Errorf("/readyz says %q, want %q", got.body, want)
+			}
+			return nil
+		})
+	}
+	must.Do(t, r.Restart(last.Name))
+	awaitReadiness("what to mask")
+	for _, node := range r.nodes[:3] {
+		must.Do(t, r.Restart(node))
+	}
+	awaitReadiness("ready\n")
+	if got := read.send(t, r.proxies[3], ""); got.body != strings.Repeat("*", len(secret)) {
+		t.Errorf("it came as %s", got.body)
 	}
 }

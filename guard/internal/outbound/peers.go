@@ -26,6 +26,7 @@ const (
 )
 
 // Peers sends a secret note to the service's other proxies. It returns their answers, and whether all gave one.
+// An empty answer is from a proxy that has no former secrets, and does not tell its OAuth tokens.
 type Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
 
 // liveTokens has the tokens of all the service's proxies, and when each expires.
@@ -102,10 +103,11 @@ func (k *Keeper) tell() {
 	answers, all := k.peers(ctx, note)
 	cancel()
 	k.mu.Lock()
+	k.heard = k.heard || all
 	for _, answer := range answers {
 		k.learn(answer)
+		k.heard = k.heard || len(answer) > 0 || k.current.file.settings[oauthURL] == ""
 	}
-	k.heard = k.heard || all || len(answers) > 0
 	if k.heard && k.uninformed {
 		k.uninformed = false
 		k.publish(k.current.file, k.current.token)
@@ -113,6 +115,17 @@ func (k *Keeper) tell() {
 	if !all {
 		k.tellAt = time.Now().Add(tellAgain)
 	}
+}
+
+// Informed reports that no former secret may be lacking. Until then it asks the peers, and may wait for them.
+func (k *Keeper) Informed() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.uninformed {
+		k.tellIfDue()
+		k.await(k.catchingUp)
+	}
+	return !k.uninformed
 }
 
 // tellIfDue works in the background.

@@ -23,16 +23,17 @@ type Peers struct {
 }
 
 // IsAuthority reports whether the node is one of the authority's.
-func (p Peers) IsAuthority(node topology.NodeID) bool { return p.hosts(node, topology.KindAuthority) }
+func (p Peers) IsAuthority(node topology.NodeID) bool { return p.Hosts(node, topology.KindAuthority) }
 
-// hosts needs both sources: a certificate may be older than roles, and a map older than the node.
-func (p Peers) hosts(node topology.NodeID, owner string) bool {
+// Hosts reports whether the node is one of a service's, with a replica or without, or of topology.KindAuthority.
+// It needs both sources: a certificate may be older than roles, and a map older than the node.
+func (p Peers) Hosts(node topology.NodeID, owner string) bool {
 	return p.Map().HasHosted(node, owner) || slices.Contains(p.Certified(node), owner)
 }
 
 func (p Peers) hostsPartition(node topology.NodeID, partition uint32) bool {
 	g := p.Map().Group(topology.GroupID(partition))
-	return g != nil && g.Kind == topology.KindSink && p.hosts(node, g.Service)
+	return g != nil && g.Kind == topology.KindSink && p.Hosts(node, g.Service)
 }
 
 // IsReplica reports whether the node may speak as one of the group's replicas, or as its leader.
@@ -69,15 +70,15 @@ func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Me
 	case *pb.ChangeControl:
 		return true // The control group checks the operator's key in it.
 	case *pb.ConfiguredHeaders:
-		return p.hosts(from, request.Service) || p.IsAuthority(from)
+		return p.Hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.FirstUpstream:
-		return p.hosts(from, request.Service) || p.IsAuthority(from)
+		return p.Hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.NoteToolServer:
-		return p.hosts(from, request.Service) || p.IsAuthority(from)
+		return p.Hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.Deliver:
 		return p.IsAuthority(from)
 	}
-	return to.Kind == topology.KindSink && p.hosts(from, to.Service) || p.IsAuthority(from)
+	return to.Kind == topology.KindSink && p.Hosts(from, to.Service) || p.IsAuthority(from)
 }
 
 // CheckReply returns an error if a group's reply speaks for another group.

@@ -30,6 +30,8 @@ type machine struct {
 	cutFrom           topology.NodeID
 	// delay is how long its frames take.
 	delay time.Duration
+	// met has the nodes that have sent it a frame.
+	met sync.Map
 }
 
 type machineHost struct {
@@ -49,6 +51,7 @@ func (h machineHost) TryDisk(synced func()) {
 
 func (m *machine) Send(to topology.NodeID, _ replica.Lane, frame []byte) {
 	if peer := m.peers[to]; peer != nil && to != m.cutFrom {
+		peer.met.Store(m.config.Self, true)
 		if m.delay > 0 {
 			time.AfterFunc(m.delay, func() { peer.Receive(m.config.Self, frame) })
 		} else {

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -49,4 +51,63 @@ func TestANodeWithNoReplicaHasNotToldItsPeers(t *testing.T) {
 			t.Errorf("a node with a replica got %q, and all have answered: %t", answers, all)
 		}
 	})
+}
+
+// noteCluster has the service "s" with replicas on nodes 4 to 6. Node 1 has none, and its certificate names "s".
+// So does that of node 2, while node 3 is another service's. A node knows a certificate once a frame has come.
+func noteCluster(t *testing.T) (machines map[topology.NodeID]*machine, heard *[7]bool) {
+	machines, heard = map[topology.NodeID]*machine{}, new([7]bool)
+	first := idleServer(t).config
+	for id := topology.NodeID(1); id <= 6; id++ {
+		m, config := &machine{peers: machines}, first
+		config.Self, config.Host, config.Network = id, machineHost{m: m}, m
+		config.Problems, config.Stopping = func() []string { return nil }, func() bool { return false }
+		config.Hear = func(string, []byte) []byte {
+			heard[id] = true
+			return fmt.Append(nil, id)
+		}
+		config.Peers.Certified = func(other topology.NodeID) []string {
+			if _, met := m.met.Load(other); !met {
+				return nil
+			} else if other == 3 {
+				return []string{"another"}
+			}
+			return []string{"s"}
+		}
+		m.Server, machines[id] = New(config), m
+		go m.answerQuestions(t.Context())
+	}
+	return machines, heard
+}
+
+func TestNotesPassBetweenAllNodesOfAServiceAndNoOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		from   topology.NodeID
+		silent []topology.NodeID
+		old    bool
+		want   string
+		all    bool
+	}{
+		"from a node with no replica":   {from: 1, want: `["2" "4" "5" "6"]`, all: true},
+		"to nodes that it has not met":  {from: 4, want: `["1" "2" "5" "6"]`, all: true},
+		"an unmet node is silent":       {from: 4, silent: []topology.NodeID{1}, want: `["2" "5" "6"]`},
+		"no node with a replica":        {from: 1, silent: []topology.NodeID{4, 5, 6}, want: `[]`},
+		"from another service's node":   {from: 3, want: `[]`},
+		"nodes of release 0.4.0 refuse": {from: 1, old: true, want: `["" "" "" "2"]`},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			machines, heard := noteCluster(t)
+			for _, id := range c.silent {
+				delete(machines, id)
+			}
+			for id := sinkNode; id <= 6 && c.old; id++ {
+				machines[id].config.Hear, machines[id].config.HighestVersion = nil, topology.FourthVersion
+			}
+			answers, all := machines[c.from].TellPeers(t.Context(), "s", nil)
+			slices.SortFunc(answers, slices.Compare)
+			if got := fmt.Sprintf("%q", answers); got != c.want || all != c.all || heard[3] {
+				t.Errorf("%s: got %s and %t, want %s and %t; heard by %v", name, got, all, c.want, c.all, *heard)
+			}
+		})
+	}
 }

@@ -55,6 +55,8 @@ type Services struct {
 	Proxy func(service string) *pb.ConfiguredProxy
 	// Hear, if set, takes a note from a service's handler on another node, and returns the answer.
 	Hear func(service string, note []byte) []byte
+	// Informed, if set, reports that a service's handler has heard enough from its peers to serve. It may wait.
+	Informed func(service string) bool
 	// Connect, if set, is given the way to send such notes before any handler serves.
 	Connect func(*admin.Server)
 	// Watch, if set, is given the node's view of the control group before any of those is used.
@@ -87,6 +89,8 @@ type node struct {
 	serviceCalls atomic.Int32
 	// served has the services that have a port here.
 	served []string
+	// informed may be nil.
+	informed func(service string) bool
 }
 
 // Run runs a node until ctx ends, which is no error, or its disk fails, or the cluster needs a newer program.
@@ -96,7 +100,7 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	if err != nil {
 		return err
 	}
-	n := &node{config: c, log: log, certificates: certificates}
+	n := &node{config: c, log: log, certificates: certificates, informed: services.Informed}
 	if n.cache, err = control.NewCache(c.State, c.DataDir, c.HighestVersion); err != nil {
 		return err
 	}

@@ -37,6 +37,9 @@ func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	if n.stopping.Load() {
 		waits = append(waits, "the node is stopping")
 	}
+	if len(waits) == 0 {
+		waits = n.awaitedSecrets(m)
+	}
 	if len(waits) == 0 && r.URL.Query().Has("leaders") {
 		waits = n.awaitedLeaders(r.Context(), n.config.Groups(m))
 	}
@@ -45,6 +48,17 @@ func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	fmt.Fprintln(w, "ready")
+}
+
+// awaitedSecrets is about services with no replica here. One that is ready has reached its peers.
+func (n *node) awaitedSecrets(m *topology.Map) (waits []string) {
+	for _, service := range n.served {
+		if n.informed != nil && !m.HasHosted(n.config.ID, service) && !n.informed(service) {
+			waits = append(waits, service+": no node with a replica has told the proxy what to mask; "+
+				"start or upgrade one, or move a replica here")
+		}
+	}
+	return waits
 }
 
 // awaitedReplicas goes by the map, so that a replica that is missing counts as one that is not ready.
