@@ -84,19 +84,20 @@ func (g *Guard) NoteRemark(ctx context.Context, token, name string, attempt Atte
 	return g.Note(ctx, token, name, fmt.Sprintf("%020s %s", number, attempt.permit))
 }
 
-// LastRemark returns that of the latest attempt that is noted under the name, or nil.
-func (g *Guard) LastRemark(ctx context.Context, effect Effect, name string) ([]byte, error) {
+// LastRemark returns that of the latest attempt that is noted under the name, if one is.
+// The remark is empty if its root has left for the archive.
+func (g *Guard) LastRemark(ctx context.Context, effect Effect, name string) (remark []byte, noted bool, _ error) {
 	notes, err := g.Noted(ctx, effect, name)
 	if notes == nil || err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	_, permit, _ := strings.Cut(slices.Max(notes), " ")
 	// Only a repeat of its settlement finds an attempt's row once the key has another. It changes nothing.
 	settled, err := g.sink.Settle(ctx, g.settlement(permit, ident.NotProcessed, Result{}))
 	if transient(err) {
-		return nil, failed(reason.Unavailable, "the sink did not say how an earlier attempt ended", err)
+		return nil, true, failed(reason.Unavailable, "the sink did not say how an earlier attempt ended", err)
 	}
-	return settled.GetReceipt().GetResult(), nil
+	return settled.GetReceipt().GetResult(), true, nil
 }
 
 func (g *Guard) readNote(ctx context.Context, effect Effect, name string) (string, error) {

@@ -22,8 +22,11 @@ It [points to the row](redirect-query-in-archive.md) that has the location.
 An API may give a new location each time. Our first version kept only the first, and our second trusted a proxy's memory before the notes, which failed under load with kills.
 The note of the latest attempt now decides.
 
-**What is left.** A retry can still get 422, if its client followed at another node a location of over 2 KiB, as test/cases/proxy/retry-after-long-307-gets-422.py shows.
-So can one whose redirect is slow enough to be relayed, while the sink cannot take the note.
-If the location changes, so can one that was redirected over 16 times, or of which another copy was redirected while the client followed.
+**What is left.** [Long locations and archived roots](retry-after-307-of-archived-root.md) were fixed later.
+A retry can still get 422 if its redirect is slow enough to be relayed, while the sink cannot take the note.
+If the location changes, so can one that was redirected over 16 times, or of which another copy was redirected while the client followed,
+as test/cases/proxy/retry-after-changing-307-gets-422.py shows. The key's row has only a digest of the request that took it.
+Digesting the body once for each location would find the right one, but not along a chain, nor for the copy that follows the other.
+Answering 424 at any location that was given would tell a request with another body that it had committed. Neither was built.
 
 **Tests.** `TestAnyProxyKnowsWhereAKeysAnswersLed`, `TestARetryIsLedToTheLastLocation` and `TestEachRedirectMayBeFollowedAtAnotherProxy` in guard/httpguard.

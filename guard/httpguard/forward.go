@@ -111,8 +111,10 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 		return result, nil
 	}
 	result.Body = x.answer.kept()
-	if m, ok := x.moveOf(x.answer); ok && len(m.String()) <= maxMoves {
-		result.Remark, x.remarked = []byte(m.String()), new(attempt)
+	if m, ok := x.moveOf(x.answer); ok {
+		if x.remarked = new(attempt); len(m.String()) <= guard.MaxResult {
+			result.Remark = []byte(m.String())
+		}
 	}
 	if result.Kind == guard.Started {
 		result.ExternalRef = cmp.Or(result.ExternalRef, startedRef)

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // A client follows a redirect with the headers of its first request, and so with the same key.
@@ -27,6 +28,10 @@ const (
 	// maxMoves bounds what is remembered of one key's moves, in bytes.
 	maxMoves = 2 << 10
 )
+
+var errLocationLost = reason.AnswerUnavailable.Errorf("the API redirected this request, and the location is not " +
+	"kept. The outcome and the receipt are those of the request that then took its key, as one that follows a " +
+	"redirect does. Sending it again with a new key or none would repeat that")
 
 // move is a 307 or 308 that a request was given.
 type move struct {
@@ -169,12 +174,13 @@ func keyAfterRedirect(key string, digest []byte) string {
 
 // moveAgain returns the 307 or 308 that this request once had, if its key has an answer, or nil.
 // It goes with the key's own receipt, since what the request led to may have taken effect.
+// So does errLocationLost.
 func (x *exchange) moveAgain() (*apiv1.CommitResponse, error) {
 	receipt, err := x.guard.LookUp(x.relay.r.Context(), x.call.effect)
 	if receipt == nil {
 		return nil, err
 	}
-	last, err := x.guard.LastRemark(x.relay.r.Context(), x.call.effect, x.call.noteAbout(x.call.moveDigest()))
+	last, noted, err := x.guard.LastRemark(x.relay.r.Context(), x.call.effect, x.call.noteAbout(x.call.moveDigest()))
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +189,10 @@ func (x *exchange) moveAgain() (*apiv1.CommitResponse, error) {
 		moves = parseMoves([]string{string(last)})
 	}
 	at := slices.IndexFunc(moves, x.call.wasGiven)
-	if at < 0 {
+	if at < 0 && noted {
+		receipt.Result = nil // It answered another request.
+		return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}, errLocationLost
+	} else if at < 0 {
 		return nil, nil //nolint:nilnil // It had none.
 	}
 	m := moves[at]

@@ -9,10 +9,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/httpguard"
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
@@ -172,4 +174,36 @@ func TestANoteHasNothingOfALocation(t *testing.T) {
 	if got := upload.send(t, r.proxies[1], ""); got.header.Get("Location") != location || notes.Load() == 0 {
 		t.Errorf("after %d notes, the retry got %v", notes.Load(), got)
 	}
+}
+
+func TestARetryGetsALongRedirectAgainAndItsReceiptOnceThatIsArchived(t *testing.T) {
+	t.Parallel()
+	location := "/slots?state=" + strings.Repeat("x", 8000)
+	spec := local.Spec{Archive: t.TempDir(), ArchiveAfter: 100 * time.Millisecond}
+	r := newRigOn(t, spec, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		if q.URL.Path == "/v1/orders" {
+			http.Redirect(w, q, "/v1"+location, http.StatusTemporaryRedirect)
+		}
+	}), false)
+	root := r.root(t)
+	first := request{line: "POST /orders", token: root.Token, key: "k"}
+	followed, other := first, first
+	followed.line, other.line = "POST "+first.send(t, r.proxies[0], "").header.Get("Location"), "POST /other"
+	receipt := followed.send(t, r.proxies[1], "").header.Get("Rootfence-Receipt")
+	if got := first.send(t, r.proxies[2], ""); got.header.Get("Location") != location {
+		t.Errorf("the retry got %.300v", got)
+	}
+	root.Revoke()
+	localtest.Eventually(t, func() error {
+		got := first.sendOnce(t.Context(), r.proxies[2])
+		if got.reason() == reason.KeyReused {
+			t.Fatalf("the retry got %v", got)
+		}
+		if got.reason() != reason.AnswerUnavailable || got.outcome() != "committed" ||
+			got.header.Get("Rootfence-Receipt") != receipt {
+			return fmt.Errorf("the retry got %d %s %s", got.status, got.reason(), got.outcome())
+		}
+		return nil
+	})
+	other.send(t, r.proxies[2], reason.KeyReused)
 }
