@@ -1,9 +1,13 @@
-# In a rolling upgrade from 0.3.0, an old leader cannot follow a newer proxy's job
+# In a rolling upgrade, an old leader could not follow a newer proxy's job
 
-**Found by** a tester of the proxy. If a job's URL has a query, its revoke waits until the partition's leader has been upgraded too.
+**Found by** a tester of the proxy. If a job's URL had a query, its revoke waited until the partition's leader of 0.3.0 had been upgraded too.
+Under a leader of 0.4.0, so did a job that only an answer's fields suggest.
 
-**Cause.** Newer proxies keep the query in the private part of the reference. Release 0.3.0 knows no such part, and takes all of it for the path.
+**Cause.** Newer proxies keep the query in the private part of the reference, and 0.3.0 takes all of it for the path. Only a partition's leader followed its jobs.
 
-**Not fixed, because no form serves both.** Release 0.3.0 asks for exactly the text that it later files in the ledger. So any reference that it can follow puts the query,
-which may be a signed URL's secret, into rows that never change. Its void scopes likewise have no room for the tenant, without which the answer may be another tenant's.
-The wait ends with the upgrade, and gives no wrong answer. An upgrade from 0.4.0 does not have it.
+**Fix.** Below cluster version 5, each upgraded proxy follows the jobs of every partition. Other permits are still left to the leader.
+We first looked for a reference that both releases can follow. There is none that keeps the query out of the ledger, but the leader need not be the one that follows.
+
+**Cost.** Until the upgrade ends, each node may ask for a job's status. An upgraded proxy lists every partition, so one that has no leader delays its resolver by up to 1.5 s.
+
+**Test.** `TestDuringAnUpgradeEveryProxyGetsTheJobsThatAnOldLeaderCannotFollow` in internal/server/sinkapi.
