@@ -343,7 +343,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [The private part of a reference got into the ledger](private-reference-in-row.md)
 - [An agent could push a valid OAuth token out of the mask](provoked-401s-unmask-a-token.md)
 - [A proxy did not mask secrets that its peers knew](proxy-misses-peers-secrets.md)
-- [A proxy on a node with no replica of its service answers 503 for good](proxy-with-no-replica-never-serves.md)
+- [A proxy on a node with no replica of its service answered 503 for good](proxy-with-no-replica-never-serves.md)
 - [Prune could delete a row whose permit was open](prune-trusts-one-nodes-map.md)
 - [A forked Python worker could never call the cluster](python-fork-keeps-map-lock.md)
 - [A range came with the whole object's checksum](range-keeps-whole-checksum.md)
@@ -396,7 +396,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A retired signing key stayed in the operator's directory](retired-signing-key-stays-in-directory.md)
 - [An unchanged retry got 422 after two more changes of the settings](retry-422-after-settings.md)
 - [A retry after a followed 307 got `KEY_REUSED`](retry-after-307-gets-422.md)
-- [The retry of a redirected request gets `KEY_REUSED` once its root is archived](retry-after-307-of-archived-root.md)
+- [The retry of a redirected request got `KEY_REUSED` once its root was archived, or if its location was long](retry-after-307-of-archived-root.md)
 - [A retry after a 307 that led to a job never got its answer](retry-after-307-to-a-job-never-replays.md)
 - [A hundred amendments made a certificate unobtainable](revisions-outgrow-a-frame.md)
 - [Revoking a key on old disks hid the control group's rollback](revoke-hides-control-rollback.md)
@@ -487,7 +487,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [An old disk lowered the floor of an unread segment](unread-segment-floor-falls.md)
 - [A passing error of a store lost the last confirmed effect](unread-store-loses-last-entry.md)
 - [A bad sector in the log keeps a node from starting](unreadable-log-stops-start.md)
-- [In a rolling upgrade from 0.3.0, an old leader cannot follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
+- [A key that was rotated under an earlier release is not masked after the upgrade](upgrade-forgets-former-secret.md)
+- [In a rolling upgrade, an old leader could not follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
 - [An upgraded node without room for a snapshot waits for a person](upgrade-needs-room-for-snapshot.md)
 - [An attempt that a follower of 0.4.0 left open held its revoke after the upgrade](upgraded-follower-never-voids.md)
 - [A slow upload was admitted by the old settings](upload-outlasts-service-set.md)

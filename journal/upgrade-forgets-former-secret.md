@@ -1,6 +1,6 @@
 # A key that was rotated under an earlier release is not masked after the upgrade
 
-**Found by** a tester of upgrades. Release 0.4.0 masked a former key in an answer that quoted it. After a rolling upgrade, the agent got it in plain text.
+**Found** as a limit of [keeping former secrets over a restart](former-secret-after-restart.md). Releases 0.3.0 and 0.4.0 mask a former key in an answer that quotes it. After a rolling upgrade, the agent gets it in plain text.
 
 **Cause.** Releases up to 0.4.0 keep former secrets only in memory. Any restart of theirs forgets them, and an upgrade is one.
 

@@ -201,7 +201,7 @@ func TestARetryGetsALongRedirectAgainAndItsReceiptOnceThatIsArchived(t *testing.
 		}
 		if got.reason() != reason.AnswerUnavailable || got.outcome() != "committed" ||
 			got.header.Get("Rootfence-Receipt") != receipt {
-			return fmt.Errorf("the retry got %d %s %s", got.status, got.reason(), got.outcome())
+			return fmt.Errorf("the retry got %d %s %s", got.status, string(got.reason()), got.outcome())
 		}
 		return nil
 	})

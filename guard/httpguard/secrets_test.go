@@ -202,12 +202,14 @@ func TestANodeWithNoReplicaIsReadyAndServesOnceItCanMask(t *testing.T) {
 	for _, node := range r.nodes {
 		must.Do(t, r.Kill(node))
 	}
-	last := r.File.Nodes[slices.IndexFunc(r.File.Nodes, func(n client.ClusterNode) bool { return n.Name == r.nodes[3] })]
+	isLast := func(n client.ClusterNode) bool { return n.Name == r.nodes[3] }
+	last := r.File.Nodes[slices.IndexFunc(r.File.Nodes, isLast)]
 	must.Do(t, os.Remove(filepath.Join(last.DataDir, service+".masked")))
 	must.Do(t, os.WriteFile(r.credentialFile, []byte("Authorization: Bearer the-next-secret"), 0o600))
 	awaitReadiness := func(want string) {
 		localtest.Eventually(t, func() error {
-			if got := (request{line: "GET /readyz"}).sendOnce(t.Context(), last.URL); !strings.Contains(got.body, want) {
+			got := request{line: "GET /readyz"}.sendOnce(t.Context(), last.URL)
+			if !strings.Contains(got.body, want) {
 				return fmt.Errorf("/readyz says %q, want %q", got.body, want)
 			}
 			return nil

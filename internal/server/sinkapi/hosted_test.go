@@ -58,7 +58,8 @@ func TestDuringAnUpgradeEveryProxyGetsTheJobsThatAnOldLeaderCannotFollow(t *test
 		}))
 		plan.Map.ClusterVersion = uint32(c.version)
 		leader := listingLeader{must.Get(topology.New(plan.Map)), refs}
-		h := &hosted{name: "api", server: &Server{config: Config{Caller: leader, Self: c.self, Handled: []string{"api"}}}}
+		server := &Server{config: Config{Caller: leader, Self: c.self, Handled: []string{"api"}}}
+		h := &hosted{name: "api", server: server}
 		var got []string
 		for _, p := range must.Get(h.ListPermits(t.Context(), &apiv1.ListPermitsRequest{DueOnly: true})).Permits {
 			got = append(got, p.ExternalRef)
