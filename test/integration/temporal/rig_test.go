@@ -187,9 +187,7 @@ var anyToken = regexp.MustCompile(token.Prefix + `[\w-]`)
 // It must also replay those of earlier releases. In 0.3.0 a child is started with no spawn before it.
 // In 0.4.0 a timer beats an activity, and activities, a local one and a child wait out a suspension.
 func (r *rig) replayAll(language string) {
-	listed, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{
-		Query: "WorkflowType = 'agent'",
-	})
+	listed, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{})
 	r.Must(err)
 	dir, args := r.TempDir(), []string{"replay"}
 	for i, run := range listed.Executions {
@@ -197,7 +195,8 @@ func (r *rig) replayAll(language string) {
 		if anyToken.Match(must.Get(history.Marshal())) {
 			r.Errorf("the history of %s holds a token", run.Execution.WorkflowId)
 		}
-		if len(history.Events) > 2 {
+		// The worker does not have the workflows that keyedCodec runs in this process.
+		if len(history.Events) > 2 && run.TaskQueue != "keyed" {
 			args = append(args, filepath.Join(dir, fmt.Sprint(i, ".json")))
 			text := must.Get(temporalproto.CustomJSONMarshalOptions{}.Marshal(history))
 			r.Must(os.WriteFile(args[len(args)-1], text, 0o600))
