@@ -72,17 +72,21 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 	if l == nil || l.Wait == 0 && slices.Contains(a.fence.Exempt, activity.GetInfo(ctx).ActivityType.Name) {
 		return a.Next.ExecuteActivity(ctx, in)
 	}
+	waiting, kind := l.Wait > 0 || activity.GetInfo(ctx).ActivityType.Name == watchType, activityKind
+	if l.Child {
+		kind = workflowKind
+	}
 	var text string
 	workflow, err := a.fence.workflowToken(ctx, l.at(activity.GetInfo(ctx).WorkflowExecution.ID))
 	if err == nil {
-		text, err = a.fence.spawn(ctx, workflow, l.Activity, activityKind)
+		text, err = a.fence.spawn(ctx, workflow, l.Activity, kind)
 	}
-	if err == nil && (activity.GetInfo(ctx).Attempt > 1 || l.Wait > 0) {
+	if err == nil && !l.Child && (activity.GetInfo(ctx).Attempt > 1 || l.Wait > 0) {
 		// If this fails and the carrier has ended, afterRevoke asks again.
 		text, _ = a.fence.successor(ctx, workflow, l.Activity, text)
 	}
-	if l.Wait > 0 {
-		if err == nil {
+	if waiting {
+		if err == nil && l.Wait > 0 {
 			// Only a new name is refused under a suspension.
 			_, err = a.fence.spawn(ctx, text, fmt.Sprint("resumed ", l.Wait), probeKind)
 		}

@@ -22,6 +22,8 @@ type activityCall struct {
 	// run schedules an attempt, and wait, unless it is nil, returns once the root is no longer suspended.
 	run  func(workflow.Context) workflow.Future
 	wait func(ctx workflow.Context, waits int) error
+	// pause, unless it is nil, takes the place of the timers.
+	pause func(workflow.Context) error
 	// isSuspended reports whether an attempt's error asks for another.
 	isSuspended func(error) bool
 }
@@ -30,7 +32,12 @@ type activityCall struct {
 // Without the pause, another root's SUSPENDED would fill the history within minutes.
 func (a activityCall) untilResumed(ctx workflow.Context, attempt workflow.Future) (workflow.Future, error) {
 	for waits := 1; a.isSuspended(attempt.Get(ctx, nil)); waits++ {
-		err := workflow.Sleep(ctx, time.Second<<min(waits-1, 9))
+		var err error
+		if a.pause != nil {
+			err = a.pause(ctx)
+		} else {
+			err = workflow.Sleep(ctx, pauseLength(waits))
+		}
 		if err == nil && a.wait != nil {
 			err = a.wait(ctx, waits)
 		}
@@ -60,6 +67,10 @@ func (a activityCall) follow(
 // The server retries that one, so a wait of any length adds the same few events to the history.
 func (c *workflowCalls) ExecuteActivity(ctx workflow.Context, name string, args ...any) workflow.Future {
 	if c.lineage == nil {
+		return c.Next.ExecuteActivity(ctx, name, args...)
+	}
+	if l, ok := ctx.Value(watchKey{}).(lineage); ok && name == watchType {
+		l.write(interceptor.WorkflowHeader(ctx))
 		return c.Next.ExecuteActivity(ctx, name, args...)
 	}
 	l, inOrder := c.nextActivity(ctx, name), c.keepsOrder(ctx)
@@ -99,7 +110,7 @@ func (c *workflowCalls) ExecuteActivity(ctx workflow.Context, name string, args 
 			TaskQueue:           workflow.GetActivityOptions(ctx).TaskQueue,
 			StartToCloseTimeout: callTimeout,
 			RetryPolicy:         &temporal.RetryPolicy{MaximumInterval: 10 * time.Second},
-			Summary:             "waiting for rootfence resume",
+			Summary:             waitSummary,
 		}), waits).Get(ctx, nil)
 	}
 	call.follow(ctx, already(call.run(ctx)), settable, end)
@@ -110,7 +121,7 @@ func already(attempt workflow.Future) func(workflow.Context) workflow.Future {
 	return func(workflow.Context) workflow.Future { return attempt }
 }
 
-// ExecuteLocalActivity waits out a suspension with timers, since the server does not retry local activities.
+// ExecuteLocalActivity waits out a suspension with pauses, since the server does not retry local activities.
 // The SDK gives the workflow each local result in a step of its own, so handing it on changes no order.
 func (c *workflowCalls) ExecuteLocalActivity(ctx workflow.Context, name string, args ...any) workflow.Future {
 	if c.lineage == nil || ctx.Value(ownActivityKey{}) != nil {
@@ -123,6 +134,7 @@ func (c *workflowCalls) ExecuteLocalActivity(ctx workflow.Context, name string, 
 	}}
 	var first func(workflow.Context) workflow.Future
 	if inOrder {
+		call.pause = c.watches.pausesFor(l)
 		recorded := c.recorded(ctx)
 		first = func(ctx workflow.Context) workflow.Future {
 			_ = recorded.Get(ctx, nil) // It always fails.

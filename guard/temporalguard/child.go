@@ -38,16 +38,18 @@ func (c *workflowCalls) ExecuteChildWorkflow(
 	case c.keepsOrder(ctx):
 		id, carrier := c.nextChild(ctx)
 		ctx = workflow.WithWorkflowID(ctx, id)
+		watched := l
+		watched.Activity, watched.Child = carrier, true
 		tap.hold = func(start func(*lineage, error)) {
 			workflow.Go(ctx, func(ctx workflow.Context) {
-				own, err := c.awaitChildsCarrier(ctx, id, carrier)
+				own, err := c.awaitChildsCarrier(ctx, id, carrier, c.watches.pausesFor(watched))
 				start(own, cmp.Or(ctx.Err(), err))
 			})
 		}
 	case workflow.GetVersion(ctx, ownTokenChange, workflow.DefaultVersion, 1) == 1:
 		// Such a run blocks here. It fails only if the context is cancelled, and the SDK then starts no child.
 		id, carrier := c.nextChild(ctx)
-		if own, err := c.awaitChildsCarrier(ctx, id, carrier); err == nil {
+		if own, err := c.awaitChildsCarrier(ctx, id, carrier, nil); err == nil {
 			l, ctx = *own, workflow.WithWorkflowID(ctx, own.workflowID())
 		}
 	}
@@ -151,11 +153,14 @@ func forOwnActivity(ctx workflow.Context) workflow.Context {
 		})
 }
 
-func (c *workflowCalls) awaitChildsCarrier(ctx workflow.Context, id, carrier string) (own *lineage, err error) {
+func (c *workflowCalls) awaitChildsCarrier(
+	ctx workflow.Context, id, carrier string, pause func(workflow.Context) error,
+) (own *lineage, err error) {
 	ctx = forOwnActivity(ctx)
-	call := activityCall{isSuspended: suspensionTest(false), run: func(ctx workflow.Context) workflow.Future {
+	spawn := func(ctx workflow.Context) workflow.Future {
 		return workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceSpawnChild, *c.lineage, id, carrier)
-	}}
+	}
+	call := activityCall{run: spawn, pause: pause, isSuspended: suspensionTest(false)}
 	result, settable := workflow.NewFuture(ctx)
 	call.follow(ctx, already(call.run(ctx)), settable,
 		func(_ workflow.Context, last workflow.Future) { settable.Chain(last) })

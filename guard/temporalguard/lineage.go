@@ -43,6 +43,8 @@ type lineage struct {
 	Workflows []string `json:"workflows"`
 	// Activity names an activity's carrier under the last workflow's.
 	Activity string `json:"activity,omitempty"`
+	// Child, in a watch, says that Activity names the carrier of a child workflow.
+	Child bool `json:"child,omitempty"`
 	// Wait, if not 0, asks the worker not to run the activity, but to succeed once its root is no longer suspended.
 	// It counts the activity's waits.
 	Wait int `json:"wait,omitempty"`

@@ -35,6 +35,7 @@ func (w *workflowRunner) ExecuteWorkflow(ctx workflow.Context, in *interceptor.E
 	}
 	if l != nil {
 		w.calls.lineage = new(l.at(workflow.GetInfo(ctx).WorkflowExecution.ID))
+		registerWatch(ctx)
 	}
 	result, err := w.Next.ExecuteWorkflow(ctx, in)
 	w.calls.spareChildren(ctx, err)
@@ -57,6 +58,7 @@ type workflowCalls struct {
 	// recording is the last future of recorded, and recordingTask the length of the history when it was made.
 	recording     workflow.Future
 	recordingTask int
+	watches       watches
 }
 
 func (c *workflowCalls) NewContinueAsNewError(ctx workflow.Context, fn any, args ...any) error {

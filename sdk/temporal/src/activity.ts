@@ -1,10 +1,11 @@
 // Gives an activity its token, and tells Temporal what a refusal means.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createHash } from "node:crypto";
+import type { Info } from "@temporalio/activity";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
 import { type Carriers, EndedToken, reasonAmong } from "./carriers.js";
-import { failureMark, type Lineage, lineageAt, readLineage } from "./lineage.js";
+import { failureMark, type Lineage, lineageAt, readLineage, watchType } from "./lineage.js";
 import { CopiedHeader } from "./seal.js";
 
 /** The running activity's carrier. Its token is an error if the manifest had no room for it. */
@@ -32,9 +33,9 @@ export function activityKey(name: string): string {
 export function activityInterceptor(
   carriers: Carriers,
   exempt: boolean,
-  attempt: number,
-  workflowId = "",
+  { activityType, attempt, workflowExecution }: Info,
 ): ActivityInboundCallsInterceptor {
+  const workflowId = workflowExecution?.workflowId ?? "";
   return {
     async execute(input, next) {
       const lineage = readLineage(input.headers);
@@ -43,10 +44,12 @@ export function activityInterceptor(
       const workflow = carriers.workflowToken(lineageAt(lineage, workflowId));
       const successor = async (token: string) => carriers.successor(await workflow, name, token);
       const spawned = workflow
-        .then((parent) => carriers.spawn(parent, name, "job"))
+        .then((parent) => carriers.spawn(parent, name, lineage.child ? "task" : "job"))
         // If this fails and the carrier has ended, afterRevoke asks again.
-        .then(async (token) => (attempt > 1 || lineage.wait ? (await successor(token)).token : token));
-      if (lineage.wait) return awaitResume(carriers, spawned, lineage.wait);
+        .then(async (token) =>
+          !lineage.child && (attempt > 1 || lineage.wait) ? (await successor(token)).token : token,
+        );
+      if (lineage.wait || activityType === watchType) return awaitResume(carriers, spawned, lineage.wait);
       try {
         const token = await spawned.catch((error) => {
           // The root is live, and an activity that takes no token needs no place in its manifest.
@@ -76,10 +79,11 @@ function afterRevoke(met: Error, used: string, next: { token: string; error?: un
 const mayPass = (error: unknown) => reasonAmong(error, "UNAVAILABLE", "OVERLOADED", "STALE_VIEW", "OUTCOME_UNKNOWN");
 
 /** Fails for as long as the root is suspended. */
-async function awaitResume(carriers: Carriers, token: Promise<string>, waits: number): Promise<undefined> {
+async function awaitResume(carriers: Carriers, token: Promise<string>, waits = 0): Promise<undefined> {
   try {
+    const carrier = await token;
     // Only a new name is refused under a suspension.
-    await carriers.spawn(await token, `resumed ${waits}`, "call");
+    if (waits > 0) await carriers.spawn(carrier, `resumed ${waits}`, "call");
   } catch (error) {
     // After a revoke too the activity runs again, and learns what became of its earlier effects.
     if (reasonAmong(error, "REVOKED", "TOO_LARGE")) return;

@@ -7,6 +7,7 @@ import {
   workflowInfo,
 } from "@temporalio/workflow";
 import { cancelReason, isRevokedType, type Lineage, spawnChildType, withLineage } from "./lineage.js";
+import type { Watches } from "./pauses.js";
 import type { Command, Job } from "./relay.js";
 import { untilResumed } from "./repeats.js";
 
@@ -14,10 +15,11 @@ const ownOptions = { startToCloseTimeout: "1m", retry: { maximumInterval: "1m" }
 /** The core's number for that parent close policy. */
 const abandon = 2;
 
-/** Returns a child's own lineage. */
-export function spawnChild(parent: Lineage, id: string, carrier: string): Promise<Lineage> {
+/** Returns a child's own lineage. A release before 0.5.0 had no watches. */
+export function spawnChild(parent: Lineage, id: string, carrier: string, watches?: Watches): Promise<Lineage> {
   const spawn = () => scheduleLocalActivity(spawnChildType, [parent, id, carrier], ownOptions);
-  return untilResumed(spawn(), spawn) as Promise<Lineage>;
+  const pause = watches?.pausesFor({ ...parent, activity: carrier, child: true });
+  return untilResumed(spawn(), spawn, undefined, pause) as Promise<Lineage>;
 }
 
 interface Start {

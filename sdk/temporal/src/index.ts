@@ -23,7 +23,7 @@ import { type Client, RootfenceError } from "rootfence";
 import { activityInterceptor, isRevoked, spawnChild } from "./activity.js";
 import { Sweeper } from "./cancel.js";
 import { Carriers } from "./carriers.js";
-import { isRevokedType, spawnChildType, withLineage } from "./lineage.js";
+import { isRevokedType, spawnChildType, watchType, withLineage } from "./lineage.js";
 import { carrierFor, type Server } from "./starts.js";
 
 export { activityKey, activityToken } from "./activity.js";
@@ -83,12 +83,7 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
 
   configureWorker(options: WorkerOptions): WorkerOptions {
     const intercept = ({ info }: ActivityContext) => ({
-      inbound: activityInterceptor(
-        this.#carriers,
-        this.exempt.includes(info.activityType),
-        info.attempt,
-        info.workflowExecution?.workflowId,
-      ),
+      inbound: activityInterceptor(this.#carriers, this.exempt.includes(info.activityType), info),
     });
     const activity = [...(options.interceptors?.activity ?? []), intercept];
     const client = this.#clientInterceptors(options, options.interceptors?.client);
@@ -104,6 +99,7 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
     const own = {
       [spawnChildType]: spawnChild.bind(undefined, this.#carriers),
       [isRevokedType]: isRevoked.bind(undefined, this.#carriers),
+      [watchType]: async () => {}, // The interceptor runs it.
     };
     // A worker with no activities of its own must not begin to take its task queue's.
     const hasOwn = Object.keys(given).some((type) => !(type in own));

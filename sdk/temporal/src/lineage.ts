@@ -4,9 +4,10 @@ import { ApplicationFailure, defaultPayloadConverter, type Headers } from "@temp
 
 const headerName = "rootfence";
 
-// These are in histories. A replay compares the first two, which are the types of the fence's own local activities.
+// These are in histories. A replay compares the first three, which are the types of the fence's own activities.
 export const spawnChildType = "rootfenceSpawnChild";
 export const isRevokedType = "rootfenceIsRevoked";
+export const watchType = "rootfenceAwaitResume";
 /** The detail of the fence's own failures. An application may have a failure of the type SUSPENDED too. */
 export const failureMark = "rootfence";
 /** It tells a workflow's interceptor that the sweeper has cancelled it. */
@@ -26,6 +27,8 @@ export interface Lineage {
   workflows: string[];
   /** The name of an activity's carrier under the last workflow's. */
   activity?: string;
+  /** In a watch, says that `activity` names the carrier of a child workflow. */
+  child?: boolean;
   /** Asks the worker not to run the activity, but to succeed once its root is no longer suspended. It counts waits. */
   wait?: number;
 }

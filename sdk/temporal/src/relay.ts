@@ -11,6 +11,7 @@ import {
   workflowInfo,
 } from "@temporalio/workflow";
 import { failureMark, type Lineage, pauseMs, waitSummary, withLineage } from "./lineage.js";
+import type { Watches } from "./pauses.js";
 
 export type Command = ConcludeActivationInput["commands"][number];
 export type Job = NonNullable<ActivateInput["activation"]["jobs"]>[number];
@@ -31,6 +32,8 @@ interface Call {
   state: "held" | "sent" | "waiting";
   waits: number;
   cancelled: boolean;
+  /** Makes a local activity's next pause. */
+  pause?: () => Promise<void>;
 }
 
 export class ActivityRelay {
@@ -38,11 +41,13 @@ export class ActivityRelay {
   readonly #outbox: Command[] = [];
   /** A local activity's late retry is a new call, which is known by an object that it brings along. */
   readonly #retries: WeakMap<object, Lineage>;
+  readonly #watches: Watches;
   #nextSeq = firstOwnSeq;
   #recording: { task: number; done: Promise<unknown> } | undefined;
 
-  constructor(retries: WeakMap<object, Lineage>) {
+  constructor(retries: WeakMap<object, Lineage>, watches: Watches) {
     this.#retries = retries;
+    this.#watches = watches;
   }
 
   /** Follows the call that the SDK is about to make. With `recordFirst`, it starts once its task is in the history. */
@@ -102,9 +107,12 @@ export class ActivityRelay {
     if (!call.cancelled && isSuspension(result)) {
       call.state = "held";
       // The server retries the activity that waits, so a wait of any length adds the same few events to the history.
-      // It does not retry local activities, so these wait with timers alone.
+      // It does not retry local activities, so these wait with pauses alone.
       const next = call.command?.scheduleActivity ? "waiting" : "sent";
-      void CancellationScope.nonCancellable(() => sleep(pauseMs(++call.waits))).then(() => this.#release(call, next));
+      call.waits++;
+      if (next === "sent") call.pause ??= this.#watches.pausesFor(call.lineage);
+      const pause = call.pause ?? (() => sleep(pauseMs(call.waits)));
+      void CancellationScope.nonCancellable(pause).then(() => this.#release(call, next));
       return false;
     }
     if (result.backoff?.originalScheduleTime) this.#retries.set(result.backoff.originalScheduleTime, call.lineage);

@@ -59,6 +59,7 @@ export async function untilResumed(
   first: Promise<unknown>,
   again: () => Promise<unknown>,
   wait?: (waits: number) => Promise<unknown>,
+  pause = (waits: number) => sleep(pauseMs(waits)),
 ): Promise<unknown> {
   for (let attempt = first, waits = 1; ; attempt = again(), waits++) {
     try {
@@ -67,7 +68,7 @@ export async function untilResumed(
       const failure = error instanceof ActivityFailure ? error.cause : error;
       if (!(failure instanceof ApplicationFailure && failure.type === "SUSPENDED")) throw error;
     }
-    await sleep(pauseMs(waits));
+    await pause(waits);
     await wait?.(waits);
   }
 }

@@ -10,6 +10,7 @@ import {
 } from "@temporalio/workflow";
 import { ChildRelay, spawnChild } from "./children.js";
 import { isRevokedType, type Lineage, lineageAt, readLineage, spawnChildType, withLineage } from "./lineage.js";
+import { Watches } from "./pauses.js";
 import { ActivityRelay } from "./relay.js";
 import { repeatActivity, repeatLocalActivity } from "./repeats.js";
 
@@ -24,7 +25,8 @@ export function interceptors(): WorkflowInterceptors {
   const nameOf = (what: string, kind: keyof typeof counts) => `${what} ${workflowInfo().runId}/${++counts[kind]}`;
   // Calls that continue an earlier one are known by an object that they bring along.
   const known = new WeakMap<object, Lineage>();
-  const activities = new ActivityRelay(known);
+  const watches = new Watches(known);
+  const activities = new ActivityRelay(known, watches);
   const children = new ChildRelay();
 
   function ownLineage(): Lineage | undefined {
@@ -44,10 +46,10 @@ export function interceptors(): WorkflowInterceptors {
       const own = ownLineage();
       if (!own) return start();
       const id = input.options.workflowId ?? "";
-      const spawn = () => spawnChild(own, id, nameOf(id, "children"));
+      const spawn = (shared?: Watches) => spawnChild(own, id, nameOf(id, "children"), shared);
       // Histories from before 0.4.0 lack the spawn.
       if (!keepsOrder()) return patched("rootfence-child-token") ? spawn().then(start) : start(own);
-      if (!CancellationScope.current().consideredCancelled) children.hold(input.seq, spawn());
+      if (!CancellationScope.current().consideredCancelled) children.hold(input.seq, spawn(watches));
       return start(own);
     },
     continueAsNew: (input, next) => next({ ...input, headers: withLineage(input.headers, ownLineage()) }),

@@ -92,6 +92,7 @@ async function take(step: Step): Promise<string[]> {
       return workflow.proxyActivities<Activities>(options).undo();
     case "local":
     case "flaky":
+    case "gated":
       // With this threshold a retry goes through a timer, and so through the interceptors again.
       return workflow.proxyLocalActivities<Activities>({ ...options, localRetryThreshold: 1 }).act(step.do);
     default:

@@ -28,6 +28,7 @@ async function act(how: string): Promise<string[]> {
   if (how === "idle") return ["idle"];
   if (how === "frozen") throw ApplicationFailure.nonRetryable("the customer's account is", "SUSPENDED");
   if (how === "key") return [activityKey("file")];
+  while (how === "gated" && !(await client.getRevocation({ root: "gate", epoch: 1 }).catch(() => {}))) await sleep(50);
   for (let n = 0; ; n++, await sleep(50)) {
     heartbeat();
     while (how === "late" && (await isLive())) await sleep(50).then(() => heartbeat());

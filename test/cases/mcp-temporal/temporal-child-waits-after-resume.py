@@ -1,6 +1,7 @@
 """A child whose start met a suspension starts soon after the resume, however long that took.
 
-The resume comes as the sixth pause begins, which is of 32 s. --control resumes at the first.
+The Go worker is restarted as the seventh pause begins, which is of 64 s, and then comes the resume.
+--control leaves the worker running.
 """
 
 from rig import CONTROL, main, wait_for
@@ -23,15 +24,23 @@ func Parent(ctx workflow.Context, _ string) error {
 def body(rig):
     rig.temporal_server()
     workers = rig.build_go(GO)
-    workers.work()
+    first = workers.work()
     workers.start(rig.root("run"), "parent", "Parent", "")
     rig.cli("suspend", "run", "--reason", "a pause")
     rig.signal("parent", "go")
 
     def pauses():
-        return [a["startToFireTimeout"] for e in rig.history("parent") if (a := e.get("timerStartedEventAttributes"))]
+        kinds = {
+            "timerStartedEventAttributes": "startToFireTimeout",
+            "activityTaskScheduledEventAttributes": "scheduleToCloseTimeout",
+        }
+        return [e[kind][length] for e in rig.history("parent") for kind, length in kinds.items() if kind in e]
 
-    wait_for(lambda: len(pauses()) >= (1 if CONTROL else 6), 180, "the child's start does not wait")
+    wait_for(lambda: len(pauses()) >= 7, 180, "the child's start does not wait")
+    if not CONTROL:
+        first.kill()
+        first.wait()
+        workers.work()
     rig.cli("resume", "run")
     status = rig.ended("parent", 15)
     return status != "COMPLETED", f"15 s after the resume the parent is {status}, and its pauses were {pauses()}"

@@ -45,7 +45,7 @@ type step struct {
 	// activity: "once" and "local" file a ticket, "stream" files them until it fails, and "hang" and the
 	// local "flaky" file one, and hang or fail unless that was a replay. "idle" takes no token, "key" returns its
 	// key, and "undo" is exempt. "fail once" fails the workflow's first attempt. "frozen" fails as SUSPENDED.
-	// "late" files a ticket once the root "sinking" is revoked.
+	// "late" files a ticket once the root "sinking" is revoked, and the local "gated" once the root "gate" exists.
 	// "start" starts a child and does not wait, and "say" returns the ID. The rest are in unchanged_test.go.
 	Do string `json:"do"`
 	// ID and Steps are a child's.

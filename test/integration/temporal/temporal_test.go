@@ -49,7 +49,7 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 		"arguments": argumentsAsCalled, "local activity after a kill": localAfterKill, "own failure": ownFailure,
 		"new start": newStartOfAnID, "bound child": reboundBoundChild, "copied header": copiedHeader,
 		"cancelled while held": cancelledWhileHeld, "running activity": runningActivity,
-		"continuing parent": continuingParent, "ended token": endedToken,
+		"continuing parent": continuingParent, "ended token": endedToken, "long suspension": longSuspension,
 	} {
 		running.Go(func() { r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) })
 	}
@@ -174,6 +174,38 @@ func suspended(r *rig) {
 	r.wantResults(local, fresh)
 	r.wantTree("suspended",
 		"/remote 0", "/remote/act 1", "/remote/act/resumed 0", "/local 0", "/local/act 1", "/dropped 0")
+}
+
+// longSuspension outlasts the short pauses of three children's starts, and those of two local activities, one of which
+// has its carrier already. Each run must then have one activity that watches for the resume, and no long timer.
+func longSuspension(r *rig) {
+	brood := r.run("long", "long brood", signal, step{Do: "brood"})
+	local := r.run("long", "long local", signal, step{Do: "local", Attempts: 1})
+	midway := r.run("long", "long midway", step{Do: "gated"})
+	r.untilCarrier("long", "act")
+	r.suspend("long")
+	r.signal("long brood")
+	r.signal("long local")
+	r.createRoot("gate")
+	for _, id := range []string{"long brood", "long local", "long midway"} {
+		r.Until(id+" watches for the resume", func() bool {
+			for _, e := range r.history(id, "").Events {
+				if pause := e.GetTimerStartedEventAttributes().GetStartToFireTimeout(); pause.GetSeconds() > 8 {
+					r.Fatalf("%s has a timer of %s, which a resume does not end", id, pause.AsDuration())
+				}
+			}
+			time.Sleep(time.Second) // Reading histories is costly.
+			pending := r.describe(id).PendingActivities
+			return len(pending) == 1 && pending[0].LastFailure.GetApplicationFailureInfo().GetType() == "SUSPENDED"
+		})
+	}
+	if n := r.effects("long"); n != 0 {
+		r.Fatalf("%d effects were made under the suspension", n)
+	}
+	r.resume("long")
+	r.wantResults(brood, "ada", "bob", "cyd")
+	r.wantResults(local, fresh)
+	r.wantResults(midway, fresh)
 }
 
 func suspendedMidway(r *rig) {

@@ -64,7 +64,7 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 			more = []string{s.ID}
 		case "race", "batch", "brood", "two locals":
 			more, err = patterns[s.Do](ctx)
-		case "local", "flaky":
+		case "local", "flaky", "gated":
 			ctx = workflow.WithLocalActivityOptions(ctx, workflow.LocalActivityOptions{
 				StartToCloseTimeout: time.Minute, RetryPolicy: retry,
 			})
@@ -98,12 +98,21 @@ func (t tickets) isLive(ctx context.Context) bool {
 	return err != nil || found.State != "acknowledged"
 }
 
+func (t tickets) hasGate(ctx context.Context) bool {
+	_, err := t.client.GetRevocation(ctx, &apiv1.RootEpoch{Root: "gate", Epoch: 1})
+	return err == nil
+}
+
 func (t tickets) act(ctx context.Context, how string) ([]string, error) {
 	switch how {
 	case "idle":
 		return []string{"idle"}, nil
 	case "frozen":
 		return nil, temporal.NewNonRetryableApplicationError("the customer's account is", "SUSPENDED", nil)
+	case "gated":
+		for ctx.Err() == nil && !t.hasGate(ctx) {
+			time.Sleep(50 * time.Millisecond)
+		}
 	case "key":
 		return []string{temporalguard.Key(ctx, "file")}, nil
 	}
