@@ -16,11 +16,16 @@ A worker that cannot reach the cluster after a `REVOKED` leaves the activity ret
 ## What stays open
 
 An activity that has made one effect, and has another to make, still fails. test/cases/mcp-temporal/temporal-half-done-activity-stops.py shows it. The operator must rebind it with its workflow.
-It needs its old token for the replays and a new one for the rest, and it takes its token before it names a key.
+
+No interceptor can fix this. An activity may take its token once, and send it anywhere with any key. To finish, it needs a token under which its first key is a replay and its second acts.
+Keys belong to a carrier, so the first needs the old carrier. That one was not rebound, so it must not do the second.
+Only the services could serve both, if a carrier could inherit another's keys. That would be a new kind of token, which every ledger and certificate would have to know.
 
 | attempt | why it fails |
 |---|---|
 | Run it again under a new carrier | Keys belong to a carrier, so the effects that it has already made would be made again |
+| Have `Token` return a new carrier's token after the revoke, in the same attempt | We built this, and the script passed. But an activity that sent one key before the revoke and again after it, as any retry does, paid twice |
+| Have the client send a refused effect again under a new carrier | It reaches only `Commit`. A token in an HTTP header or a database call does not pass through the adapter |
 | Give activities the workflow's token | Activities with a constant key become replays of each other, and a certificate no longer shows them |
 | Have the worker rebind it | A worker would need an operator's power to keep work alive through a revoke, and it cannot know that the operator wanted this activity too |
 
