@@ -215,7 +215,12 @@ func suspendedMidway(r *rig) {
 		if round > 0 {
 			r.resume("paused")
 		}
-		r.Until("the stream goes on", func() bool { return r.effects("paused") > filed })
+		r.Until("the stream goes on", func() bool {
+			if r.describe("paused").WorkflowExecutionInfo.CloseTime != nil {
+				r.Fatalf("in round %d the workflow ended with %v", round, run.Get(r.Ctx, nil))
+			}
+			return r.effects("paused") > filed
+		})
 		r.suspend("paused")
 		filed = r.effects("paused")
 		r.untilWaiting("paused", 1)
