@@ -454,7 +454,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A very late copy of a Suspend acted again](suspend-repeats-when-very-late.md)
 - [After a suspension, a guard returned an empty result](suspension-empties-guard-result.md)
 - [After a suspension, activities started again with other arguments](temporal-arguments-change-under-suspension.md)
-- [A child's start may wait 512 s after a resume](temporal-child-waits-after-resume.md)
+- [A child's start waited up to 512 s after a resume](temporal-child-waits-after-resume.md)
 - [A closing workflow lost signals while the authority was out of reach](temporal-closing-run-drops-signals.md)
 - [A revoked parent that continued as new ended its rebound child](temporal-continuing-parent-ends-rebound-child.md)
 - [A header that was copied from a history worked for any workflow](temporal-copied-header.md)
