@@ -6,9 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/reason"
 )
+
+// soleService has only the node that is behind. A call would otherwise go to another whenever a probe is late.
+const soleService = "later"
 
 // behindNode answers probes, and reads nothing past the first call until it catches up.
 type behindNode struct {
@@ -21,7 +26,8 @@ type behindNode struct {
 func newBehindNode(t *testing.T) (*behindNode, *stream) {
 	behind := make(chan struct{})
 	b := &behindNode{catchUp: sync.OnceFunc(func() { close(behind) })}
-	_, b.Client = newFakeCluster(t, func(n *fakeNode) {
+	var f *fakeCluster
+	f, b.Client = newFakeCluster(t, func(n *fakeNode) {
 		n.onCommit = func(_ string, r *apiv1.CommitRequest) error {
 			<-behind
 			b.read.Store(r.Key, true)
@@ -29,10 +35,14 @@ func newBehindNode(t *testing.T) (*behindNode, *stream) {
 		}
 	})
 	t.Cleanup(b.catchUp)
+	m := proto.CloneOf(f.current.Load())
+	addService(m, soleService)
+	m.Groups[len(m.Groups)-1].Members = []uint64{1}
+	f.current.Store(m)
 	var s *stream
 	eventually(t, "calls are held back", func() bool {
-		start(t.Context(), b.Client, "pay", commit("earlier"), Options{})
-		s = b.routes.Load().byName["n1"].batcherFor(&group{client: b.Client, service: "pay"}).stream.Load()
+		start(t.Context(), b.Client, soleService, commit("earlier"), Options{})
+		s = b.routes.Load().byName["n1"].batcherFor(&group{client: b.Client, service: soleService}).stream.Load()
 		return s != nil && s.holds(b.now(), 0)
 	})
 	return b, s
@@ -43,11 +53,11 @@ func TestNoBacklogGrowsAtANodeThatIsBehind(t *testing.T) {
 	for crowding, want := range map[time.Duration]reason.Reason{0: reason.Unavailable, tick: reason.Overloaded} {
 		b, s := newBehindNode(t)
 		s.last.Store(&markerAnswer{at: b.now() + time.Hour, restUntil: b.now() + time.Hour, crowding: crowding})
-		got := <-start(patient(t), b.Client, "pay", commit("held"), Options{Once: true, Timeout: 4 * time.Second})
+		got := <-start(patient(t), b.Client, soleService, commit("held"), Options{Once: true, Timeout: 4 * time.Second})
 		if reason.Of(got.err) != want {
 			t.Errorf("with a crowding of %v it got %v, want %s", crowding, got.err, want)
 		}
-		waiting := start(patient(t), b.Client, "pay", commit("patient"), Options{})
+		waiting := start(patient(t), b.Client, soleService, commit("patient"), Options{})
 		s.last.Store(nil)
 		b.catchUp()
 		if got := <-waiting; got.err != nil {

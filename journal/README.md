@@ -142,6 +142,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [An atomic service ran twice at once for one partition](atomic-apply-overlaps.md)
 - [After an accepted loss, `audit` failed for good](audit-fails-after-accepted-loss.md)
 - [A restored audit log lacked its first events, and an incident crashed the shard](audit-gap-crashes-restore.md)
+- [The test of a node that is behind failed on a crowded machine](backlog-test-fails-when-a-probe-is-late.md)
 - [One bad bit in a last batch made a node copy everything](bad-last-batch-stops-effects.md)
 - [A key that is the user of Basic authentication was shown](basic-user-key-not-masked.md)
 - [A 204 spared a person's roots, if its token had got a 503 for someone else](bearer-for-another-subject-spares.md)
