@@ -167,7 +167,11 @@ func (r *leadership) selectSubject(request *pb.SelectSubject, reply replica.Answ
 }
 
 func isOfSubject(labels map[string]string, l *pb.SubjectLabel) bool {
-	value, wanted := selector.Canonical(labels[l.Name]), selector.Canonical(l.Value)
-	return value != "" && (value == wanted || l.IgnoreCase && strings.EqualFold(value, wanted)) &&
-		labels[l.Unless] == ""
+	wanted := selector.Canonical(l.Value)
+	isWanted := func(value string) bool {
+		value = selector.Canonical(value)
+		return value != "" && (value == wanted || l.IgnoreCase && strings.EqualFold(value, wanted))
+	}
+	return selector.Has(labels, l.Name, isWanted) &&
+		!selector.Has(labels, l.Unless, func(value string) bool { return value != "" })
 }

@@ -57,6 +57,12 @@ func TestASubjectsRootsAreFoundPastTheFirstPage(t *testing.T) {
 	}
 }
 
+func TestASubjectsLabelHasItsNameInEitherForm(t *testing.T) {
+	if !isOfSubject(map[string]string{"employe\u0301": "bob"}, &pb.SubjectLabel{Name: "employ\u00e9", Value: "bob"}) {
+		t.Error("the signal misses the root")
+	}
+}
+
 func TestAnOldSignalReachesOnlyOlderRoots(t *testing.T) {
 	g := newRig(t)
 	create := func(prefix string) []byte {

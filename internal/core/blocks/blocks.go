@@ -38,7 +38,9 @@ type Blocks struct {
 
 type label struct{ name, value string }
 
-func (l label) canonical() label { return label{l.name, selector.Canonical(l.value)} }
+func (l label) canonical() label {
+	return label{selector.CanonicalNameAt(topology.HighestVersion, l.name), selector.Canonical(l.value)}
+}
 
 func sortedLabels(labels map[string]string) []label {
 	sorted := make([]label, 0, len(labels))
@@ -128,10 +130,7 @@ func (b *Blocks) Check(root string, labels map[string]string, version topology.V
 	}
 	for _, l := range sortedLabels(labels) {
 		for _, block := range b.standing[l.canonical()] {
-			differs := func(l label) bool {
-				return selector.CanonicalAt(version, labels[l.name]) != selector.CanonicalAt(version, l.value)
-			}
-			if selector.Matches(labels, block.Labels) && !slices.ContainsFunc(sortedLabels(block.Labels), differs) {
+			if selector.MatchesAt(version, labels, block.Labels) {
 				return reason.Forbidden.Errorf(
 					"root %q has the labels %s, which are blocked since %s; an operator can lift that with Unblock",
 					root, selector.Spell(block.Labels), revocation.Time(block.TimeMs))

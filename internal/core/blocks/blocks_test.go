@@ -38,3 +38,13 @@ func TestABlockTakesOtherSpellingsSinceVersion4(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockTakesBothFormsOfANameSinceVersion5(t *testing.T) {
+	b := &Blocks{standing: map[label][]*pb.BlockRecord{}}
+	own, other := map[string]string{"e\u0301quipe": "a", "f": "g"}, map[string]string{"\u00e9quipe": "a", "f": "g"}
+	b.index(&pb.BlockRecord{Labels: own, Stands: true})
+	fourth, fifth := b.Check("r", other, topology.FourthVersion), b.Check("r", other, topology.FifthVersion)
+	if fourth != nil || fifth == nil || b.Check("r", own, topology.FourthVersion) == nil {
+		t.Errorf("of the other form, version 4 says %v, and version 5 %v", fourth, fifth)
+	}
+}

@@ -43,14 +43,15 @@ func Open(state store.Reader) Index {
 	return Index{store.NewBytesTable(state, 'l', 0), store.NewTable[pb.Filing](state, 'k', 1)}
 }
 
-// termsOf returns the hashes of the labels, and of the issuers that are not empty.
-func termsOf(labels map[string]string, issuers ...string) (terms []string) {
+// termsOf returns the hashes of the labels, and of the issuers that are not empty, as a version files them.
+// Before version 4, that is as they are spelled.
+func termsOf(version topology.Version, labels map[string]string, issuers ...string) (terms []string) {
 	add := func(name, value string) {
 		hash := sha256.Sum256(append(codec.AppendBytes(make([]byte, 0, 128), name), value...))
 		terms = append(terms, string(hash[:termBytes]))
 	}
 	for _, name := range slices.Sorted(maps.Keys(labels)) {
-		add(name, labels[name])
+		add(selector.CanonicalNameAt(version, name), selector.CanonicalAt(version, labels[name]))
 	}
 	for _, issuer := range issuers {
 		if issuer != "" {
@@ -58,15 +59,6 @@ func termsOf(labels map[string]string, issuers ...string) (terms []string) {
 		}
 	}
 	return terms
-}
-
-// canonicalLabels are what a version files a root under. Before version 4, that is the labels as they are spelled.
-func canonicalLabels(labels map[string]string, version topology.Version) map[string]string {
-	canonical := make(map[string]string, len(labels))
-	for name, value := range labels {
-		canonical[name] = selector.CanonicalAt(version, value)
-	}
-	return canonical
 }
 
 // File indexes a final root, by the rules of a version.
@@ -80,7 +72,7 @@ func termsOfRecord(record *pb.RootRecord, version topology.Version) []string {
 	if version < topology.ThirdVersion {
 		return nil
 	}
-	return termsOf(canonicalLabels(record.Labels, version), append([]string{record.Issuer}, record.OtherIssuers...)...)
+	return termsOf(version, record.Labels, append([]string{record.Issuer}, record.OtherIssuers...)...)
 }
 
 // Lacks reports that File would add a term.
@@ -144,8 +136,8 @@ func (h Index) FinalRoots(
 	filter *apiv1.ListRootsRequest, after string, limit int, version topology.Version,
 ) func() []string {
 	var jobs []func() []string
-	spelled := termsOf(filter.GetLabels(), filter.GetIssuer())
-	for i, term := range termsOf(canonicalLabels(filter.GetLabels(), topology.HighestVersion), filter.GetIssuer()) {
+	spelled := termsOf(topology.ThirdVersion, filter.GetLabels(), filter.GetIssuer())
+	for i, term := range termsOf(topology.HighestVersion, filter.GetLabels(), filter.GetIssuer()) {
 		job := h.Terms.Keys(term, after, limit)
 		if newer := job; spelled[i] != term {
 			older := h.Terms.Keys(spelled[i], after, limit)
@@ -156,13 +148,7 @@ func (h Index) FinalRoots(
 		}
 		jobs = append(jobs, job)
 	}
-	// Until Refile is done, a root may be filed only under another spelling of an address or of an accent.
-	hasSpellings := func(value string) bool {
-		return strings.ContainsFunc(value, func(r rune) bool { return r == '@' || r > unicode.MaxASCII })
-	}
-	unsure := version >= topology.FifthVersion && !h.Refiled().Done &&
-		slices.ContainsFunc(slices.Collect(maps.Values(filter.GetLabels())), hasSpellings)
-	if len(jobs) == 0 || !h.Complete() || unsure {
+	if len(jobs) == 0 || !h.Complete() || hasSpellings(filter.GetLabels(), version) && !h.Refiled().Done {
 		return nil
 	}
 	// The rarest term is the one whose roots end, or else reach furthest.
@@ -178,4 +164,17 @@ func (h Index) FinalRoots(
 		}
 		return best
 	}
+}
+
+// hasSpellings reports that, until Refile is done, a root with the labels may be filed only under another spelling
+// of an address or of an accent.
+func hasSpellings(labels map[string]string, version topology.Version) bool {
+	isWide := func(r rune) bool { return r > unicode.MaxASCII }
+	for name, value := range labels {
+		if strings.ContainsFunc(name, isWide) ||
+			version >= topology.FifthVersion && (strings.Contains(value, "@") || strings.ContainsFunc(value, isWide)) {
+			return true
+		}
+	}
+	return false
 }

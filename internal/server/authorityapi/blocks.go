@@ -154,7 +154,7 @@ func (a *Server) spellingsToLift(ctx context.Context, labels map[string]string) 
 	}
 	standing, unlisted := a.standingBlocks(ctx, labels)
 	for _, block := range standing {
-		if len(block.Labels) == len(labels) {
+		if selector.Matches(block.Labels, labels) {
 			spellings = append(spellings, encode(block.Labels))
 		}
 	}

@@ -131,10 +131,40 @@ func fold(text string) string {
 	return norm.NFC.String(strings.ReplaceAll(norm.NFD.String(strings.ToLower(text)), "i\u0307", "i"))
 }
 
+// CanonicalNameAt is the same for two names that match by the rules of a version, as CanonicalAt is for values.
+func CanonicalNameAt(version topology.Version, name string) string {
+	if version < topology.FifthVersion {
+		return name
+	}
+	return norm.NFC.String(name)
+}
+
+// Has reports whether a label with that name has a value that passes the test. A root may have several spellings of
+// one name, and each counts.
+func Has(labels map[string]string, name string, test func(value string) bool) bool {
+	return hasAt(topology.HighestVersion, labels, name, test)
+}
+
+func hasAt(version topology.Version, labels map[string]string, name string, test func(string) bool) bool {
+	name = CanonicalNameAt(version, name)
+	for spelled, value := range labels {
+		if CanonicalNameAt(version, spelled) == name && test(value) {
+			return true
+		}
+	}
+	return false
+}
+
 // Matches reports whether labels has every one of the wanted.
 func Matches(labels, wanted map[string]string) bool {
+	return MatchesAt(topology.HighestVersion, labels, wanted)
+}
+
+// MatchesAt is Matches by the rules of a version.
+func MatchesAt(version topology.Version, labels, wanted map[string]string) bool {
 	for name, want := range wanted {
-		if got, ok := labels[name]; !ok || got != want && Canonical(got) != Canonical(want) {
+		same := func(got string) bool { return got == want || CanonicalAt(version, got) == CanonicalAt(version, want) }
+		if !hasAt(version, labels, name, same) {
 			return false
 		}
 	}
