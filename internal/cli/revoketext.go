@@ -150,6 +150,9 @@ func writeSaved(w io.Writer, dir string, saved []*incident.Saved) {
 		if s.Final && s.Verdict != certificate.VerdictQuiescent || s.Counts.Rebound > 0 {
 			say(w, "  look at %s/%d (%s): %s", s.Root, s.Epoch, s.Counts, s.File)
 		}
+		for _, kept := range s.Kept {
+			say(w, "  another certificate of %s/%d was there, and is kept as %s", s.Root, s.Epoch, kept)
+		}
 	}
 }
 

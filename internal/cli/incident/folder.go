@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -25,6 +26,8 @@ const (
 	finalSuffix = ".dsse.json"
 	// provisionalSuffix keeps a certificate that will still change out of *.dsse.json.
 	provisionalSuffix = ".provisional.json"
+	// keptSuffix takes the start of a displaced file's digest.
+	keptSuffix = ".kept-%.16s.json"
 )
 
 func fetchEnvelope(ctx context.Context, c *client.Client, epoch *apiv1.Revocation) ([]byte, error) {
@@ -109,6 +112,8 @@ type Saved struct {
 	Verdict certificate.Verdict `json:"verdict"`
 	Counts  certificate.Counts  `json:"counts"`
 	File    string              `json:"file"`
+	// Kept has the new names of other certificates that the directory held for this root and epoch.
+	Kept []string `json:"kept,omitempty"`
 }
 
 // Folder is a directory of certificates, one for each epoch.
@@ -150,6 +155,9 @@ func (f *Folder) Save(ctx context.Context, c *client.Client, set Epochs) error {
 	}
 	for _, s := range written {
 		if s != nil {
+			if earlier := f.saved[Ref{s.Root, s.Epoch}]; earlier != nil {
+				s.Kept = append(earlier.Kept, s.Kept...)
+			}
 			f.saved[Ref{s.Root, s.Epoch}] = s
 		}
 	}
@@ -162,9 +170,25 @@ func (f *Folder) save(epoch *apiv1.Revocation, envelope []byte) (*Saved, error) 
 		return nil, err
 	}
 	path := filepath.Join(f.Dir, certificate.FileName(keyOf(epoch)))
-	provisional := strings.TrimSuffix(path, finalSuffix) + provisionalSuffix
+	stem := strings.TrimSuffix(path, finalSuffix)
+	provisional := stem + provisionalSuffix
 	if !verified.Final {
 		path = provisional
+	}
+	var kept []string
+	for _, displaced := range slices.Compact([]string{path, provisional}) {
+		old, err := os.ReadFile(displaced)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && (bytes.Equal(old, envelope) || f.leadsTo(old, verified)) {
+			continue
+		}
+		name := stem + fmt.Sprintf(keptSuffix, certificate.EnvelopeDigest(old))
+		if err == nil {
+			err = atomicfile.Write(name, old, 0o644)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s was left as it is, since no copy of it could be kept: %w", displaced, err)
+		}
+		kept = append(kept, name)
 	}
 	if err := atomicfile.Write(path, envelope, 0o644); err != nil {
 		return nil, err
@@ -176,8 +200,18 @@ func (f *Folder) save(epoch *apiv1.Revocation, envelope []byte) (*Saved, error) 
 	}
 	return &Saved{
 		Root: epoch.Root, Epoch: epoch.Epoch, Final: verified.Final, Verdict: verified.Verdict, Counts: verified.Counts,
-		File: path,
+		File: path, Kept: kept,
 	}, nil
+}
+
+// leadsTo reports that an envelope is an earlier form of the certificate. Any other may be the only copy of what
+// a lost cluster knew, since a file's name has no cluster in it.
+func (f *Folder) leadsTo(envelope []byte, next *certificate.Certificate) bool {
+	if next.Follows == certificate.EnvelopeDigest(envelope) {
+		return true
+	}
+	old, err := certificate.Verify(envelope, f.Trust)
+	return err == nil && !old.Final && old.Cluster == next.Cluster
 }
 
 // Saved returns what Save has written for the set, in its order.
