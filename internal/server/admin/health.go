@@ -54,7 +54,8 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 			health.Problems = append(health.Problems, c.nodeProblems(n.Name)...)
 		}
 	}
-	health.Problems = slices.Concat(health.Problems, reportedProblems(health.Nodes), secretsProblems(m, health.Nodes))
+	health.Problems = slices.Concat(health.Problems, reportedProblems(health.Nodes), secretsProblems(m, health.Nodes),
+		archiveProblems(health.Nodes))
 	for i, g := range c.groups {
 		if g.Kind != topology.KindControl {
 			setGauges(g, gauges[i])
@@ -68,6 +69,21 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 }
 
 func archives(n *apiv1.NodeHealth) bool { return n.Status.GetArchives() }
+
+// archiveProblems names the nodes that have missed `archive set`. They are no obstacle to a restart,
+// since a rolling restart is how they get the archive.
+func archiveProblems(nodes []*apiv1.NodeHealth) (problems []string) {
+	if !slices.ContainsFunc(nodes, archives) {
+		return nil
+	}
+	for _, n := range nodes {
+		if n.Status != nil && !archives(n) {
+			problems = append(problems, fmt.Sprintf("node %s runs without the archive, so a group that it leads can "+
+				"neither write nor read it; give it its node.json and keys.json, and restart it", n.Node.Name))
+		}
+	}
+	return problems
+}
 
 func restoreProblems(p *apiv1.RestorePointHealth) []string {
 	why := cmp.Or(p.GetFailure(), "the next is being written")
