@@ -236,6 +236,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A key in a header named like an account was shown](key-taken-for-public.md)
 - [A read that started a job was taken for a poll](known-status-path-hides-new-job.md)
 - [A restore's "known until" fell far behind in rolling restarts](known-until-lags.md)
+- [A label's name in the other Unicode form was missed by a revoke and its block](label-name-in-other-unicode-form.md)
 - [Old roots left for the archive before they were indexed](labels-lost-after-upgrade.md)
 - [A member that stayed up, and lagged, let two rolled-back members skip the check](lagging-member-clears-rollback.md)
 - [A small memory limit left no room for one large request](large-payload-under-memory-limit.md)
@@ -309,6 +310,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [With both declarations, a read's error was its key's answer for good](no-effects-error-keeps-key.md)
 - [A crowded cluster did not recover from a peak](no-recovery-after-peak.md)
 - [Commands for nodes let mistakes through](node-commands-let-mistakes-through.md)
+- [`status` was healthy although a node had missed `archive set`](node-without-archive-is-healthy.md)
 - [An S3 client that signs for itself could not pass in observe mode](observe-breaks-s3-signature.md)
 - [In observe mode an upload was cut off after 30 s](observe-cuts-long-upload.md)
 - [A request without a token passed the list of allowed calls](observe-passes-the-allow-list.md)
@@ -371,6 +373,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [One batch of replays could ask for a reply of 264 MiB](replays-have-no-bound.md)
 - [A revoke of exact epochs did not read its request id](request-id-of-exact-epochs.md)
 - [The same revoke again cut newer roots at a shard that had been silent](rerun-cuts-newer-roots.md)
+- [After a restore, the same `revoke --out` destroyed the saved certificate](rerun-overwrites-final-certificate.md)
 - [A resolver's `committed` ended a job that was still running](resolver-202-ends-running-job.md)
 - [The resolver did not get the user of the upstream's URL](resolver-lacks-url-credential.md)
 - [A restart made the cluster forget a missed signal](restart-clears-missed-signal.md)
@@ -442,6 +445,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A signal that was sent again had no report, or part of one](signal-retry-loses-report.md)
 - [A signal that was sent again after a 503 revoked later roots](signal-retry-takes-later-roots.md)
 - [Any node could read the whole audit log](sink-reads-the-audit-log.md)
+- [Slips at the command line exited 0](slips-exit-0.md)
 - [A slow answer with a length had no receipt](slow-answer-has-no-receipt.md)
 - [A node behind a slow link never caught up](slow-link-snapshots.md)
 - [A SOAP request with one boundary was refused](soap-boundary-refused.md)

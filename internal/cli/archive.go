@@ -25,7 +25,7 @@ var archiveAfterUsage = fmt.Sprintf(
 	"how long an ended root, and its upstreams' answers, stay on the nodes (default %v)", config.DefaultArchiveAfter)
 
 func newArchiveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "archive", Short: "Give a cluster an archive, and check one"}
+	command := newParentCommand("archive", "Give a cluster an archive, and check one")
 	command.AddCommand(newArchiveSetCommand(), newArchiveCheckCommand())
 	return command
 }

@@ -3,11 +3,29 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/rootfence/rootfence/internal/wire/selector"
 )
+
+// neverEmpty names the text flags without which a command still succeeds, but skips a step, does more, or takes
+// another cluster or key. An unset shell variable must not pass for leaving one out.
+var neverEmpty = []string{
+	"action", "actor", "archive", "cluster", "host", "key", "out", "payload-file", "report", "restore-from", "service",
+	"suspended-by", "trust", "zone",
+}
+
+func refuseEmptyFlags(command *cobra.Command, _ []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() == "string" && flag.Value.String() == "" && slices.Contains(neverEmpty, flag.Name) {
+			err = fmt.Errorf("--%s is empty, so nothing was done; give it a value, or leave it out", flag.Name)
+		}
+	})
+	return err
+}
 
 // labelsFlag collects NAME=VALUE pairs.
 type labelsFlag map[string]string

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -21,4 +22,12 @@ func TestNoFlagHasAListParserOfItsOwn(t *testing.T) {
 		}
 	}
 	visit(newRootCommand())
+}
+
+func TestAMistypedSubcommandFails(t *testing.T) {
+	for _, parent := range newRootCommand().Commands() {
+		if parent.HasSubCommands() && Main([]string{parent.Name(), "chek"}, nil, io.Discard, io.Discard) != 1 {
+			t.Errorf("`%s chek` does not exit 1", parent.Name())
+		}
+	}
 }

@@ -2,11 +2,15 @@ package cli_test
 
 import (
 	"context"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -14,7 +18,8 @@ func TestAnAnswerIsTrueOfWhatHappened(t *testing.T) {
 	t.Parallel()
 	onShift(t, local.Spec{Colocate: true, Shards: 2}, aResumeThatEndsOnlySome, aResumeRepeatedAfterARevoke,
 		retriesOfCallsThatMatchedNothing, anAccentInTheOtherForm, aBlockAfterTheSameRevoke, incidentsSinceYearOne,
-		anUnblockRepeatedAfterAnotherSpelling, anAddressWithADottedCapital, anUnblockWithTheIDOfABlock)
+		anUnblockRepeatedAfterAnotherSpelling, anAddressWithADottedCapital, anUnblockWithTheIDOfABlock,
+		aNameInTheOtherForm, anUnblockBesideABlockOfBothForms, anotherClustersCertificateInTheFolder, anUnsetVariable)
 }
 
 func (s *shift) resume(request *apiv1.ResumeRequest, want reason.Reason) {
@@ -82,6 +87,61 @@ func anAccentInTheOtherForm(s *shift) {
 	s.run("unblock", "--label", composed).ends(0)
 	s.labelled("next", combining)
 	s.block("user=ZO\u00c9").ends(1, "stop nothing")
+}
+
+func aNameInTheOtherForm(s *shift) {
+	const composed, combining = "\u00e9quipe=a", "e\u0301quipe=a"
+	s.labelled("composed name", composed)
+	s.labelled("combining name", combining)
+	s.labelled("both names", "\u00e9quipe=b,"+combining)
+	s.block(composed).ends(0, "3 of 3 acknowledged")
+	for _, label := range []string{composed, combining} {
+		// The two forms stand on either side of the other name.
+		s.run("root", "create", "next name", "--service", "crm", "--label", "f=g,"+label).ends(1, "FORBIDDEN")
+		s.run("revocation", "--label", label).ends(0, "3 of 3 acknowledged")
+	}
+	s.run("unblock", "--label", combining).ends(0)
+	s.labelled("next name", composed)
+}
+
+func anUnblockBesideABlockOfBothForms(s *shift) {
+	const narrow = "\u00e9tage=1,wing=a"
+	s.block("\u00e9tage=1,e\u0301tage=1").ends(0)
+	s.block(narrow).ends(0)
+	s.run("unblock", "--label", narrow).ends(0, "still refused")
+	s.run("root", "create", "upstairs", "--service", "crm", "--label", "\u00e9tage=1").ends(1, "FORBIDDEN")
+}
+
+func anotherClustersCertificateInTheFolder(s *shift) {
+	other := localtest.Start(s.T, local.Spec{
+		Binary: s.binary, Colocate: true, Shards: 1, Services: []local.Service{local.StandIn("crm")},
+	})
+	s.run("root", "create", "namesake", "--service", "crm", "--cluster", other.Path).ends(0)
+	s.revoke("namesake", "--out", "out", "--cluster", other.Path).ends(0)
+	file := filepath.Join("out", filepath.Base(s.files("out/*.dsse.json", 1)[0]))
+	final := s.read(file)
+	s.write(strings.Replace(file, ".dsse.", ".provisional.", 1), "what else it had")
+	s.roots("namesake")
+	s.revoke("namesake", "--out", "out").ends(0, "is kept as")
+	s.run("certificate", "namesake", "--out", "out").ends(0)
+	s.verify(s.files("out/*.dsse.json", 1)[0]).ends(0)
+	var kept []string
+	for _, path := range s.files("out/*.kept-*.json", 2) {
+		kept = append(kept, s.read(filepath.Join("out", filepath.Base(path))))
+	}
+	if !slices.Contains(kept, final) || !slices.Contains(kept, "what else it had") {
+		s.Errorf("it kept %q", kept)
+	}
+}
+
+func anUnsetVariable(s *shift) {
+	s.roots("unset")
+	for _, flag := range []string{"--out", "--cluster", "--key", "--trust"} {
+		s.revoke("unset", flag, "").ends(1, flag+" is empty")
+	}
+	s.are("live", "unset")
+	s.revoke("unset", "--out", "out").ends(0)
+	s.verify(s.files("out/*.dsse.json", 1)[0], "--ledger", "").ends(1, "not empty")
 }
 
 func aBlockAfterTheSameRevoke(s *shift) {

@@ -98,6 +98,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		Version:       release.Version,
 	}
+	root.PersistentPreRunE = refuseEmptyFlags
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})

@@ -61,7 +61,7 @@ Exit status: 0 if valid and quiescent; 3 if valid, with another verdict; 1 other
 	flags := command.Flags()
 	flags.StringVar(&options.trust, "trust", "",
 		"the cluster's trust.json `file`, from a source that you trust (required)")
-	flags.StringVar(&options.ledger, "ledger", "",
+	flags.Var((*onceFlag)(&options.ledger), "ledger",
 		"hold this ledger export, a `file` of JSON Lines, against the signed digests")
 	flags.BoolVar(&options.tree, "tree", false, "show the carriers as a delegation tree")
 	flags.BoolVar(&options.json, "json", false, "print the result as JSON")

@@ -157,6 +157,14 @@ func TestEveryChangeIsRecordedOnceAndSafeToRetry(t *testing.T) {
 	}
 }
 
+func TestSwappedNodesAreNoRepeat(t *testing.T) {
+	for _, change := range []*pb.ChangeControl{move("control", "n4", "n1"), replace("n4", "n1", false)} {
+		if _, _, err := Decide(testState(), change, time.UnixMilli(5)); !errors.Is(err, reason.Invalid) {
+			t.Errorf("%v gave %v", change.Change, err)
+		}
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	auditor, retired := access.NewKey(), access.NewKey()
 	state := after(

@@ -141,7 +141,7 @@ func (d *draft) moveReplica(move *apiv1.MoveReplicaRequest) (*apiv1.AuditEvent, 
 	case slices.Contains(g.Members, from.Id):
 		event := &apiv1.AuditEvent{Action: "move-replica", Target: g.Name, Detail: from.Name + " to " + to.Name}
 		return event, swap(g, from, to)
-	case slices.Contains(g.Members, to.Id):
+	case slices.Contains(g.Members, to.Id) && slices.Contains(g.FormerMembers, from.Id): // It is a repeat.
 		return nil, nil
 	}
 	return nil, reason.Invalid.Errorf("node %q holds no replica of %s; `rootfence status` shows which nodes do",
@@ -166,6 +166,12 @@ func (d *draft) replaceNode(replace *apiv1.ReplaceNodeRequest) (*apiv1.AuditEven
 		return nil, err
 	}
 	groups := d.groupsOf(from)
+	hasLeft := func(g *apiv1.Group) bool { return slices.Contains(g.FormerMembers, from.Id) }
+	isUnused := len(groups) == 0 && !from.Removed && !slices.ContainsFunc(d.Map.Groups, hasLeft)
+	if isUnused && !replace.Dead && len(d.groupsOf(to)) > 0 {
+		return nil, reason.Invalid.Errorf("node %q has never held a replica, and %q holds some; "+
+			"name the old node first, or use `rootfence node remove`", from.Name, to.Name)
+	}
 	for _, g := range groups {
 		if err := swap(g, from, to); err != nil {
 			return nil, err

@@ -147,6 +147,10 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 			return Newcomer{}, fmt.Errorf("a node named %q exists, on another host or with other services; "+
 				"choose another name", name)
 		}
+		if port := old.ports()[0]; cmp.Or(site.Port, port) != port || cmp.Or(site.Zone, entry.Zone) != entry.Zone {
+			return Newcomer{}, fmt.Errorf("a node named %q exists, in the zone %q with ports from %d, and adding it "+
+				"again changes neither; `rootfence node set-address` changes its ports", name, entry.Zone, port)
+		}
 		return Newcomer{Placement: old, Entry: entry}, nil
 	}
 	machine, err := p.machineAt(site)

@@ -105,6 +105,21 @@ func TestANewAuthorityNodeHasTheSecretsOfItsModel(t *testing.T) {
 	}
 }
 
+func TestANodeIsAddedAgainOnlyAtItsOwnSite(t *testing.T) {
+	dir, plan := written(t, described(3))
+	const host = "192.0.2.99"
+	node := must.Get(plan.AddLike(dir, "newcomer", "authority-0", config.Site{Host: host, Zone: "esat", Port: 9000}))
+	plan.Map.Nodes = append(plan.Map.Nodes, node.Entry)
+	for site, same := range map[config.Site]bool{
+		{Host: host}: true, {Host: host, Zone: "esat", Port: 9000}: true,
+		{Host: host, Zone: "east"}: false, {Host: host, Port: 9001}: false,
+	} {
+		if _, err := plan.AddLike(dir, "newcomer", "authority-0", site); (err == nil) != same {
+			t.Errorf("%+v gave %v", site, err)
+		}
+	}
+}
+
 func TestANodeThatMovesToAnotherMachineIsInItsZone(t *testing.T) {
 	dir, plan := written(t, described(3))
 	to := plan.Description.Machines[1]
