@@ -68,6 +68,9 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 func (a *Server) setBlock(ctx context.Context, block *pb.BlockRecord, requestID string) error {
 	m := a.config.Caller.Map()
 	call := &relay.Call{To: m.Shard(blocks.Slot(block.Labels)), Writes: true, Urgent: true}
+	if !block.Stands {
+		call.Allowed = a.stillHas(ctx, access.Revoker)
+	}
 	current, err := relay.Ask(ctx, a.config.Caller, &pb.SetBlock{Block: block, RequestId: requestID}, call)
 	if err != nil {
 		return err
@@ -141,6 +144,9 @@ func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string
 	}
 	for i := 0; err == nil && i < len(lifts); i++ {
 		err = afterBlock(a.setBlock(ctx, lifts[i].Block, lifts[i].RequestId))
+		if i > 0 && reason.Of(err) == reason.Unauthenticated {
+			return errRevokedMeanwhile
+		}
 	}
 	return err
 }

@@ -26,7 +26,8 @@ func (a *Server) Renew(ctx context.Context, r *apiv1.RenewRequest) (*apiv1.Renew
 		Actor: actor, Rights: a.config.Access.Rights(rpc.Key(ctx)),
 	}
 	// A renewal that waited behind a flood of spawns could come too late.
-	return relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(r.Root), Writes: true, Urgent: true})
+	call := &relay.Call{To: a.shardOf(r.Root), Writes: true, Urgent: true, Allowed: a.stillHas(ctx, access.Issuer)}
+	return relay.Ask(ctx, a.config.Caller, request, call)
 }
 
 // Finish implements apiv1.AuthorityServer.

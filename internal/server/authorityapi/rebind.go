@@ -98,6 +98,7 @@ func (a *Server) rebindAll(ctx context.Context, actor string, rebinds ...*rebind
 			last.Carriers = append(last.Carriers, item.carriers[item.place].Key())
 		}
 		call := &relay.Call{To: c.shard, Writes: true, Gathered: true, Holds: grantWait}
+		call.Allowed = a.stillHas(ctx, access.Issuer)
 		list, err := relay.Ask(ctx, a.config.Caller, request, call)
 		var refusals []*apiv1.Error
 		for _, results := range list.GetResults() {

@@ -60,7 +60,7 @@ func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (
 
 func (a *Server) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {
 	request.Rights = a.config.Access.Rights(rpc.Key(ctx))
-	call := &relay.Call{To: a.shardOf(request.Root), Writes: true}
+	call := &relay.Call{To: a.shardOf(request.Root), Writes: true, Allowed: a.stillHas(ctx, access.Issuer)}
 	if before := a.config.BeforeRoot; before != nil {
 		if err := before(ctx, call.To); err != nil {
 			return nil, err
@@ -69,6 +69,11 @@ func (a *Server) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootG
 	live, err := relay.Ask(ctx, a.config.Caller, request, call)
 	if err != nil {
 		return nil, err
+	}
+	// If the key is good now, the epoch is older than the key's revoke, and a selector that follows that finds it.
+	if err := call.Allowed(); err != nil {
+		return nil, reason.OutcomeUnknown.Errorf("the epoch is live, and its token is withheld, since the key was "+
+			"refused after the call had waited (%v)", err)
 	}
 	itself := ident.Carrier{Birth: ident.NewRoot(request.Root, live.Epoch)}
 	return &apiv1.RootGrant{Root: request.Root, Epoch: live.Epoch, Token: a.config.Keyring.Mint(itself, nil)}, nil

@@ -117,7 +117,8 @@ func (a *Server) sendForPerson(
 	ctx context.Context, partition *topology.Group, op sink.Op, actor, note string,
 ) (receipt *apiv1.Receipt, err error) {
 	op.SettledBy, op.Note = codec.BytesOf(actor), codec.BytesOf(note)
-	err = relay.Retry(ctx, &relay.Call{To: partition, Writes: true}, func(time.Duration) error {
+	call := &relay.Call{To: partition, Writes: true, Allowed: a.stillHas(ctx, access.Revoker)}
+	err = relay.Retry(ctx, call, func(time.Duration) error {
 		answer, err := a.config.Sinks.Send(partition, &op)
 		receipt = answer.Receipt
 		return err

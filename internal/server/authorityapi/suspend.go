@@ -288,11 +288,14 @@ func (a *Server) changeSuspensions(
 	changes := make([]*suspensionChange, len(roots))
 	err := eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
 		request, call := requestFor(c), &relay.Call{To: c.shard, Writes: true, Urgent: true}
+		_, resumes := request.(*pb.Resume)
+		if resumes {
+			call.Allowed = a.stillHas(ctx, access.Revoker, access.LimitedRevoker)
+		}
 		reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
 		if err := cmp.Or(err, checkAnswers(c.shard, len(reply.GetStates()), len(c.items))); err != nil {
 			return err
 		}
-		_, resumes := request.(*pb.Resume)
 		for i, change := range a.followSteps(ctx, reply.States, resumes, until) {
 			changes[c.places[i]] = change
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -46,6 +47,8 @@ type rig struct {
 	script script
 	// checksRoots passes CheckRoots on to the script.
 	checksRoots atomic.Bool
+	// keyRefusal, once set, is what every key gets.
+	keyRefusal atomic.Pointer[reason.Error]
 }
 
 const (
@@ -71,9 +74,15 @@ func (r *rig) Call(to topology.GroupID, request proto.Message, _ replica.CallOpt
 	r.script(r.routes.Group(to), request, done)
 }
 
-func (*rig) Authorize(string, ...access.Role) (string, error) { return "tester", nil }
-func (*rig) RevokesOnly(string, ...access.Role) []string      { return nil }
-func (*rig) Rights(string) *pb.Rights                         { return nil }
+func (r *rig) Authorize(string, ...access.Role) (string, error) {
+	if refusal := r.keyRefusal.Load(); refusal != nil {
+		return "", refusal
+	}
+	return "tester", nil
+}
+
+func (*rig) RevokesOnly(string, ...access.Role) []string { return nil }
+func (*rig) Rights(string) *pb.Rights                    { return nil }
 
 func rigMap(t testing.TB) *topology.Map {
 	m := &apiv1.ClusterMap{

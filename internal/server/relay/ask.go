@@ -32,6 +32,8 @@ type Call struct {
 	Gathered bool
 	// Holds is how long the leader may rightly keep the request before it answers.
 	Holds time.Duration
+	// Allowed, if set, is asked before each attempt. Its error takes the place of that attempt's.
+	Allowed func() error
 	// uncertain is set once an attempt may have changed something.
 	uncertain bool
 }
@@ -76,7 +78,16 @@ func Retry(ctx context.Context, call *Call, attempt func(timeout time.Duration) 
 	giveUp := time.Now().Add(retryFor + call.Holds)
 	for failures, timeout := 0, FirstTimeout; ; failures++ {
 		began := time.Now()
-		err := attempt(call.Holds + timeout)
+		var err error
+		if call.Allowed != nil {
+			err = call.Allowed()
+		}
+		if err == nil {
+			err = attempt(call.Holds + timeout)
+		} else if call.uncertain && !reason.Of(err).Temporary() {
+			return reason.OutcomeUnknown.Errorf("%s did not confirm the request, which cannot be sent again (%v)",
+				call.To.Name, err)
+		}
 		r := reason.Of(err)
 		call.uncertain = call.uncertain || (call.Writes && r == reason.OutcomeUnknown)
 		if r != reason.OutcomeUnknown && !r.Temporary() {

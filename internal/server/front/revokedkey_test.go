@@ -1,0 +1,64 @@
+package front_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+var errKeyRevoked = reason.Unauthenticated.Errorf("the key was revoked")
+
+// refusingRig refuses every key from its first request on, and counts the requests.
+func refusingRig(t *testing.T, refusal *reason.Error, answer proto.Message, failure error) (*rig, *atomic.Int32) {
+	var r atomic.Pointer[rig]
+	var requests atomic.Int32
+	r.Store(newRig(t, nil, func(_ *topology.Group, _ proto.Message, reply replica.Reply) {
+		r.Load().keyRefusal.Store(refusal)
+		requests.Add(1)
+		reply(answer, failure)
+	}))
+	return r.Load(), &requests
+}
+
+func TestAKeyThatIsRefusedWhileItsShardAnswersGetsNoToken(t *testing.T) {
+	t.Parallel()
+	for _, refusal := range []*reason.Error{errKeyRevoked, reason.StaleView.Errorf("the lease has ended")} {
+		r, _ := refusingRig(t, refusal, &apiv1.RootEpoch{Root: "a", Epoch: 2}, nil)
+		request := &apiv1.ReauthorizeRequest{Root: "a", AfterEpoch: 1}
+		got(r.authority.Reauthorize(t.Context(), request)).fails(t, reason.OutcomeUnknown, "withheld")
+	}
+}
+
+func TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]func(context.Context, apiv1.AuthorityClient, reason.Reason){
+		"CreateRoot": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+			got(c.CreateRoot(ctx, &apiv1.CreateRootRequest{Root: "a", Services: []string{"mail"}})).fails(t, want)
+		},
+		"Renew": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+			got(c.Renew(ctx, &apiv1.RenewRequest{Root: "a", Epoch: 1})).fails(t, want)
+		},
+		"Rebind": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+			got(c.Rebind(ctx, &apiv1.RebindRequest{Carriers: []string{"a/1/1"}, ToRoot: "b", ToEpoch: 1})).fails(t, want)
+		},
+		"Resume": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+			got(c.Resume(ctx, &apiv1.ResumeRequest{Roots: epochs(1, "a"), Suspension: 1})).fails(t, want)
+		},
+	} {
+		// Only an attempt without an answer may have changed something.
+		for failure, want := range map[error]reason.Reason{
+			errNoLeader: reason.Unauthenticated, errLost: reason.OutcomeUnknown,
+		} {
+			r, requests := refusingRig(t, errKeyRevoked, nil, failure)
+			call(t.Context(), r.authority, want)
+			equal(t, "attempts of "+name, requests.Load(), 1)
+		}
+	}
+}
