@@ -71,6 +71,9 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listing the stores: %w", err)
 	}
+	if err := n.checkStored(groups); err != nil {
+		return nil, err
+	}
 	groups = append(groups, n.assigned()...)
 	n.writer = &writer{node: n}
 	recovered, err := n.writer.open(groups)
@@ -93,6 +96,21 @@ func Start(config Config) (*Node, error) {
 		n.claim()
 	}
 	return n, nil
+}
+
+// checkStored refuses a disk with a group whose machine cannot run here, before any replica has written to it.
+// Any other group that the map does not give this node is opened, and leaves once its members can do without it.
+func (n *Node) checkStored(groups []topology.GroupID) error {
+	if n.config.CanRun == nil || n.Unclaimed() && n.Map().ClusterVersion() >= topology.FifthVersion {
+		return nil // All of an unclaimed disk is about to be set aside.
+	}
+	for _, id := range groups {
+		if g := n.Map().Group(id); g != nil && !n.config.CanRun(g) {
+			return fmt.Errorf("it has a replica of %s, whose service this node does not run; give the node its own "+
+				"data directory, or an empty one; if this is its own, put the service back into its settings", g.Name)
+		}
+	}
+	return nil
 }
 
 func (n *Node) assigned() (groups []topology.GroupID) {

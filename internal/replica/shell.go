@@ -75,7 +75,9 @@ type Config struct {
 	// Marks may be nil.
 	Marks Marks
 	// Open has the state machine for each kind of group.
-	Open   map[string]Open
+	Open map[string]Open
+	// CanRun, if set, reports whether Open can make the group's machine.
+	CanRun func(*topology.Group) bool
 	Log    *slog.Logger
 	Tuning Tuning
 	Peers  Peers

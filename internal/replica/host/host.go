@@ -34,9 +34,11 @@ type Config struct {
 	Map     *topology.Map
 	Network Network
 	// Open has the state machine for each kind of group.
-	Open  map[string]replica.Open
-	Store store.Options
-	Peers replica.Peers
+	Open map[string]replica.Open
+	// CanRun is as in replica.Config.
+	CanRun func(*topology.Group) bool
+	Store  store.Options
+	Peers  replica.Peers
 	// HighestVersion is as in replica.Config.
 	HighestVersion topology.Version
 	Log            *slog.Logger
@@ -95,8 +97,8 @@ func Start(config Config) (*Host, error) {
 	}
 	node := replica.Config{
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
-		Marks: data,
-		Open:  h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
+		Marks: data, CanRun: config.CanRun,
+		Open: h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
 		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}
 	injectIntoNode(&node)

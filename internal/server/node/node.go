@@ -179,6 +179,9 @@ func (n *node) startHost(services Services) (err error) {
 			OpenTables: n.files.tables, CacheBytes: n.memory.within(store.DefaultCacheBytes, blocksPart),
 			SpareBytes: int(n.memory.within(store.DefaultSpareBytes, buffersPart)),
 		},
+		CanRun: func(g *topology.Group) bool {
+			return g.Kind != topology.KindSink || g.External || services.Atomic[g.Service] != nil
+		},
 		Open: map[string]replica.Open{
 			topology.KindControl: archive.WithPoints(control.Open(c.State), n.keeper.Groups()),
 			topology.KindAuthority: authority.Open(authority.Config{

@@ -1,13 +1,17 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
@@ -160,4 +164,28 @@ func TestARollingRestartFailsNoEffect(t *testing.T) {
 	if inLedger != confirmed || confirmed == 0 {
 		t.Errorf("%d effects were confirmed, and the ledger has %d", confirmed, inLedger)
 	}
+}
+
+func TestANodeRefusesTheDiskOfAServiceThatItDoesNotRun(t *testing.T) {
+	cluster := localtest.Start(t, local.Spec{Shards: 1, Services: []local.Service{local.StandIn("tickets")}})
+	dirs := map[string]string{}
+	for _, node := range cluster.File.Nodes {
+		dirs[node.Name] = node.DataDir
+	}
+	own, other := dirs["authority-0"], dirs["sink-0"]
+	swap := func() {
+		check(t, os.Rename(own, own+".x"), os.Rename(other, own), os.Rename(own+".x", other))
+	}
+	check(t, cluster.Terminate("authority-0"), cluster.Terminate("sink-0"))
+	swap()
+	settings := filepath.Join(filepath.Dir(cluster.Path), "nodes", "authority-0", "node.json")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	serve := exec.CommandContext(ctx, localtest.Binary(t), "serve", "--config", settings)
+	output, _ := serve.CombinedOutput()
+	if serve.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), own+": it has a replica of tickets.0") {
+		t.Fatalf("it ended as %v: %s", serve.ProcessState, output)
+	}
+	swap()
+	check(t, cluster.Restart("authority-0"), cluster.Restart("sink-0"), cluster.WaitReady(t.Context()))
 }
