@@ -15,7 +15,7 @@ A list of distrusted keys in the file would make strict verifiers refuse it. Gue
 
 ## Cost
 
-A copy of trust.json must be renewed after `rotate` and `service add`. What a removed key signed cannot be restored, and that includes the batches since a group's last sweep.
+A copy of trust.json must be renewed after `rotate` and `service add`. What a removed key signed cannot be restored, so [a rotation now sweeps](leaked-key-ends-restores.md).
 
 ## Tests
 

@@ -1655,7 +1655,9 @@ type ArchiveHealth struct {
 	// The archive has, or is about to have, all that a restore needs.
 	Restorable bool `protobuf:"varint,5,opt,name=restorable,proto3" json:"restorable,omitempty"`
 	// Most members have restarted, and the store has not yet shown that their disks are current. Only cuts go on.
-	Suspect       bool `protobuf:"varint,15,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	Suspect bool `protobuf:"varint,15,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// A restore still needs batches that another key than the leader's may have signed. A sweep is replacing them.
+	NeedsOlderKey bool `protobuf:"varint,16,opt,name=needs_older_key,json=needsOlderKey,proto3" json:"needs_older_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1728,6 +1730,13 @@ func (x *ArchiveHealth) GetRestorable() bool {
 func (x *ArchiveHealth) GetSuspect() bool {
 	if x != nil {
 		return x.Suspect
+	}
+	return false
+}
+
+func (x *ArchiveHealth) GetNeedsOlderKey() bool {
+	if x != nil {
+		return x.NeedsOlderKey
 	}
 	return false
 }
@@ -3329,7 +3338,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x120\n" +
-	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xbe\x01\n" +
+	"\x06status\x18\x02 \x01(\v2\x18.rootfence.v1.NodeStatusR\x06status\"\xe6\x01\n" +
 	"\rArchiveHealth\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12#\n" +
 	"\rwaiting_roots\x18\x02 \x01(\x04R\fwaitingRoots\x12\x18\n" +
@@ -3339,7 +3348,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"restorable\x18\x05 \x01(\bR\n" +
 	"restorable\x12\x18\n" +
-	"\asuspect\x18\x0f \x01(\bR\asuspect\"\xfd\x05\n" +
+	"\asuspect\x18\x0f \x01(\bR\asuspect\x12&\n" +
+	"\x0fneeds_older_key\x18\x10 \x01(\bR\rneedsOlderKey\"\xfd\x05\n" +
 	"\vGroupHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -155,7 +155,7 @@ func payments() local.Spec { return local.Spec{Colocate: true, Services: fleet.S
 func TestARestoreHasAnAddedServiceAndFollowsRotatedKeys(t *testing.T) {
 	s := startSite(t, payments())
 	for _, step := range []string{"add", "use", "retire"} {
-		s.exits(0, "rotate signing "+step)
+		s.rotateSigning(step)
 		s.Must(s.Cluster.Stop())
 		s.start()
 		s.awaitPoint()

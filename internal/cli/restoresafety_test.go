@@ -34,11 +34,22 @@ func (s *lostSite) restart() {
 	s.start()
 }
 
-// without writes the cluster's trust file without a key.
-func (s *lostSite) without(id string) (path string) {
+// rotateSigning waits at retire, which is refused until neither a certificate nor a restore needs the old keys.
+func (s *lostSite) rotateSigning(step string) {
+	if step != "retire" {
+		s.exits(0, "rotate signing "+step)
+		return
+	}
+	s.Until("nothing needs the old keys", func() bool {
+		return exec.Command(s.d.binary, "rotate", "signing", step, "--cluster", s.Cluster.Path).Run() == nil
+	})
+}
+
+// without writes the cluster's trust file without some keys.
+func (s *lostSite) without(ids ...string) (path string) {
 	trust := must.Get(certificate.ReadTrust(s.Cluster.File.TrustFile))
-	trust.Keys = slices.DeleteFunc(trust.Keys, func(k certificate.TrustedKey) bool { return k.ID == id })
-	path = filepath.Join(s.d.dir, "without-"+id+".json")
+	trust.Keys = slices.DeleteFunc(trust.Keys, func(k certificate.TrustedKey) bool { return slices.Contains(ids, k.ID) })
+	path = filepath.Join(s.d.dir, "without-"+strings.Join(ids, "-")+".json")
 	s.Must(config.WriteJSON(path, trust))
 	return path
 }
@@ -47,14 +58,7 @@ func TestAKeyThatIsRemovedFromTheTrustFileStaysOut(t *testing.T) {
 	s := startSite(t, payments())
 	s.describeNext(paymentsOnly)
 	for _, step := range []string{"add", "use", "retire", "add"} {
-		if step == "retire" { // It is refused until each leader has looked for unsigned certificates.
-			s.Until("no certificate needs the old key", func() bool {
-				retire := exec.Command(s.d.binary, "rotate", "signing", step, "--cluster", s.Cluster.Path)
-				return retire.Run() == nil
-			})
-		} else {
-			s.exits(0, "rotate signing "+step)
-		}
+		s.rotateSigning(step)
 		s.restart()
 	}
 	s.pay("live", "payments", 1)
@@ -71,6 +75,24 @@ func TestAKeyThatIsRemovedFromTheTrustFileStaysOut(t *testing.T) {
 	if slices.ContainsFunc(earlier.Keys, func(k certificate.TrustedKey) bool { return k.ID == "authority-3" }) {
 		t.Error("the new trust file has the key again")
 	}
+}
+
+func TestARestoreNeedsNoKeyThatHasBeenRetired(t *testing.T) {
+	s := startSite(t, payments())
+	s.pay("early", "payments", 3)
+	s.awaitPoint()
+	for _, step := range []string{"add", "use"} {
+		s.rotateSigning(step)
+		s.restart()
+	}
+	s.rotateSigning("retire")
+	s.pay("late", "payments", 2)
+	s.awaitPoint()
+	s.lose()
+
+	s.restore(s.without("authority-1", "payments-1"))
+	s.exports("early", 3, 3)
+	s.exports("late", 3, 2)
 }
 
 func TestAClaimThatIsLostOrDamagedIsJudgedByTheRestorePoints(t *testing.T) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -37,8 +38,11 @@ the rotation is refused, for replays too, so retire once those carriers have end
 	name: "signing", short: "Rotate the keys that certificates and leaves are signed with",
 	take: (*config.Plan).RotateSigning, needs: topology.FourthVersion,
 	long: `Retire destroys the old private keys. Their public halves stay in trust.json, and old
-certificates keep their bytes. It is refused until the cluster has stored their signatures.`,
-	checkRetire: checkSignaturesStored,
+certificates keep their bytes. It is refused until the cluster has stored their signatures, and a
+restore from the archive no longer needs the old keys.`,
+	checkRetire: func(plan *config.Plan, health *apiv1.Health) error {
+		return cmp.Or(checkSignaturesStored(plan, health), checkArchiveSwept(health))
+	},
 	then: map[config.Step]string{
 		config.StepAdd:    "Give verifiers the new trust.json. Then run `rootfence rotate signing use`.",
 		config.StepUse:    "To destroy the old private keys, run `rootfence rotate signing retire`.",
@@ -164,6 +168,20 @@ func checkSignaturesStored(plan *config.Plan, health *apiv1.Health) error {
 		if g.Kind == topology.KindAuthority && (needsOld || !g.SigningKeysKnown) {
 			return fmt.Errorf("%s is not known to have stored the signature of every certificate of the older keys; "+
 				"its leader does so by itself, so check `rootfence status` and run this again in a minute", g.Name)
+		}
+	}
+	return nil
+}
+
+// checkArchiveSwept keeps a rotation from ending while a restore would have to believe a key that may have leaked.
+func checkArchiveSwept(health *apiv1.Health) error {
+	if !slices.ContainsFunc(health.Nodes, func(n *apiv1.NodeHealth) bool { return n.Status.GetArchives() }) {
+		return nil
+	}
+	for _, g := range health.Groups {
+		if a := g.Archive; g.Kind != topology.KindControl && (a == nil || a.Suspect || a.NeedsOlderKey) {
+			return fmt.Errorf("a restore of %s may still need the older keys; its leader archives it again by itself, "+
+				"so check `rootfence status` and run this again in a minute", g.Name)
 		}
 	}
 	return nil

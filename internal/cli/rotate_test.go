@@ -31,3 +31,25 @@ func TestASigningKeyIsKeptWhileACertificateMayNeedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestASigningKeyIsNotRetiredWhileARestoreMayNeedIt(t *testing.T) {
+	for name, tc := range map[string]struct {
+		archives bool
+		archive  *apiv1.ArchiveHealth
+		retire   bool
+	}{
+		"there is no archive":     {retire: true},
+		"the sweep has ended":     {archives: true, archive: &apiv1.ArchiveHealth{}, retire: true},
+		"the sweep is under way":  {archives: true, archive: &apiv1.ArchiveHealth{NeedsOlderKey: true}},
+		"the group is suspect":    {archives: true, archive: &apiv1.ArchiveHealth{Suspect: true}},
+		"the leader has not said": {archives: true},
+	} {
+		health := &apiv1.Health{
+			Nodes:  []*apiv1.NodeHealth{{Status: &apiv1.NodeStatus{Archives: tc.archives}}},
+			Groups: []*apiv1.GroupHealth{{Kind: topology.KindControl}, {Kind: topology.KindSink, Archive: tc.archive}},
+		}
+		if err := checkArchiveSwept(health); (err == nil) != tc.retire {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -314,6 +314,9 @@ func (s *Stream) Apply(e *pb.ArchiveEntry, empty bool, noteAgain func(ident.Root
 	if s.Started() && s.version >= topology.FourthVersion && len(s.state.Added) <= int(Again) {
 		s.state.Taken, s.state.Added = append(s.state.Taken, 0), append(s.state.Added, 0)
 	}
+	if e.SigningKey != "" && e.SigningKey != s.state.SigningKey && s.Started() {
+		s.state.SigningKey, s.state.SignedFrom = e.SigningKey, s.Open()
+	}
 	if e.Lacks {
 		s.state.RestoreFrom, s.state.WholeFrom, s.state.LackedThrough = 0, 0, s.Open()
 	}

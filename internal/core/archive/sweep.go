@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -17,6 +18,9 @@ import (
 // A full sweep relies on nothing that the store was given before: it also copies to packs the rows and the
 // certificates that the group still has. It is due when a group that is not empty begins to archive, or rises to
 // version 4, and when the store has lost something.
+//
+// A new signing key makes a sweep due, and at a partition a full one, so that a restore can do without a key that has
+// leaked. A leader logs its key before it signs a batch, so the log knows from which batch on only that key has signed.
 const (
 	keysPerSweepEntry = 64
 	// valueBytesPerSweepEntry ends an entry early.
@@ -46,19 +50,39 @@ type sweeper struct {
 	unsealed bool
 }
 
+// unloggedKey returns the id of this leader's signing key if the log has yet to name it, or "".
+func (w *Worker) unloggedKey() string {
+	if w.config == nil || w.host.Leader.Version() < topology.FifthVersion {
+		return ""
+	}
+	signer, logged := SignerOf(w.host.Group), w.host.Stream.state.SigningKey
+	own := w.config.Signers[signer].KeyID
+	isOther := func(k certificate.TrustedKey) bool { return k.Signer == signer && k.ID != own }
+	if logged == own || logged == "" && !slices.ContainsFunc(w.config.Trust.Keys, isOther) {
+		return ""
+	}
+	return own
+}
+
+// needsOlderKey reports that a restore, or an export after it, reads batches from before the logged key.
+func (s *Stream) needsOlderKey() bool { return s.state.WholeFrom < s.state.SignedFrom }
+
 func (w *Worker) sweepIsDue() bool {
 	s := w.host.Stream.state
 	return s.RestoreFrom == 0 || !s.HasFifthNotes && w.host.Leader.Version() >= topology.FifthVersion ||
+		w.host.Stream.needsOlderKey() ||
 		s.ChangedBytes >= changesPerSweep*s.SweptBytes+cmp.Or(w.config.SweepBytes, minChangedBytes) ||
 		s.Sealed >= s.RestoreFrom+s.SweptBytes/batchCostBytes+cmp.Or(w.config.SweepBatches, minSweptBatches)
 }
 
 func (w *Worker) sweepKeys() {
 	s, fourth := w.host.Stream, w.host.Leader.Version() >= topology.FourthVersion
-	full := fourth && s.state.WholeFrom == 0
+	full := fourth && s.state.WholeFrom == 0 || s.needsOlderKey() && w.host.Group.Kind == topology.KindSink
 	// Once this leader has sealed a batch, any other disks lack it. To wait for the other groups then saves nothing.
 	idle := s.state.Sealed == w.sealedBefore
 	switch {
+	case w.unloggedKey() != "": // A sweep must not become a full one halfway.
+		w.end(&w.sweep, w.config.period()/4, nil)
 	case w.census.restarted && idle && (w.auditor.lacks != nil || w.sweeper.from == 0 && w.sweepIsDue()) &&
 		w.holdsBack():
 		w.end(&w.sweep, w.config.period(), nil)
@@ -88,6 +112,7 @@ func (w *Worker) sweepSome(full bool) {
 	s, againPrefix := w.host.Stream.state, w.host.AgainPrefix
 	// The checkpoint that it begins at must follow the stream's start and any loss, and be recent.
 	earliest := max(s.LackedThrough, s.Sealed-min(s.Sealed, cmp.Or(w.config.SweepBatches, minSweptBatches)/2))
+	earliest = max(earliest, max(s.SignedFrom, 1)-1)
 	if !s.HasFifthNotes && w.sealedBefore > 0 && w.host.Leader.Version() >= topology.FifthVersion {
 		earliest = max(earliest, w.sealedBefore+1) // What was noted before the rise is not enough.
 	}

@@ -146,6 +146,7 @@ func (w *Worker) end(t *task, pause time.Duration, err error) {
 // Propose commits an entry, and then calls applied.
 func (w *Worker) Propose(entry *pb.ArchiveEntry, applied func()) {
 	entry.TimeMs, entry.Shipped = w.host.Leader.WallTime().UnixMilli(), w.uploaded
+	entry.SigningKey = w.unloggedKey()
 	w.host.Propose(entry, applied)
 }
 
@@ -175,6 +176,10 @@ func (w *Worker) shipSoon() {
 }
 
 func (w *Worker) shipBatch() {
+	if w.unloggedKey() != "" {
+		w.Propose(&pb.ArchiveEntry{}, func() { w.end(&w.ship, 0, nil) })
+		return
+	}
 	if w.uploaded == w.host.Stream.state.Sealed {
 		w.end(&w.ship, w.config.period(), nil)
 		return
@@ -289,6 +294,8 @@ func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
 	}
 	if w.config == nil {
 		a.Failure, a.FailingMs = errNoArchive.Error(), uint64(time.Hour.Milliseconds())
+	} else {
+		a.NeedsOlderKey = w.unloggedKey() != "" || s.needsOlderKey()
 	}
 	g.Archive = a
 	return g

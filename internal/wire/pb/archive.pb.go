@@ -437,6 +437,9 @@ type StreamState struct {
 	BatchBytes uint64 `protobuf:"varint,15,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
 	// The batches that a restore reads have the notes that version 5 has added.
 	HasFifthNotes bool `protobuf:"varint,16,opt,name=has_fifth_notes,json=hasFifthNotes,proto3" json:"has_fifth_notes,omitempty"`
+	// The key that signs every batch from this one on. Both are unset until the group's signer has a second key.
+	SigningKey    string `protobuf:"bytes,17,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	SignedFrom    uint64 `protobuf:"varint,18,opt,name=signed_from,json=signedFrom,proto3" json:"signed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +586,20 @@ func (x *StreamState) GetHasFifthNotes() bool {
 	return false
 }
 
+func (x *StreamState) GetSigningKey() string {
+	if x != nil {
+		return x.SigningKey
+	}
+	return ""
+}
+
+func (x *StreamState) GetSignedFrom() uint64 {
+	if x != nil {
+		return x.SignedFrom
+	}
+	return 0
+}
+
 // An entry of a shard's or a partition's log. Any field may be unset.
 type ArchiveEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -619,7 +636,9 @@ type ArchiveEntry struct {
 	// Goes with start. See StreamState.
 	BatchBytes uint64 `protobuf:"varint,18,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
 	// From version 5, in place of recalled: an encoded RecallPiece.
-	RecallPiece   []byte `protobuf:"bytes,19,opt,name=recall_piece,json=recallPiece,proto3" json:"recall_piece,omitempty"`
+	RecallPiece []byte `protobuf:"bytes,19,opt,name=recall_piece,json=recallPiece,proto3" json:"recall_piece,omitempty"`
+	// From version 5: the leader signs with this key, and the one before it may have used another.
+	SigningKey    string `protobuf:"bytes,20,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +804,13 @@ func (x *ArchiveEntry) GetRecallPiece() []byte {
 		return x.RecallPiece
 	}
 	return nil
+}
+
+func (x *ArchiveEntry) GetSigningKey() string {
+	if x != nil {
+		return x.SigningKey
+	}
+	return ""
 }
 
 type CopiedRows struct {
@@ -1231,7 +1257,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04info\x18\x04 \x01(\v2 .rootfence.internal.v1.BatchInfoR\x04info\x12!\n" +
 	"\fnotes_sha256\x18\x05 \x01(\fR\vnotesSha256\x12\x1f\n" +
 	"\vrows_sha256\x18\x06 \x01(\fR\n" +
-	"rowsSha256\"\x82\x04\n" +
+	"rowsSha256\"\xc4\x04\n" +
 	"\vStreamState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1255,7 +1281,11 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x0elacked_through\x18\x0e \x01(\x04R\rlackedThrough\x12\x1f\n" +
 	"\vbatch_bytes\x18\x0f \x01(\x04R\n" +
 	"batchBytes\x12&\n" +
-	"\x0fhas_fifth_notes\x18\x10 \x01(\bR\rhasFifthNotes\"\xf0\x04\n" +
+	"\x0fhas_fifth_notes\x18\x10 \x01(\bR\rhasFifthNotes\x12\x1f\n" +
+	"\vsigning_key\x18\x11 \x01(\tR\n" +
+	"signingKey\x12\x1f\n" +
+	"\vsigned_from\x18\x12 \x01(\x04R\n" +
+	"signedFrom\"\x91\x05\n" +
 	"\fArchiveEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x12\n" +
@@ -1279,7 +1309,9 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x05whole\x18\x11 \x01(\bR\x05whole\x12\x1f\n" +
 	"\vbatch_bytes\x18\x12 \x01(\x04R\n" +
 	"batchBytes\x12!\n" +
-	"\frecall_piece\x18\x13 \x01(\fR\vrecallPiece\"Y\n" +
+	"\frecall_piece\x18\x13 \x01(\fR\vrecallPiece\x12\x1f\n" +
+	"\vsigning_key\x18\x14 \x01(\tR\n" +
+	"signingKey\"Y\n" +
 	"\n" +
 	"CopiedRows\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x127\n" +
