@@ -242,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A small memory limit left no room for one large request](large-payload-under-memory-limit.md)
 - [A later `--no-effects` matched a permit's label, and not its call](later-declaration-matches-label.md)
 - [A new `--no-effects` did not end a call that was under way](later-no-effects-ends-nothing.md)
+- [After a rotation, a restore still needed the leaked signing key](leaked-key-ends-restores.md)
 - [A leaked token was called stopped while its call could land](leaked-token-exit-0.md)
 - [Allowing a header that was left out changed keys](left-out-header-allowed-pays-twice.md)
 - [A finished run that had left was missing from its incident](left-root-escapes-incident.md)
@@ -328,6 +329,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [One root's open permits stopped all other roots on a small disk](one-root-hoards-the-reserve.md)
 - [A restore had no trace of an open permit](open-permit-vanishes.md)
 - [A request with one more header got another request's receipt](other-header-gets-first-receipt.md)
+- [A node of the authority panicked on a sink's disk](other-nodes-disk-panics.md)
 - [A decoy in Content-Type took an override past the check](override-passes-the-check.md)
 - [Page tokens named other issuers' roots](page-token-names-foreign-roots.md)
 - [Pages that disagreed with each other, or with the code](pages-and-code-disagreed.md)
@@ -405,6 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A hundred amendments made a certificate unobtainable](revisions-outgrow-a-frame.md)
 - [Revoking a key on old disks hid the control group's rollback](revoke-hides-control-rollback.md)
 - [A revoke with a request id was dropped if its caller hung up during an election](revoke-with-id-dropped-at-hang-up.md)
+- [A revoked API key started an epoch, and got its token](revoked-key-gets-new-root.md)
 - [A revoked key got profiles from a node that was cut off](revoked-key-profiles-cut-off-node.md)
 - [A revoked key still got certificates on an open stream](revoked-key-stream.md)
 - [A River job completed without the rest of its worker](river-job-completes-without-its-rest.md)

@@ -48,7 +48,9 @@ func (s *lostSite) rotateSigning(step string) {
 // without writes the cluster's trust file without some keys.
 func (s *lostSite) without(ids ...string) (path string) {
 	trust := must.Get(certificate.ReadTrust(s.Cluster.File.TrustFile))
-	trust.Keys = slices.DeleteFunc(trust.Keys, func(k certificate.TrustedKey) bool { return slices.Contains(ids, k.ID) })
+	trust.Keys = slices.DeleteFunc(trust.Keys, func(k certificate.TrustedKey) bool {
+		return slices.Contains(ids, k.ID)
+	})
 	path = filepath.Join(s.d.dir, "without-"+strings.Join(ids, "-")+".json")
 	s.Must(config.WriteJSON(path, trust))
 	return path

@@ -46,7 +46,8 @@ func TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt(t *testing.T) {
 			got(c.Renew(ctx, &apiv1.RenewRequest{Root: "a", Epoch: 1})).fails(t, want)
 		},
 		"Rebind": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			got(c.Rebind(ctx, &apiv1.RebindRequest{Carriers: []string{"a/1/1"}, ToRoot: "b", ToEpoch: 1})).fails(t, want)
+			request := &apiv1.RebindRequest{Carriers: []string{"a/1/1"}, ToRoot: "b", ToEpoch: 1}
+			got(c.Rebind(ctx, request)).fails(t, want)
 		},
 		"Resume": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
 			got(c.Resume(ctx, &apiv1.ResumeRequest{Roots: epochs(1, "a"), Suspension: 1})).fails(t, want)
