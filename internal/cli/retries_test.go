@@ -180,9 +180,8 @@ func anUnblockWithTheIDOfABlock(s *shift) {
 	_, err := s.api.Revoke(s.Context(), &apiv1.RevokeRequest{Labels: labels, Block: true, RequestId: "hal"})
 	s.must(err)
 	s.block("owner=Hal@example.com").ends(0)
-	if _, err = s.api.Unblock(s.Context(), &apiv1.UnblockRequest{Labels: labels, RequestId: "hal"}); err == nil {
-		s.Fatal("it has taken the id")
-	}
+	_, err = s.api.Unblock(s.Context(), &apiv1.UnblockRequest{Labels: labels, RequestId: "hal"})
+	s.want(err, reason.KeyReused)
 	s.run("blocks").ends(0, "owner=Hal@", "owner=hal@")
 }
 
