@@ -232,7 +232,7 @@ func (j *job) failure(receipt *apiv1.Receipt, err error) error {
 	case err != nil:
 		return failed(reason.OutcomeUnknown, "the sink did not confirm that attempt "+id+" is "+outcome.String(),
 			errors.Join(err, actErr))
-	case outcome == ident.Read && actErr != nil:
+	case (outcome == ident.Read || receipt.GetOutcome() == ident.Read.String()) && actErr != nil:
 		return &failure{reason.OutcomeUnknown.Errorf("the read got no answer (%v); "+
 			"it has no effects, so try again with a new key", actErr), actErr}
 	case !isFailed(receipt):

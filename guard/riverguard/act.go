@@ -70,7 +70,7 @@ func (d *delivery) actUnderPermit(ctx context.Context, upstream guard.Upstream) 
 		return d.acted.err
 	}
 	d.try(ctx, upstream, d.permit.attempt)
-	switch verdict := d.permit.classify(*d.acted); {
+	switch verdict := d.acted.classify(d.permit.attempt); {
 	case verdict.SameKey == guard.RunsAgain:
 		d.acted.err = Finished(cmp.Or(d.acted.err, errSendAgain))
 	case verdict.Outcome == ident.Committed:

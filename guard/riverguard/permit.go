@@ -36,11 +36,20 @@ type keys struct {
 type ending struct {
 	receipt *apiv1.Receipt
 	err     error
+	// own is the outcome that this delivery's answer proves by itself, if it has acted and the receipt is a read.
+	// A call with no effects is a read however it ends, so that receipt does not show success.
+	own ident.Outcome
 }
 
 // do calls act at most once. It admits the attempt as it would for the upstream like, which may be nil.
 func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) ending {
 	var notOurs error
+	var own ident.Outcome
+	judged := func(ctx context.Context, attempt guard.Attempt, payload []byte) (guard.Result, error) {
+		result, err := act(ctx, attempt, payload)
+		own = answer{result, err}.asRead(attempt)
+		return result, err
+	}
 	// The last failed run's key is asked for again, since its permit may be open.
 	for n := max(k.used, 1) - 1; ; n++ {
 		effect := k.effect.For(like)
@@ -48,15 +57,17 @@ func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) endi
 		if n > 0 {
 			effect.Key = fmt.Sprintf("%s#%d", firstKey, n+1)
 		}
-		done, err := k.guard.Do(ctx, effect, act)
+		done, err := k.guard.Do(ctx, effect, guard.Func(judged))
 		if errors.Is(err, reason.AnswerUnavailable) && done != nil {
 			err = nil // A job needs only the outcome.
 		}
 		switch receipt := done.GetReceipt(); {
 		case notOurs != nil && errors.Is(err, notOurs):
 			return ending{err: notOurs}
-		case !isWorkerFailure(receipt):
-			return ending{receipt, err}
+		case receipt.GetOutcome() == ident.Read.String() && !done.Replayed:
+			return ending{receipt, err, own}
+		case !k.isWorkerFailure(receipt):
+			return ending{receipt: receipt, err: err}
 		case !done.Replayed:
 			k.used = n + 1
 			return ending{receipt: receipt}
@@ -73,15 +84,45 @@ func (k *keys) do(ctx context.Context, like guard.Upstream, act guard.Func) endi
 	}
 }
 
-func isWorkerFailure(receipt *apiv1.Receipt) bool {
-	outcome := ident.ParseOutcome(receipt.GetOutcome())
-	return (outcome == ident.Unknown || outcome == ident.Open) && receipt.ExternalRef == externalref.WorkerFailed
+func (k *keys) isWorkerFailure(receipt *apiv1.Receipt) bool {
+	marked := receipt.GetExternalRef() == externalref.WorkerFailed
+	switch ident.ParseOutcome(receipt.GetOutcome()) {
+	case ident.Unknown, ident.Open:
+		return marked
+	case ident.Read:
+		// Before cluster version 5, a call with no effects keeps the failure's body and loses its mark.
+		return marked || string(receipt.Result) == k.job
+	}
+	return false
 }
 
 // answer is what an upstream's Act returned.
 type answer struct {
 	result guard.Result
 	err    error
+}
+
+// classify returns what would become of the attempt's permit if it were settled with the answer.
+func (a answer) classify(attempt guard.Attempt) guard.Verdict {
+	seen := guard.Observation{Kind: a.result.AnswerKind(), Status: a.result.Status}
+	if a.err != nil {
+		seen = guard.Observation{Kind: guard.KindOfError(a.err)}
+	}
+	return guard.Classify(seen, attempt.Declarations)
+}
+
+// asRead returns what the answer means for a call with no effects. Nobody waits for the end of its 202.
+func (a answer) asRead(attempt guard.Attempt) ident.Outcome {
+	switch verdict := a.classify(attempt); {
+	case a.result.ExternalRef == externalref.WorkerFailed:
+		return ident.Failed
+	case verdict.Holds && verdict.SameKey == guard.FirstAnswer:
+		return ident.Committed
+	case verdict.Holds, verdict.Outcome == ident.Unknown:
+		return ident.Failed
+	default:
+		return verdict.Outcome
+	}
 }
 
 // failed returns the answer that uses up a key. With the kind guard.Started, its permit stays open.
@@ -114,15 +155,6 @@ func (k *keys) open(ctx context.Context) (*permit, ending) {
 	case end := <-p.endings:
 		return nil, end
 	}
-}
-
-// classify returns what would become of the permit if it were settled with the answer.
-func (p *permit) classify(a answer) guard.Verdict {
-	seen := guard.Observation{Kind: a.result.AnswerKind(), Status: a.result.Status}
-	if a.err != nil {
-		seen = guard.Observation{Kind: guard.KindOfError(a.err)}
-	}
-	return guard.Classify(seen, p.attempt.Declarations)
 }
 
 func (p *permit) settle(a answer) ending {

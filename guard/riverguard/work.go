@@ -24,6 +24,7 @@ const snooze = time.Second
 var (
 	errPanicked       = errors.New("the job panicked")
 	errSendAgain      = errors.New("the upstream asked for the job's request to be sent again")
+	errReadFailed     = errors.New("the job's call has failed; it has no effects, so it may run again")
 	errNoLongerFenced = errors.New("the job's carrier is live again")
 )
 
@@ -180,7 +181,7 @@ func (d *delivery) lastWord(workErr error) answer {
 			return *d.acted
 		}
 		// The upstream's word is the run's only if the worker has succeeded too, or if it leaves the permit open.
-		outcome := d.permit.classify(*d.acted).Outcome
+		outcome := d.acted.classify(d.permit.attempt).Outcome
 		if outcome == ident.Refused || outcome == ident.Committed && workErr != nil {
 			return answer{result: guard.Result{Kind: guard.FinalFailure, ExternalRef: d.acted.result.ExternalRef}}
 		}
@@ -227,7 +228,10 @@ func (d *delivery) reportReceipt(ctx context.Context, workErr, actErr error) err
 			return err
 		}
 	}
-	if isWorkerFailure(receipt) {
+	switch {
+	case d.end.own == ident.Failed:
+		return cmp.Or(workErr, actErr, errReadFailed)
+	case d.end.own == 0 && d.keys.isWorkerFailure(receipt):
 		return cmp.Or(workErr, actErr)
 	}
 	err := d.end.unlessDone()
@@ -251,9 +255,11 @@ func (e ending) unlessDone() error {
 	if e.err != nil {
 		return refused(e.err)
 	}
-	switch ident.ParseOutcome(e.receipt.Outcome) {
+	switch cmp.Or(e.own, ident.ParseOutcome(e.receipt.Outcome)) {
 	case ident.Committed, ident.Read:
 		return nil
+	case ident.Failed:
+		return errReadFailed
 	case ident.Open:
 		return river.JobSnooze(snooze)
 	case ident.NotProcessed:

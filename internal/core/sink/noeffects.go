@@ -9,7 +9,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -39,14 +41,15 @@ func (m *machine) fileReads(root ident.Root) {
 
 // asRead returns a holder's settlement as it applies to the permit. However a call with no effects has ended,
 // nothing is left to land. Only an answer that is no failure is kept for replays.
-func (p *permit) asRead(op *Op) *Op {
+func (p *permit) asRead(op *Op, at stamp) *Op {
 	mayHaveActed := op.Outcome == ident.Committed || op.Outcome == ident.Unknown || op.Outcome == ident.Open
 	if !p.hasNoEffects() || !mayHaveActed && op.Outcome != ident.Read || len(op.SettledBy) > 0 {
 		return op
 	}
 	read := *op
 	read.Outcome, read.Declaration, read.ExternalRef = ident.Read, p.admit().Declaration, nil
-	if op.Outcome == ident.Unknown {
+	workerFailed := at.version >= topology.FifthVersion && string(op.ExternalRef) == externalref.WorkerFailed
+	if op.Outcome == ident.Unknown || workerFailed {
 		read.Payload = nil
 	}
 	return &read

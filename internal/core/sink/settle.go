@@ -18,7 +18,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 		}
 		return noSuchPermit
 	}
-	if op = open.asRead(op); op.Outcome == ident.Open {
+	if op = open.asRead(op, at); op.Outcome == ident.Open {
 		m.permits.markStopped(open, op, at.version)
 		m.noteOpen(open)
 		m.result.Root, m.result.Row = open.root, open.row()

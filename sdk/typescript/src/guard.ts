@@ -163,7 +163,8 @@ export class Guard {
     };
     const again = (reason: string) => {
       lost ||= kindOf(reason) === "unknown" && reason !== "IN_PROGRESS";
-      return lost && isTransient(reason);
+      // Another node may take what one could not.
+      return reason === "UNAVAILABLE" || (lost && isTransient(reason));
     };
     try {
       return await retry(ask, this.#patienceMs, again);
@@ -235,7 +236,7 @@ export class Guard {
         receipt = await this.#settle(settlement(permit, verdict.outcome, result), `attempt ${attempt.id}`);
       }
     }
-    if (verdict.outcome === "read" && thrown) {
+    if ((verdict.outcome === "read" || receipt.outcome === "read") && thrown) {
       const what = `the read got no answer (${messageOf(thrown.error)})`;
       throw new RootfenceError(
         "OUTCOME_UNKNOWN",

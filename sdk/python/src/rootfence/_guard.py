@@ -163,7 +163,8 @@ class Guard:
         def again(error: Error) -> bool:
             nonlocal lost
             lost = lost or (error.kind == "unknown" and error.reason != "IN_PROGRESS")
-            return lost and is_transient(error)
+            # Another node may take what one could not.
+            return error.reason == "UNAVAILABLE" or (lost and is_transient(error))
 
         try:
             return retry(ask, self._patience, again)
@@ -236,7 +237,7 @@ class Guard:
                 receipt = self._settle(request, f"attempt {attempt.id}")
             elif raised is not None:
                 raise _failure("OUTCOME_UNKNOWN", stays_open, raised) from raised
-        if verdict.outcome == "read" and raised is not None:
+        if "read" in (verdict.outcome, receipt.outcome) and raised is not None:
             message = f"the read got no answer ({raised!r}); it has no effects, so try again with a new key"
             raise Error("OUTCOME_UNKNOWN", message) from raised
         if receipt.outcome == "read" and not receipt.result:
