@@ -47,6 +47,8 @@ type exchange struct {
 	// answer is set once the upstream has sent a status.
 	answer *answer
 	seen   *sighting
+	// openBefore has the root's attempts that were open just before a read was sent.
+	openBefore []guard.Attempt
 	// followed says that the request reads where a redirect led, under a key of its own.
 	followed bool
 	// ended says that the answer did not break off.
@@ -74,6 +76,7 @@ func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (gu
 	if x.call.refusal != nil {
 		return guard.Result{}, guard.NotDone(x.call.refusal)
 	}
+	x.openBefore = x.openBeforeRead(ctx, attempt)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	allowed := x.rules.timeout + time.Duration(x.call.body.Size())*timePerByte

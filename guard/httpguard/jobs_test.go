@@ -214,6 +214,44 @@ func TestAReadThatStartsAJobIsNoPollOfAnEarlierOne(t *testing.T) {
 	}
 }
 
+func TestAPollAtAnotherNodeThatOutlastsItsJobHoldsNoRevoke(t *testing.T) {
+	t.Parallel()
+	var ended atomic.Bool
+	release := make(chan struct{})
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPost:
+			w.Header().Set("Location", "/v1/jobs/1")
+		case r.Header.Get("Rootfence-Attempt") != "": // The agent asks, and not the proxy.
+			ended.Store(true)
+			select {
+			case <-release:
+			case <-t.Context().Done():
+			}
+		case ended.Load():
+			fmt.Fprint(w, `{"state": "done"}`)
+			return
+		}
+		w.WriteHeader(http.StatusAccepted)
+	}), false)
+	r.set(t, followingJobs("Location"))
+	root := r.root(t)
+	request{line: "POST /exports", token: root.Token}.sendUntilTaken(t.Context(), r.proxies[0])
+	polled := make(chan reply, 1)
+	go func() {
+		polled <- request{line: "GET /jobs/1", token: root.Token}.sendUntilTaken(t.Context(), r.proxies[1])
+	}()
+	localtest.Eventually(t, func() error {
+		if open := root.OpenPermits(); !ended.Load() || len(open) != 1 {
+			return fmt.Errorf("the open permits are %v", open)
+		}
+		return nil
+	})
+	close(release)
+	<-polled
+	r.checkLedger(t, root, "committed", "committed")
+}
+
 func TestAReadWithAParameterMoreIsNoPoll(t *testing.T) {
 	t.Parallel()
 	var state atomic.Value

@@ -8,12 +8,38 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
+
+// maxListWait is the longest that a read waits for one list of its root's permits before it is sent.
+const maxListWait = 8 * time.Second
+
+// openBeforeRead returns the root's open attempts, if the request may be a poll whose 202 would hold a revoke.
+// Its job may end before that answer arrives, and only the node that began the job would then know of it.
+func (x *exchange) openBeforeRead(ctx context.Context, attempt guard.Attempt) []guard.Attempt {
+	if x.jobs == nil || !x.call.effect.Read || attempt.Declarations.GetReadsHaveNoEffects() {
+		return nil
+	}
+	for wait := time.Second; wait <= maxListWait; wait *= 2 {
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		open, err := x.guard.OpenAttempts(ctx, attempt.Carrier.Birth.Name())
+		cancel()
+		// A root's permits are in one partition, so another that is silent need not be waited out.
+		if err == nil || hasAttempt(open, attempt) {
+			return open
+		}
+	}
+	return nil
+}
+
+func hasAttempt(open []guard.Attempt, own guard.Attempt) bool {
+	return slices.ContainsFunc(open, func(a guard.Attempt) bool { return a.ID == own.ID })
+}
 
 // withJob returns what the answer means, given what the owner has said about jobs.
 // An answer that may start a job, for all that the proxy can see, counts as one that does.
@@ -33,7 +59,7 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 		// Without the list, the read counts as a job.
 		open, _ = x.guard.OpenAttempts(ctx, attempt.Carrier.Birth.Name())
 	}
-	started, err := x.findJob(attempt.Carrier, open)
+	started, err := x.findJob(attempt.Carrier, slices.Concat(open, x.openBefore))
 	if x.isPoll(attempt, started.path, open) {
 		if result.Kind == guard.Started {
 			result.Kind = guard.Done
@@ -83,7 +109,7 @@ func (x *exchange) mayDescribeJob() bool {
 // The answer must name that very job, since one with a parameter more may be another.
 func (x *exchange) isPoll(own guard.Attempt, named string, open []guard.Attempt) bool {
 	answered, err := url.ParseRequestURI(cmp.Or(named, x.relay.r.URL.RequestURI()))
-	return err == nil && slices.ContainsFunc(open, func(a guard.Attempt) bool { return a.ID == own.ID }) &&
+	return err == nil && hasAttempt(open, own) &&
 		slices.ContainsFunc(open, func(a guard.Attempt) bool {
 			started, isJob := jobOf(a.ExternalRef)
 			return isJob && a.Carrier.Birth == own.Carrier.Birth && isSameTenant(a.VoidScope, own.VoidScope) &&
