@@ -18,25 +18,30 @@ export function protectedFetch(token: string, service: string, ...proxyUrls: str
 
   async function send(input: string | URL | Request, init: RequestInit | undefined, hops: number): Promise<Response> {
     const request = new Request(input, init);
-    if (!origins.includes(new URL(request.url).origin)) return fetch(request);
+    // A Request follows its caller's signal only until it is collected, so fetch gets that signal itself.
+    const signal = init?.signal === undefined && input instanceof Request ? input.signal : (init?.signal ?? null);
+    const options = { signal, referrer: request.referrer, referrerPolicy: request.referrerPolicy };
+    if (!origins.includes(new URL(request.url).origin)) return fetch(request, options);
     const headers = new Headers(request.headers);
     const hasBody = request.body !== null;
     request.headers.set("Rootfence-Token", narrowed);
-    if (request.redirect !== "follow") return fetch(request);
+    if (request.redirect !== "follow") return fetch(request, options);
 
     // If fetch followed a redirect, it would take the token along.
-    const response = await fetch(request, { redirect: "manual" });
+    const response = await fetch(request, { ...options, redirect: "manual" });
     const location = response.headers.get("Location");
     if (location === null || !redirects.includes(response.status)) return response;
     await response.body?.cancel();
     if (hops === maxRedirects) throw new TypeError(`the proxy redirected ${maxRedirects} times in a row`);
     const target = new URL(location, request.url);
-    const next = { ...init, method: request.method, headers, signal: request.signal };
+    const next = { ...init, method: request.method, headers, signal };
     if (response.status === 303 ? next.method !== "HEAD" : response.status < 303 && next.method === "POST") {
       Object.assign(next, { method: "GET", body: null });
       for (const name of bodyHeaders) headers.delete(name);
     } else if (hasBody && !next.body) {
       throw new TypeError("the redirect needs the body again; give it in the options of fetch, not in a Request");
+    } else if (next.body instanceof FormData && !new Headers(init?.headers).has("Content-Type")) {
+      headers.delete("Content-Type"); // The form is encoded anew, with another boundary.
     }
     if (!origins.includes(target.origin)) for (const name of ["Authorization", "Cookie"]) headers.delete(name);
     return send(target, next, hops + 1);

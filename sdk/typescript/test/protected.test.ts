@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import { setImmediate as nextTurn } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+import { protectedFetch } from "../src/index.js";
+import { token } from "./support.js";
+
+setFlagsFromString("--expose-gc");
+const collectGarbage: () => void = runInNewContext("gc");
+
+/** Serves as an API that redirects /moved to its root. */
+async function serve(t: TestContext, answer: RequestListener): Promise<string> {
+  const server = createServer((request, response) => {
+    if (request.url === "/moved") request.resume().on("end", () => response.writeHead(307, { Location: "/" }).end());
+    else answer(request, response);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+test("an abort ends an answer that has begun, also after a garbage collection", async (t) => {
+  let finish = () => {};
+  const stream: RequestListener = (_, response) => {
+    response.write("a part");
+    finish = () => response.end();
+  };
+  const [proxy, other] = [await serve(t, stream), await serve(t, stream)];
+  const api = protectedFetch(token, "mail", proxy);
+  const held: Request[] = []; // Node's own fetch needs that too.
+  for (const call of [
+    (signal: AbortSignal) => api(proxy, { signal }),
+    (signal: AbortSignal) => api(proxy, { signal, redirect: "manual" }),
+    (signal: AbortSignal) => api(`${proxy}/moved`, { signal }),
+    (signal: AbortSignal) => api(other, { signal }),
+    (signal: AbortSignal) => api(held[held.push(new Request(`${proxy}/moved`, { signal })) - 1] as Request),
+  ]) {
+    const stop = new AbortController();
+    const body = (await call(stop.signal)).text();
+    for (let i = 0; i < 3; i++) await nextTurn().then(() => collectGarbage());
+    stop.abort();
+    finish();
+    await assert.rejects(body, { name: "AbortError" }, `${call}`);
+  }
+});
+
+test("a form that is sent again after a 307 has the boundary that its header names", async (t) => {
+  const proxy = await serve(t, async (request, response) => {
+    response.writeHead(200, { "Content-Type": String(request.headers["content-type"]) }).end(await text(request));
+  });
+  const body = new FormData();
+  body.append("note", "hello");
+  const echo = await protectedFetch(token, "mail", proxy)(`${proxy}/moved`, { method: "POST", body });
+  assert.equal((await echo.formData()).get("note"), "hello");
+});
