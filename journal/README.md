@@ -191,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A node with an empty disk could not notice an edited upstream](empty-disk-misses-edited-upstream.md)
 - [A request id that had matched nothing was forgotten](empty-first-set-not-fixed.md)
 - [An empty scope was no limit at all](empty-scope.md)
+- [An empty field widened a revoke, a suspension or a resume](empty-selector-field-widens.md)
 - [Two siblings that mean two equal effects get one](equal-calls-of-siblings-are-one.md)
 - [A failed checkpoint write hung the node, and SIGTERM no longer worked](failed-checkpoint-hangs.md)
 - [A restore that met a full disk blocked every later one](failed-claim-blocks-restore.md)
@@ -240,6 +241,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Old roots left for the archive before they were indexed](labels-lost-after-upgrade.md)
 - [A member that stayed up, and lagged, let two rolled-back members skip the check](lagging-member-clears-rollback.md)
 - [A small memory limit left no room for one large request](large-payload-under-memory-limit.md)
+- [An agent's last poll of a finished job held its revoke](late-poll-holds-revoke.md)
 - [A later `--no-effects` matched a permit's label, and not its call](later-declaration-matches-label.md)
 - [A new `--no-effects` did not end a call that was under way](later-no-effects-ends-nothing.md)
 - [After a rotation, a restore still needed the leaked signing key](leaked-key-ends-restores.md)
@@ -411,6 +413,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A revoked key got profiles from a node that was cut off](revoked-key-profiles-cut-off-node.md)
 - [A revoked key still got certificates on an open stream](revoked-key-stream.md)
 - [A River job completed without the rest of its worker](river-job-completes-without-its-rest.md)
+- [A failed River job with `--no-effects` was marked completed](river-no-effects-failure-completes.md)
 - [A kind in OnlyAct started its worker after the revoke](river-only-act-runs-after-revoke.md)
 - [A repeated River insert was refused if only one of the two was scheduled](river-rescheduled-twin-refused.md)
 - [A River worker's error after a successful Act was dropped](river-result-lost-after-act.md)
@@ -430,6 +433,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Scopes saw another path than the API did](scope-matches-another-path.md)
 - [One root's scoped spawns stalled every other root's](scoped-spawns-stall-others.md)
 - [A revoke failed if the client's URL was a load balancer](sdk-balancer-breaks-revoke.md)
+- [A Python or TypeScript guard failed at a dead node, and tried no other](sdk-guard-fails-at-dead-node.md)
 - [Python and TypeScript dropped the URLs that they were given](sdk-ignores-given-url.md)
 - [Python and TypeScript lost a service whose nodes were replaced](sdk-loses-replaced-nodes.md)
 - [Refreshing the map delayed revokes at the operator port](sdk-refresh-stalls-revokes.md)
@@ -483,6 +487,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Three wrong answers that testers of the clients had only read](three-leads-of-the-clients.md)
 - [A Global Token Revocation cut nothing while the authority waited for the archive](token-revocation-cuts-nothing-while-suspect.md)
 - [A trailing slash widened a scope](trailing-slash-widens-scope.md)
+- [`protectedFetch` corrupted a form after a 307 or 308](ts-protected-fetch-307-breaks-form.md)
+- [`protectedFetch` ignored its signal once the answer had begun](ts-protected-fetch-loses-abort.md)
 - [An undefined label widened a revoke to a whole team](ts-undefined-label.md)
 - [Two promotions gave one identity](two-promotions-one-identity.md)
 - [A request that needed two archived epochs was never answered](two-recalls-never-meet.md)

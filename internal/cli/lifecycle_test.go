@@ -71,6 +71,8 @@ func twoKeysPause(s *shift) {
 	s.run("suspend", "suspect", "--reason", "another deploy").ends(0)
 	s.run("resume", "suspect", "--key", security).ends(1, "another deploy")
 	s.run("suspend", "suspect", "--reason", "a leak", "--key", security).ends(0)
+	s.run("resume", "suspect", "--suspended-by=").ends(1, "not empty")
+	s.run("resume", "suspect", "--suspension", "0").ends(1, "counts from 1")
 	s.run("resume", "suspect", "--suspension", "3", "--suspended-by", "security").ends(1, "not both")
 	s.run("resume", "suspect", "--suspension", "3", "--key", security).ends(1, "suspension 4 by security")
 	s.run("resume", "--label", "team=b", "--suspended-by", "security").ends(0, "suspect/1 is live")

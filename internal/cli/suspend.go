@@ -152,16 +152,20 @@ Exit status: 0 if every service takes the tokens again; 3 if some have yet to he
 	flags := addPauseFlags(command)
 	number := command.Flags().Uint32("suspension", 0,
 		"with one root: end the suspension with this `number`, whoever made it")
-	owner := command.Flags().String("suspended-by", "",
+	var owner string
+	command.Flags().Var(single(&owner), "suspended-by",
 		"end the suspensions of the key with this `name`, and not yours")
 	command.RunE = func(command *cobra.Command, ids []string) error {
+		if *number == 0 && command.Flags().Changed("suspension") {
+			return errors.New("--suspension counts from 1; give a suspension's number, or leave it out")
+		}
 		c, epochs, err := flags.connect(command, ids)
 		if err != nil {
 			return err
 		}
 		done, err := c.Resume(command.Context(), &apiv1.ResumeRequest{
 			Roots: epochs, Labels: flags.selection.labels, Issuer: string(flags.selection.issuer),
-			Suspension: *number, SuspendedBy: *owner, WaitMs: flags.waitMs,
+			Suspension: *number, SuspendedBy: owner, WaitMs: flags.waitMs,
 		})
 		if err != nil {
 			return notAcknowledged(err)

@@ -117,6 +117,27 @@ class ClientTest(unittest.TestCase):
         got = told(self.client.revoke, labels={"team": "support"}, issuer=None, reason="r")
         self.assertEqual((got, node.requests), ("INVALID", []))
 
+    def test_an_empty_field_widens_no_selection(self) -> None:
+        node = self.start(forever="FORBIDDEN")
+        for method, more in (("revoke", {"reason": "r"}), ("suspend", {"reason": "r"}), ("resume", {})):
+            call = getattr(self.client, method)
+            self.assertEqual(told(call, labels={"team": "support"}, issuer="", **more), "INVALID", method)
+            self.assertEqual(told(call, labels={}, issuer="ci", **more), "INVALID", method)
+        for name, empty in (("suspension", 0), ("suspension", None), ("suspended_by", ""), ("suspended_by", None)):
+            self.assertEqual(told(self.client.resume, "run", **{name: empty}), "INVALID", name)
+        self.assertEqual(node.requests, [])
+        self.assertEqual(told(self.client.revoke, labels={"team": "support"}, reason="r"), "FORBIDDEN")
+        self.assertEqual(told(self.client.revoke, issuer="ci", reason="r"), "FORBIDDEN")
+        self.assertEqual(told(self.client.resume, "run", labels={}, issuer=""), "FORBIDDEN")
+
+    def test_a_guard_goes_on_from_a_dead_node(self) -> None:
+        node = self.start()
+        with socket.socket() as dead, self.client.guard("mail") as guard:
+            dead.bind(("127.0.0.1", 0))
+            node.members.insert(0, f"http://127.0.0.1:{dead.getsockname()[1]}")
+            with mock.patch("random.sample", lambda items, _: sorted(items, key=lambda item: item == node.url)):
+                self.assertEqual(told(guard.run, TOKEN, "k", b"", lambda _: None), "replayed committed")
+
     def test_a_reused_id_does_not_hide_that_an_earlier_attempt_may_have_stopped_roots(self) -> None:
         for method in ("revoke", "suspend"):
             for first, want in (("UNAVAILABLE", "KEY_REUSED"), ("OUTCOME_UNKNOWN", "OUTCOME_UNKNOWN")):

@@ -86,6 +86,16 @@ export function selectionRequest(request: RevokeRequest | ResumeRequest, pinSuff
   }
   const labels = checkedLabels(request.labels);
   const roots = request.roots?.map(epochRequest);
+  // A node takes an empty field for none. Beside named roots, labels and an issuer narrow nothing.
+  const empty = {
+    labels: !roots?.length && labels && Object.keys(labels).length === 0,
+    issuer: !roots?.length && given.issuer === "",
+    suspension: given.suspension === 0,
+    suspendedBy: given.suspendedBy === "",
+  };
+  for (const [name, isEmpty] of Object.entries(empty)) {
+    if (isEmpty) throw new RootfenceError("INVALID", `${name} is empty; give it a value, or leave the field out`);
+  }
   return { ...given, labels, roots, requestId: request.requestId || idBeside(roots?.[0]?.root, pinSuffix) };
 }
 

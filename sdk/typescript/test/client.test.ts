@@ -109,6 +109,32 @@ test("a label or a selector that JSON would drop is refused", async (t) => {
   assert.deepEqual(node.requests, []);
 });
 
+test("an empty field widens no selection", async (t) => {
+  const node = await scriptedNode(t, [], "FORBIDDEN");
+  const client = new Client(node.url, { key: "secret" });
+  for (const call of [
+    (selector: object) => client.revoke({ ...selector, reason: "r" }),
+    (selector: object) => client.suspend({ ...selector, reason: "r" }),
+    (selector: object) => client.resume(selector),
+  ]) {
+    assert.equal(await told(() => call({ labels: { team: "t" }, issuer: "" })), "INVALID");
+    assert.equal(await told(() => call({ labels: {}, issuer: "ci" })), "INVALID");
+  }
+  assert.equal(await told(() => client.resume({ roots: ["run"], suspension: 0 })), "INVALID");
+  assert.equal(await told(() => client.resume({ roots: ["run"], suspendedBy: "" })), "INVALID");
+  assert.deepEqual(node.requests, []);
+  assert.equal(await told(() => client.resume({ roots: ["run"], labels: {}, issuer: "" })), "FORBIDDEN");
+});
+
+test("a guard goes on from a dead node", async (t) => {
+  const [node, dead] = [await scriptedNode(t), await scriptedNode(t)];
+  dead.server.close();
+  node.members.unshift(dead.url);
+  t.mock.method(Math, "random", () => 0.5); // The client keeps the map's order.
+  const guard = new Client(node.url, { key: "secret" }).guard("mail");
+  assert.equal(await told(() => guard.run({ token, key: "k", payload: "" }, async () => {})), "replayed committed");
+});
+
 test("a reused id does not hide that an earlier attempt may have stopped roots", async (t) => {
   for (const method of ["revoke", "suspend"] as const) {
     for (const [first, want] of Object.entries({ UNAVAILABLE: "KEY_REUSED", OUTCOME_UNKNOWN: "OUTCOME_UNKNOWN" })) {

@@ -12,8 +12,11 @@ from ._cluster import Cluster
 from ._errors import Error, retry
 from ._guard import Guard
 from ._lifecycle import (
+    LEFT_OUT,
     Block,
+    LeftOut,
     Suspension,
+    narrowing,
     read_any_revocations,
     read_blocks,
     read_expiry,
@@ -182,7 +185,7 @@ class Client:
         *roots: str | RootEpoch,
         reason: str,
         labels: Mapping[str, str] | None = None,
-        issuer: str = "",
+        issuer: str | LeftOut = LEFT_OUT,
         block: bool = False,
         request_id: str = "",
         retry_for: float = _RETRY_FOR,
@@ -214,7 +217,7 @@ class Client:
         *roots: str | RootEpoch,
         reason: str,
         labels: Mapping[str, str] | None = None,
-        issuer: str = "",
+        issuer: str | LeftOut = LEFT_OUT,
         request_id: str = "",
         retry_for: float = _RETRY_FOR,
     ) -> list[Suspension]:
@@ -229,9 +232,9 @@ class Client:
         self,
         *roots: str | RootEpoch,
         labels: Mapping[str, str] | None = None,
-        issuer: str = "",
-        suspension: int = 0,
-        suspended_by: str = "",
+        issuer: str | LeftOut = LEFT_OUT,
+        suspension: int | LeftOut = LEFT_OUT,
+        suspended_by: str | LeftOut = LEFT_OUT,
         request_id: str = "",
         retry_for: float = _RETRY_FOR,
     ) -> list[RootEpoch]:
@@ -240,9 +243,8 @@ class Client:
         It ends your own key's suspensions, or those of the key that `suspended_by` names.
         With one epoch and the number of a `suspension`, it ends that one, whoever made it.
         """
-        request = {**selection_request(roots, labels, issuer, request_id, "\nresume"), "suspension": suspension}
-        if suspended_by:
-            request["suspendedBy"] = suspended_by
+        request = selection_request(roots, labels, issuer, request_id, "\nresume")
+        request |= narrowing("suspension", suspension) | narrowing("suspendedBy", suspended_by)
         return self._acknowledged("Resume", request, read_resumed, retry_for)
 
     def list_blocks(self, *, retry_for: float = _RETRY_FOR) -> list[Block]:

@@ -1,5 +1,6 @@
 """The values of the calls that renew, suspend and block roots, and their JSON forms."""
 
+import enum
 import hashlib
 import itertools
 import math
@@ -7,6 +8,7 @@ import secrets
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
+from typing import Final
 
 from ._errors import Error
 from ._messages import Json, unreadable
@@ -53,24 +55,40 @@ def _id_beside(roots: Sequence[Json], pin_suffix: str) -> str:
     return next(f"{stem}{n}" for n in itertools.count() if _place(f"{stem}{n}{pin_suffix}") == place)
 
 
+class LeftOut(enum.Enum):
+    """The default of a field that narrows a call. None or "" would not do: an unset variable gives those."""
+
+    LEFT_OUT = "left out"
+
+
+LEFT_OUT: Final = LeftOut.LEFT_OUT
+
+
+def narrowing(name: str, value: object) -> Json:
+    """Refuse an empty value. A node takes it for none, so the other fields alone would choose more."""
+    if value is LEFT_OUT:
+        return {}
+    if not value:
+        raise Error("INVALID", f"{name} is {value!r:.60}; give it a value, or leave it out")
+    return {name: value}
+
+
 def selection_request(
     roots: Sequence[str | RootEpoch],
     labels: Mapping[str, str] | None,
-    issuer: str,
+    issuer: str | LeftOut,
     request_id: str,
     pin_suffix: str = "",
 ) -> Json:
     """A node keeps the call's id with `pin_suffix` after it."""
-    if not isinstance(issuer, str):
-        # A node reads null as no issuer, so the labels alone would choose more roots.
-        raise Error("INVALID", f"issuer is {issuer!r:.60}; give it a key's name, or leave it out")
     epochs = [epoch_request(root) for root in roots]
-    return {
-        "roots": epochs,
-        "labels": dict(labels or {}),
-        "issuer": issuer,
-        "requestId": request_id or _id_beside(epochs, pin_suffix),
-    }
+    request: Json = {"roots": epochs, "requestId": request_id or _id_beside(epochs, pin_suffix)}
+    # Beside named roots, labels and an issuer narrow nothing.
+    if labels is not None and (labels or not roots):
+        request |= narrowing("labels", dict(labels))
+    if issuer != "" or not roots:
+        request |= narrowing("issuer", issuer)
+    return request
 
 
 def read_expiry(reply: Json) -> datetime:
