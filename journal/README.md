@@ -366,6 +366,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A 301, a 302 or a tool's error counted as `committed`, also if nothing happened](redirect-counts-as-committed.md)
 - [Following a 303 could give `KEY_REUSED`](redirect-key-reused.md)
 - [A 307's location was written to the archive](redirect-query-in-archive.md)
+- [Two tests of a refusal failed on a crowded machine](refusals-in-tests-turn-unknown.md)
 - [A refused `service add` used up the service's name](refused-service-add-burns-name.md)
 - [An `Unblock` got `NOT_FOUND`, and lifted a new block at one shard](refused-unblock-lifts-block.md)
 - [A leaked key that was removed from the trust file was believed again](removed-key-comes-back.md)

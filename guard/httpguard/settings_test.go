@@ -24,6 +24,9 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
+// atOneNode keeps a refusal definite. A call that leaves a slow node for another ends as OUTCOME_UNKNOWN.
+var atOneNode = client.Options{Node: "authority-0"}
+
 // set replaces the service's settings, and returns once every node has them.
 func (r *rig) set(t testing.TB, settings *apiv1.ProxySettings) {
 	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
@@ -92,7 +95,7 @@ func TestSettingsChangeEveryRunningProxy(t *testing.T) {
 		file := filepath.Join(t.TempDir(), "headers")
 		settings := &apiv1.ProxySettings{AllowHeaders: allowed, Upstream: r.upstream.URL + "/v2", CredentialFile: file}
 		r.set(t, &apiv1.ProxySettings{AllowHeaders: allowed})
-		cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+		cluster := localtest.Connect(t, r.File).Cluster(atOneNode)
 		_, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{Service: service, Settings: settings})
 		if !errors.Is(err, reason.Invalid) || !strings.Contains(err.Error(), file) {
 			t.Errorf("setting a missing file got %v", err)

@@ -81,7 +81,7 @@ func TestADeclarationAboutAnEditedUpstreamEndsNoOlderPermit(t *testing.T) {
 	request{line: "POST /", token: late.Token}.send(t, r.proxies[0], "")
 
 	final := &apiv1.Declarations{FinalStatuses: []int32{504}}
-	_, err := localtest.Connect(t, r.File).Cluster(client.Options{}).Declare(t.Context(),
+	_, err := localtest.Connect(t, r.File).Cluster(atOneNode).Declare(t.Context(),
 		&apiv1.DeclareRequest{Service: service, Declarations: final, Add: true})
 	if !errors.Is(err, reason.Invalid) {
 		t.Errorf("a declaration that may be about either upstream got %v", err)
