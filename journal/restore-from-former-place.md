@@ -4,17 +4,17 @@
 
 **Cause.** A move was recorded only at the new place. The old one is sound in itself.
 
-**Fix.** `archive set` leaves a note at the old place, and a restore from there is refused with the new place's name. `--older-point` overrides that, for a new place that is lost or was never reached.
-If the note cannot be written, the move stands and the command says so. Each node then keeps trying, which also covers the moves of earlier releases.
-
-A note has the number of its place's last move, and counts only while that is the last. So a move back ends it, and it does no harm when it is copied to a new place or a backup.
-A move that is taken back before any node has made it empties the note.
+**Fix.** A node leaves a note at the old place once the move is finished, and the new place has history from after the old one's last restore point. It keeps trying if it cannot write there.
+The note names that point, and counts only while it is the last. A restore is then refused with the new place's name, and `--older-point` overrides that.
+[The first fix](move-note-refused-good-restores.md) wrote the note too early.
 
 **Ways not taken.** A restore could open the new place and compare, but whoever can write to the store would then choose where the operator's credentials go.
 A location in the restore points would refuse every backup. Nodes that watched the old place would be stopped by a rehearsal there.
 
-**Cost.** A cluster that is lost between `archive set` and the first restart needs `--older-point` at either place. `archive set` waits up to 10 s for an old place that does not answer.
+**Cost.** After a move, each start of a node reads both places' last points, and writes the note again.
 
-**Limits.** A place that can never be written again is the same as a backup from before the move: it holds nothing that could tell. The restore gives the time until which it has history, and that it cannot see whether the old cluster runs.
+**Open.** During a move neither place has everything, and the old one is the place to restore from, so it must not refuse. Nodes that have moved do not see that restore. test/cases/operator/restore-from-former-place.py shows it.
+The note follows the move's end by about a second, or up to a minute if the end was slow to come. An old place that is not mounted gets it only at a node's next start.
+A place that can never be written again is the same as a backup from before the move, and a damaged note counts as none. The restore gives the time until which it has history, and that it cannot see whether the old cluster runs.
 
 **Tests.** `TestARestoreRefusesThePlaceThatTheArchiveHasLeft`, `TestANodeNotesAMoveAtTheOldPlaceOnceItCan` and `TestARestoreSaysWhetherItTookTheArchiveOver`.

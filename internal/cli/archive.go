@@ -64,10 +64,6 @@ If the store has lost generation.json, give the same location: the file is writt
 				}
 			}
 			err = generations.SetArchive(command.Context(), plan, dir, setting, acceptLoss)
-			stays := objectstore.Same(setting.Location, before)
-			if err == nil {
-				noteDeparture(command, plan, !stays)
-			}
 			if err == nil && acceptLoss {
 				err = giveUp(command, plan)
 			}
@@ -77,6 +73,7 @@ If the store has lost generation.json, give the same location: the file is writt
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Ended roots will leave for the archive after %v.\n"+
 				"Copy each node.json and keys.json in %s to its node, and do a rolling restart.\n",
 				setting.After(), filepath.Dir(config.SettingsPath(dir, "NODE")))
+			stays := objectstore.Same(setting.Location, before)
 			if setting.MovedFrom != "" && (!acceptLoss || setting.MovedFrom != before && !stays) {
 				say(command.OutOrStdout(),
 					"Keep %s until `rootfence archive check` finds the new place sound.", setting.MovedFrom)
@@ -91,13 +88,6 @@ If the store has lost generation.json, give the same location: the file is writt
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command
-}
-
-func noteDeparture(command *cobra.Command, plan *config.Plan, moved bool) {
-	if err := generations.NoteDeparture(command.Context(), plan, moved); err != nil {
-		say(command.OutOrStdout(), "The move could not be noted at %s: %v. The nodes will keep trying. "+
-			"Until then, a restore from there is not refused.", plan.Description.Archive.MovedFrom, err)
-	}
 }
 
 func giveUp(command *cobra.Command, plan *config.Plan) error {

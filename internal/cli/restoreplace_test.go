@@ -47,33 +47,34 @@ func TestARestoreRefusesThePlaceThatTheArchiveHasLeft(t *testing.T) {
 		copyOf(place, name)
 		s.exits(status, "init next.json --trust trust.json --restore-from "+name+" --out out-"+name+flags, texts...)
 	}
-	set := func(place string) {
-		s.Until("the old place has answered in time", func() bool {
-			return !strings.Contains(s.exits(0, "archive set "+place+" --dir "+s.spec.Dir), "could not be noted")
-		})
-	}
-	finishMoveTo := func(place string) {
+	set := func(place string) { s.exits(0, "archive set "+place+" --dir "+s.spec.Dir) }
+	finishMove := func(from, to string) {
 		s.spec.Archive = ""
 		s.start()
-		s.d.await("is sound", "archive", "check", place, "--trust", "trust.json")
+		s.d.await("is sound", "archive", "check", to, "--trust", "trust.json")
+		s.Until("the nodes have noted the move", func() bool {
+			note, _ := os.ReadFile(filepath.Join(s.d.dir, from, "generation-1", "_moves", "left.json"))
+			return strings.Contains(string(note), filepath.Join(s.d.dir, to))
+		})
 		s.Must(s.Cluster.Stop())
 	}
 	second := filepath.Join(s.d.dir, "second")
 
 	copyOf("archive", "second")
 	set("second")
-	restore(1, "archive", "", "moved to "+second)
-	set("archive") // No node has moved yet.
+	restore(0, "archive", "") // No node has moved yet, so it has all history.
+	set("archive")
 	restore(0, "archive", "")
 
 	set("second")
-	finishMoveTo("second")
+	finishMove("archive", "second")
 	s.exits(1, initNext+"refused", "nothing was restored", "moved to "+second, "--older-point")
+	restore(1, "archive", "", "moved to "+second)
 	restore(0, "archive", " --older-point", "had been moved to "+second)
 	restore(0, "second", "")
 
 	set("archive")
-	finishMoveTo("archive")
+	finishMove("second", "archive")
 	restore(1, "second", "", "moved to "+s.archive)
-	restore(0, "archive", "")
+	restore(0, "archive", "") // It still has its note.
 }

@@ -2,119 +2,111 @@ package generations
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/archive"
-	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
 )
 
 // The place that an archive has left is sound in itself, and a restore from there would lack all that came later.
-// So it gets a note. `archive set` writes that, and the nodes do if it could not, or was of an earlier release.
+// So the nodes leave a note there, once they have seen that the move is finished and the new place has later history.
 //
-// Notes are copied with the rest, so each has the number of its place's last move, and counts only while that is the
-// last. A move back, or to a copy, therefore ends it. A restore never opens the place that a note names.
+// A note names the old place's last restore point, and counts only while that is the last. Any use of that place, or
+// of a copy, therefore ends it, whenever it was written. A restore never opens the place that a note names.
 
-// departurePatience bounds the wait for an old place, which may be gone.
-const departurePatience = 10 * time.Second
+const (
+	departureFile = movesFolder + "/left.json"
+	// quickTries outlast the few restore points that finish a move. The pause doubles after each such run.
+	quickTries = 15
+)
 
-// departure is _moves/NUMBER-left.json.
 type departure struct {
-	// To is empty if the move was taken back.
-	To string `json:"to"`
+	To   string    `json:"to"`
+	Last pointMark `json:"last"`
 }
 
-func departureFile(lastMove uint64) string {
-	return fmt.Sprintf("%s/%012d-left.json", movesFolder, lastMove)
+// pointMark has the time too, since a copy counts on from the same number. It is zero for no point.
+type pointMark struct {
+	Number uint64 `json:"number"`
+	TimeMs int64  `json:"timeMs"`
 }
 
-// movedTo returns the place for which the cluster has left this one, or "", and the file that would say so.
-func (f folder) movedTo() (place, file string, err error) {
-	number, err := f.highestNumber(movesFolder)
-	if err != nil {
-		return "", "", err
+func (f folder) lastMark() (pointMark, error) {
+	p, err := f.newestPoint()
+	if p == nil || err != nil {
+		return pointMark{}, err
 	}
+	return pointMark{p.Number, p.TimeMs}, nil
+}
+
+// movedTo returns the place where the cluster's history went on from this one's end, or "".
+func (f folder) movedTo() (string, error) {
 	var d departure
-	file = departureFile(number)
-	switch err := f.readJSON(file, &d); {
-	case errors.Is(err, archive.ErrDamaged):
-		return "another place", file, nil
-	case err != nil:
-		return "", file, unlessLoss(err)
+	if err := f.readJSON(departureFile, &d); err != nil {
+		return "", unlessLoss(err)
 	}
-	return d.To, file, nil
+	if last, err := f.lastMark(); err != nil || last != d.Last {
+		return "", err
+	}
+	return d.To, nil
 }
 
 // checkNotLeft refuses a place that the cluster has left, unless the loss of later history is accepted.
 // It then returns where the cluster went.
 func (f folder) checkNotLeft(r Restore) (string, error) {
-	to, _, err := f.movedTo()
+	to, err := f.movedTo()
 	switch {
 	case err != nil || to == "" || objectstore.Same(to, r.Location): // The old place may have been copied there again.
 		return "", err
 	case r.Older:
 		return to, nil
 	}
-	return "", fmt.Errorf("the archive was moved to %s, which may have history that this place lacks; restore from "+
-		"there or, if that is lost or the move was not finished, add --older-point to take what is here", to)
+	return "", fmt.Errorf("the archive was moved to %s, and got later history there; restore from there or, "+
+		"if that is lost, add --older-point to take what is here", to)
 }
 
-// cancelDeparture is for the place that the cluster is told to use.
-func (f folder) cancelDeparture() error {
-	to, file, err := f.movedTo()
-	if err != nil || to == "" {
-		return err
+// leave writes the note, unless the old place no longer has the archive. It reports whether nothing is left to do.
+func (f folder) leave(old folder, to string) (done bool, err error) {
+	// This is read first, so the same place under another name never seems to be behind.
+	p, err := f.newestPoint()
+	if p == nil || err != nil {
+		return false, err
 	}
-	return f.writeJSON(file, departure{})
+	if r, err := old.recordByPoint(nil); r == nil || r.Cluster != p.Map.ClusterId {
+		return r != nil || archive.IsLoss(err), unlessLoss(err)
+	}
+	if finished := f.checkMove(p) == nil; !finished {
+		return false, nil
+	}
+	last, err := old.lastMark()
+	if err != nil || last.TimeMs >= p.KnownUntilMs() {
+		return err == nil && last.TimeMs >= p.TimeMs, err // If the old place is not behind at all, it is in use.
+	}
+	err = old.writeJSON(departureFile, departure{To: to, Last: last})
+	return err == nil, err
 }
 
-// leave writes the note at the place that the folder's last move was from, if that still has the cluster's archive.
-// Unless the move is being made now, it only adds a note that is missing, since a later command may have ended it.
-func (f folder) leave(ctx context.Context, setting *config.Archive, cluster string, now bool) error {
-	m, err := f.lastMove()
-	if m == nil { // An earlier release recorded none.
-		m = &move{From: setting.MovedFrom, number: 1}
-	}
-	if err != nil || m.From != setting.MovedFrom || objectstore.Same(m.From, setting.Location) {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, departurePatience)
-	defer cancel()
-	store, err := objectstore.OpenForNode(ctx, m.From)
-	if err != nil {
-		return err
-	}
-	old := folder{store, f.generation}
-	if r, err := old.recordByPoint(nil); r == nil || r.Cluster != cluster {
-		return unlessLoss(err)
-	}
-	number, err := old.highestNumber(movesFolder)
-	if err != nil || !now && number >= m.number { // The cluster has moved back there.
-		return err
-	}
-	if !now {
-		if err := old.readJSON(departureFile(number), &departure{}); !errors.Is(err, archive.ErrMissing) {
-			return unlessLoss(err)
-		}
-	}
-	return old.writeJSON(departureFile(number), departure{To: setting.Location})
-}
-
-// leaveOldPlace tries until the archive's old place has its note, or no longer has the archive.
+// leaveOldPlace tries until the archive's old place has its note, or needs none.
 func (k *Keeper) leaveOldPlace(ctx context.Context, log *slog.Logger) {
-	for failures := 0; k.node.Archive.MovedFrom != ""; failures++ {
-		err := k.folder.leave(ctx, k.node.Archive, k.node.Map.Proto.ClusterId, false)
-		if err == nil || ctx.Err() != nil {
+	if k.node.Archive.MovedFrom == "" {
+		return
+	}
+	store, err := objectstore.OpenForNode(ctx, k.node.Archive.MovedFrom)
+	if err != nil {
+		return // followMove has reported it.
+	}
+	for tries, warned := 0, false; ; tries++ {
+		done, err := k.folder.leave(folder{store, k.folder.generation}, k.node.Archive.Location)
+		if done || ctx.Err() != nil {
 			return
 		}
-		if failures == 0 {
+		if err != nil && !warned {
+			warned = true
 			log.Warn("cannot note the move at the archive's old place, so a restore from there may not be refused",
 				"error", err)
 		}
-		pause.For(ctx, min(moveRetry, arrivalsInterval<<min(failures, 5)))
+		pause.For(ctx, min(moveRetry, watchInterval<<min(tries/quickTries, 6)))
 	}
 }

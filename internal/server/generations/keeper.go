@@ -149,8 +149,8 @@ func (k *Keeper) Run(ctx context.Context, current func() *topology.Map, log *slo
 	defer watching.Wait()
 	watching.Go(func() { pause.Every(ctx, watchInterval, func() { _ = k.checkSuccessor() }) })
 	watching.Go(func() { k.uploadMaps(ctx, current) })
-	watching.Go(func() { k.leaveOldPlace(ctx, log) })
 	k.followMove(ctx, current, log)
+	k.leaveOldPlace(ctx, log)
 }
 
 func (k *Keeper) claimed() claimed { return claimed{k.folder.store, k} }

@@ -42,24 +42,10 @@ func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *con
 			err = f.acceptLoss(plan.Trust())
 		}
 	}
-	if err == nil {
-		err = f.cancelDeparture()
-	}
 	if err != nil {
 		return err
 	}
 	return plan.SetArchive(dir, setting)
-}
-
-// NoteDeparture follows SetArchive, and has the old place refuse a restore. Moved says that the location has changed.
-// The move stands if it fails, since a place that cannot be written is a reason to move.
-func NoteDeparture(ctx context.Context, plan *config.Plan, moved bool) error {
-	setting := plan.Description.Archive
-	store, err := objectstore.Open(ctx, setting.Location)
-	if err != nil || setting.MovedFrom == "" {
-		return err
-	}
-	return folder{store, plan.Map.Generation}.leave(ctx, setting, plan.Map.ClusterId, moved)
 }
 
 // requireHistory writes a record again that is lost or damaged, if the cluster has signed the folder's points.
