@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,10 +43,18 @@ func (l *Log) archivedBlocks() uint64 {
 	return 0
 }
 
+// Missed is the action of a provider's signal that was not acted on. `rootfence status` names one for MissShown,
+// even if the store is down, so its block stays for that long.
+const Missed, MissShown = "signal-missed", time.Hour
+
 // NextBlock returns the oldest block that is still here, if it is full and its events are due. Otherwise it is nil.
-func (l *Log) NextBlock(due func(timeMs int64) bool) (number uint64, block *pb.AuditPage) {
+func (l *Log) NextBlock(now time.Time, due func(timeMs int64) bool) (number uint64, block *pb.AuditPage) {
 	number = l.archivedBlocks()
 	if (number+1)*pageSize > l.count || !due(l.newest[number]) {
+		return 0, nil
+	}
+	defer l.counts.Trim()
+	if now.Sub(time.UnixMilli(l.newest[number])).Abs() <= MissShown && len(l.placesIn(number, actionTerm(Missed))) > 0 {
 		return 0, nil
 	}
 	return number, l.List(&pb.ListAudit{After: number * pageSize, SinceMs: l.newest[number]})
@@ -76,6 +85,10 @@ func BlockOf(note archive.Note) (*pb.Location, error) {
 
 // Read is List for a log whose blocks may be in the archive.
 func (l *Log) Read(from *archive.Worker, request *pb.ListAudit, reply replica.Answer[*pb.AuditPage]) {
+	if request.SkipArchived {
+		request = proto.CloneOf(request)
+		request.After = max(request.After, l.archivedBlocks()*pageSize)
+	}
 	after := l.start(request)
 	if after/pageSize >= l.archivedBlocks() {
 		reply(l.List(request), nil)

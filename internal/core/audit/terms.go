@@ -31,7 +31,9 @@ type term struct {
 	text string
 }
 
-func termsOf(actor, action string) [2]term { return [2]term{{'n', actor}, {'a', action}} }
+func actionTerm(action string) term { return term{'a', action} }
+
+func termsOf(actor, action string) [2]term { return [2]term{{'n', actor}, actionTerm(action)} }
 
 func (t term) prefix() string { return placesKey + string(t.kind) + t.text + "\x00" }
 

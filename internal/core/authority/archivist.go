@@ -143,7 +143,7 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 }
 
 func (a *archivist) upload(c *copying, moved int, done func(*pb.ArchiveEntry, int, error)) {
-	number, block := a.audit.NextBlock(a.Due)
+	number, block := a.audit.NextBlock(a.leader.WallTime(), a.Due)
 	if moved == 0 && block == nil {
 		done(nil, 0, nil)
 		return

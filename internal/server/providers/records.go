@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -23,13 +24,13 @@ import (
 // A miss is a signal that a provider has signed, and that could not be acted on. Somebody's agents may still act.
 
 const (
-	missAction, stopAction = "signal-missed", "signal-revoked"
+	missAction, stopAction = audit.Missed, "signal-revoked"
 	// reportTimeout is how long a report may delay the answer to a provider, and maxReport bounds its text.
 	reportTimeout, maxReport = 2 * time.Second, 4096
 	// reportWait is how long it waits for pending revokes. That is short, since a poll's next events wait too.
 	reportWait = 250 * time.Millisecond
 	// missShown is how long `rootfence status` names a miss, and missesRead how often a node looks for the others'.
-	missShown, missesRead = time.Hour, 2 * time.Second
+	missShown, missesRead = audit.MissShown, 2 * time.Second
 	// Whoever gets signals from the same keys can send them here, so a node records only so many.
 	missesAtOnce, missesPerSecond = 1000, 1
 )
@@ -128,7 +129,9 @@ func (r *Receiver) followMisses(ctx context.Context, in func(*topology.Map) *top
 		if wait = tick; len(r.config.Cache.State().Providers) == 0 {
 			continue
 		}
-		request := &pb.ListAudit{After: after, SinceMs: time.Now().Add(-missShown).UnixMilli(), Action: missAction}
+		request := &pb.ListAudit{
+			After: after, SinceMs: time.Now().Add(-missShown).UnixMilli(), Action: missAction, SkipArchived: true,
+		}
 		page, err := relay.Ask(ctx, r.config.Caller, request, &relay.Call{To: in(r.config.Caller.Map())})
 		if err != nil {
 			continue

@@ -2058,8 +2058,10 @@ type ListAudit struct {
 	// Older events may be skipped too.
 	SinceMs int64 `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	// Only the events that match these. From version 3.
-	Actor         string `protobuf:"bytes,45,opt,name=actor,proto3" json:"actor,omitempty"`
-	Action        string `protobuf:"bytes,46,opt,name=action,proto3" json:"action,omitempty"`
+	Actor  string `protobuf:"bytes,45,opt,name=actor,proto3" json:"actor,omitempty"`
+	Action string `protobuf:"bytes,46,opt,name=action,proto3" json:"action,omitempty"`
+	// Skips the events that have left for the archive. An earlier release ignores it.
+	SkipArchived  bool `protobuf:"varint,47,opt,name=skip_archived,json=skipArchived,proto3" json:"skip_archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2120,6 +2122,13 @@ func (x *ListAudit) GetAction() string {
 		return x.Action
 	}
 	return ""
+}
+
+func (x *ListAudit) GetSkipArchived() bool {
+	if x != nil {
+		return x.SkipArchived
+	}
+	return false
 }
 
 type AuditPage struct {
@@ -2363,12 +2372,13 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aRelease\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x17\n" +
 	"\aheld_by\x18\x02 \x01(\fR\x06heldBy\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"j\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"\x8f\x01\n" +
 	"\tListAudit\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05actor\x18- \x01(\tR\x05actor\x12\x16\n" +
-	"\x06action\x18. \x01(\tR\x06action\"\x81\x01\n" +
+	"\x06action\x18. \x01(\tR\x06action\x12#\n" +
+	"\rskip_archived\x18/ \x01(\bR\fskipArchived\"\x81\x01\n" +
 	"\tAuditPage\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
