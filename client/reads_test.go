@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -38,5 +39,24 @@ func TestAKeysSecretIsDrawnBeforeItsFirstAttempt(t *testing.T) {
 	made, err := c.Cluster(Options{}).CreateKey(t.Context(), request)
 	if err != nil || made.Secret == "" || request.Secret != "" {
 		t.Errorf("got %v and %v, and the caller's request is %v", made, err, request)
+	}
+}
+
+func TestACallThatEndsInAnAttemptSaysWhyTheOneBeforeFailed(t *testing.T) {
+	ctx, cancel := context.WithCancel(patient(t))
+	defer cancel()
+	var attempts atomic.Int64
+	_, c := newFakeCluster(t, func(n *fakeNode) {
+		n.onKeys = func() error {
+			if attempts.Add(1) > 1 {
+				cancel()
+				<-t.Context().Done()
+			}
+			return reason.Unavailable.Errorf("the archive lacks it")
+		}
+	})
+	_, err := c.Cluster(Options{Node: "n1"}).RevokeKey(ctx, &apiv1.RevokeKeyRequest{})
+	if reason.Of(err) != reason.OutcomeUnknown || !strings.Contains(err.Error(), "the archive lacks it") {
+		t.Errorf("got %v", err)
 	}
 }
