@@ -164,6 +164,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A cleanly restarted member waits for a move's target](clean-stop-during-move-waits.md)
 - [A client said `KEY_REUSED` of a revoke that had cut its root](client-says-key-reused-after-cut.md)
 - [A guard's Close did not order its settlements before its return](close-without-ordering.md)
+- [Commands blamed a timeout when the archive lacked a root](commands-hide-missing-archive.md)
 - [Four commands left something out](commands-leave-things-unsaid.md)
 - [The console stopped the wrong agents, or said what was not so](console-untruths.md)
 - [The control state could outgrow an entry](control-state-outgrows-an-entry.md)
@@ -306,6 +307,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Another task with the same id could settle a permit](mcp-undated-task-settled-by-another.md)
 - [Helpers that the gateway did not wait for](mcp-unseen-helpers.md)
 - [A moved archive was called sound before it had the last packs](move-called-sound-too-early.md)
+- [The note of an archive's move refused good restores](move-note-refused-good-restores.md)
 - [Moving nodes back after `set-address --offline` stopped every service](moving-back-after-offline-move.md)
 - [A multipart/related upload was read as JSON](multipart-related-taken-for-json.md)
 - [After the newest disks were put back, other nodes ignored the group's leaders](newest-disks-are-ignored.md)
@@ -443,6 +445,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A service's other resolver voided pgguard's attempts](second-resolver-voids-transactions.md)
 - [A corrected move forgot where the nodes were writing](second-set-forgets-old-place.md)
 - [Only the first token on a line was revoked](second-token-on-a-line.md)
+- [Nodes that are started before `bootstrap` get advice that goes in a circle](serve-before-bootstrap.md)
 - [A new service had two replicas of a partition on one machine](service-add-two-replicas-on-one-machine.md)
 - [A second wrong address passed while its partition held an election](set-address-during-an-election.md)
 - [Revoking many holders of the same carriers stalled other roots](shared-carriers-revoke-stalls-others.md)
@@ -462,6 +465,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [`safe-to-restart` said yes while a follower's disk was stalled](stalled-disk-safe-to-restart.md)
 - [A node needs more memory to start than to serve](start-exceeds-memory-limit.md)
 - [With one broken link, `status` called a serving node silent](status-calls-linked-node-dead.md)
+- [`status` forgot a missed signal while the store was down](status-forgets-miss-without-store.md)
 - [A call about a healthy shard's root failed for another shard's fault](stop-by-name-needs-other-shard.md)
 - [Fetching a certificate made a suspect shard acknowledge a revoke](suspect-shard-acknowledges.md)
 - [A very late copy of a Suspend acted again](suspend-repeats-when-very-late.md)
