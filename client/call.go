@@ -103,7 +103,8 @@ func (c *call) overdue(now instant) bool {
 func (c *call) unanswered(why string) error {
 	switch {
 	case c.sentAt != 0 && reason.Of(c.last) == reason.Unavailable:
-		return reason.OutcomeUnknown.Errorf("%s before %s answered; try again with the same key (an earlier attempt: %s)",
+		return reason.OutcomeUnknown.Errorf(
+			"%s before %s answered; try again with the same key (an earlier attempt: %s)",
 			why, c.node.url, messageOf(c.last))
 	case c.sentAt != 0:
 		return reason.OutcomeUnknown.Errorf("%s before %s answered; try again with the same key", why, c.node.url)

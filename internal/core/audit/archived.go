@@ -43,9 +43,12 @@ func (l *Log) archivedBlocks() uint64 {
 	return 0
 }
 
-// Missed is the action of a provider's signal that was not acted on. `rootfence status` names one for MissShown,
-// even if the store is down, so its block stays for that long.
-const Missed, MissShown = "signal-missed", time.Hour
+const (
+	// Missed is the action of a provider's signal that was not acted on.
+	Missed = "signal-missed"
+	// MissShown is how long `rootfence status` names one. The store may be down, so its block stays for that long.
+	MissShown = time.Hour
+)
 
 // NextBlock returns the oldest block that is still here, if it is full and its events are due. Otherwise it is nil.
 func (l *Log) NextBlock(now time.Time, due func(timeMs int64) bool) (number uint64, block *pb.AuditPage) {

@@ -41,7 +41,8 @@ func (p place) addPoint(timeMs int64) {
 		{ID: "1", Signer: certificate.Authority, PublicKey: ed25519.PublicKey(key[ed25519.SeedSize:])},
 	}}
 	number := must.Get(p.points().Newest()) + 1
-	point := store.Encode(&pb.RestorePoint{Number: number, TimeMs: timeMs, Map: m, Trust: must.Get(json.Marshal(trust))})
+	listed := must.Get(json.Marshal(trust))
+	point := store.Encode(&pb.RestorePoint{Number: number, TimeMs: timeMs, Map: m, Trust: listed})
 	signature := ed25519.Sign(key, append([]byte("rootfence restore point v1\x00"), point...))
 	signed := store.Encode(&pb.SignedPoint{Point: point, KeyId: "1", Signature: signature})
 	must.Do(p.t, p.store.Put(p.points().Name(number), signed))
