@@ -5,7 +5,7 @@ Found by a tester of the MCP gateway. A task started a helper, and was cancelled
 **Cause.** A task's own permit covered its helpers until `AfterTask`, which the resolver calls only when it sees a final result.
 
 **Fix.** Each stdio task has a spare hold, which ends once the task's permit has, and the helpers have a hold of their own or are gone. A spare is never an effect.
-It is opened before the call is sent if the agent takes tasks, since a fence may come before the answer. A server that gives a task unasked gets it after the answer. If the root is fenced by then, there is none, and the gateway can only look for helpers a second after the settlement.
+It is opened before the call is sent if the agent takes tasks or the server offers them, since a fence may come before the answer. Any other task gets it after the answer, [unless the root is fenced by then](mcp-unasked-task-leaves-helper-uncovered.md).
 
 **Tried on paper.** Opening a hold when the resolver sees such an end races with the person. Treating a task as [a call in doubt](mcp-timed-out-call-leaves-helper-uncovered.md) would keep one permit open for each past task, for as long as a browser runs.
 

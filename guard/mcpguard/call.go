@@ -180,7 +180,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
 		sent.HoldsRevoke = declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
-		sent.DeclaredRead, sent.TakesTask = effect.Read && attempt.Declarations.GetReadsHaveNoEffects(), q.takesTask()
+		sent.TakesTask = q.takesTask()
 		sent.StaysOpen = func(reply toolserver.Reply) bool {
 			seen := observe(q.method, reply)
 			return guard.Classify(

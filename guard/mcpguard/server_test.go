@@ -134,6 +134,13 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		return mcpwire.Success(json.RawMessage(text))
 	}
 	task, _ := os.ReadFile(filepath.Join(s.dir, "task"))
+	offered := offered
+	if s.has("offers-tasks") {
+		offered = map[string]string{
+			stateless: `{"tools":{},"extensions":{"` + mcpwire.TasksExtension + `":{}}}`,
+			sessions:  `{"tools":{},"tasks":{}}`,
+		}[s.version]
+	}
 	switch method := request.Method(); {
 	case method == "server/discover" && s.version == stateless:
 		return raw(`{"supportedVersions":["2026-07-28"],"capabilities":` + offered + `}`)

@@ -25,7 +25,30 @@ func TestAStartIsCoveredWhateverItIsFor(t *testing.T) {
 	}
 	cluster, setups := startCluster(t), []setup{stdioStateless}
 	forEach(t, cluster, "a question about a task", setups, pollStartsAWorker)
+	forEach(t, cluster, "a call that is declared to have no effects during it", setups, func(t *testing.T, r *rig) {
+		a := r.agent(t, r.version)
+		note, answer := a.meetStart(t)
+		if open := len(a.OpenPermits()); open != 2 {
+			t.Errorf("%d permits are open, want the call's and a hold", open)
+		}
+		guardtest.Declare(t, cluster, service, &apiv1.Declarations{NoEffects: []string{"tool:do"}})
+		a.Revoke()
+		expectGone(t, int(note.Int("pid")))
+		<-answer
+	})
 	guardtest.Declare(t, cluster, service, &apiv1.Declarations{NoEffects: []string{"tool:do"}})
+	forEach(t, cluster, "unless its owner has ruled helpers out", setups, func(t *testing.T, r *rig) {
+		r.config.NoHelpers = true
+		r.restart(t)
+		a := r.agent(t, r.version)
+		_, answer := a.meetStart(t)
+		// After a crash, a hold would end as unknown.
+		if len(a.OpenPermits()) > 1 {
+			t.Error("the start has a hold")
+		}
+		must.Do(t, os.Remove(filepath.Join(r.server.dir, "slow-start")))
+		<-answer
+	})
 	forEach(t, cluster, "a call with no effects", setups, workerHoldsARevoke)
 	forEach(t, cluster, "a revoke meets it", setups, func(t *testing.T, r *rig) {
 		a := r.agent(t, r.version)
@@ -57,7 +80,13 @@ func TestAPersonsSettlementUncoversNoHelper(t *testing.T) {
 		must.Do(t, a.Suspend(time.Minute))
 		expectGone(t, helper)
 	})
-	forEach(t, cluster, "of a task that a shared process gave after the fence", setups, taskAfterAFence)
+	forEach(t, cluster, "of a task that a shared process gave after the fence", setups, func(t *testing.T, r *rig) {
+		taskAfterAFence(t, r, mcpwire.Fields{"extensions": mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}})
+	})
+	forEach(t, cluster, "of such a task that was not asked for", stdioSetups, func(t *testing.T, r *rig) {
+		must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "offers-tasks"), nil, 0o600))
+		taskAfterAFence(t, r, nil)
+	})
 	forEach(t, cluster, "of a hold before its call", setups, func(t *testing.T, r *rig) {
 		holdIsSettledFirst(t, r, `{"error":`+rpcError(-32603)+`}`)
 	})
@@ -106,10 +135,10 @@ func pollStartsAWorker(t *testing.T, r *rig) {
 	a.CheckCertified(2)
 }
 
-func taskAfterAFence(t *testing.T, r *rig) {
+func taskAfterAFence(t *testing.T, r *rig, capabilities mcpwire.Fields) {
 	r.shareProcess(t)
 	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
-	a.capabilities = mcpwire.Fields{"extensions": mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}}
+	a.capabilities = capabilities
 	r.setTask(t, `"status":"cancelled"`)
 	orders := fmt.Sprintf(`{"helper":true,"say":[%s],"waitForFile":%q,%s`, progress, goOn, r.taskOrders()[1:])
 	answered := make(chan reply, 1)

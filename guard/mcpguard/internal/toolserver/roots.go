@@ -97,9 +97,10 @@ type rootProcesses struct {
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.
 func (t *rootProcesses) call(ctx context.Context, client Client, request Request) (reply Reply, _ Route, err error) {
-	p, err := t.take(client, request.HoldsRevoke, request.HoldsRevoke && !request.DeclaredRead)
+	p, err := t.take(client, request.HoldsRevoke, t.server.noHelpers)
+	var looked <-chan struct{}
 	if errors.Is(err, errStartNeedsHold) {
-		p, err = t.takeUnderHold(ctx, client, request.HoldsRevoke)
+		p, looked, err = t.takeUnderHold(ctx, client, request.HoldsRevoke)
 	}
 	if p == nil {
 		return Reply{SessionLost: err == nil}, Route{}, err
@@ -112,6 +113,9 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	}()
 	if err := t.awaitStart(ctx, p, request); err != nil {
 		return Reply{}, Route{}, err
+	}
+	if looked != nil {
+		<-looked
 	}
 	if s, err = t.spareBefore(p, client, request); err != nil {
 		return Reply{}, Route{}, err
@@ -165,7 +169,7 @@ func (t *rootProcesses) dropIfUnwanted(p *rootProcess) {
 }
 
 // take returns nil and no error if the client's state is lost.
-// coversStart means that a permit of the client's stays open until the process has started.
+// coversStart means that a hold is open until the process has started, or that the owner has ruled helpers out.
 func (t *rootProcesses) take(client Client, isEffect, coversStart bool) (*rootProcess, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -10,8 +10,9 @@ import (
 )
 
 // Only the gateway can tell that no helper runs. So wherever helpers may come under a permit that others may end,
-// a spare hold is open beside it: for a task, which a person may settle, and for a start on behalf of a call that a
-// declaration ends. A spare ends once the helpers have a hold of their own or are gone, and is then no effect.
+// a spare hold is open beside it: for a task, which a person may settle, and for a start, whose call a
+// declaration may end at any time.
+// A spare ends once the helpers have a hold of their own or are gone, and is then no effect.
 
 var errStartNeedsHold = errors.New("the process may start only under a hold")
 
@@ -24,12 +25,16 @@ func (e noSpareError) Error() string {
 
 func (noSpareError) Is(target error) bool { return target == ErrNotSent }
 
-// takeUnderHold is take for a call whose own permit cannot cover a start. The start may outlast the call.
+// takeUnderHold is take for a call that needs a start. The start may outlast the call.
+// Once the process has started, the call must wait for looked, or its own subprocesses would count as the start's.
 func (t *rootProcesses) takeUnderHold(
 	ctx context.Context, client Client, isEffect bool,
-) (p *rootProcess, err error) {
+) (_ *rootProcess, looked <-chan struct{}, err error) {
+	var p *rootProcess
 	taken := make(chan struct{})
+	looking, endLook := context.WithCancel(context.Background())
 	t.server.workers.Go(func() {
+		defer endLook()
 		held := false
 		refusal := t.server.sink.Hold(ctx, client.Token, MayGetHelpers, func(fence Fence) HoldEnd {
 			held = true
@@ -41,7 +46,7 @@ func (t *rootProcesses) takeUnderHold(
 			p.use(client, true)
 			t.mu.Unlock()
 			close(taken)
-			return t.coverStart(ctx, p, client, fence)
+			return t.coverStart(ctx, p, client, fence, endLook)
 		})
 		if !held {
 			err = noSpareError{refusal}
@@ -49,20 +54,23 @@ func (t *rootProcesses) takeUnderHold(
 		}
 	})
 	<-taken
-	return p, err
+	return p, looking.Done(), err
 }
 
-// coverStart waits for a start as a call that holds a revoke does.
-func (t *rootProcesses) coverStart(ctx context.Context, p *rootProcess, client Client, fence Fence) HoldEnd {
+// coverStart waits for a start as a call that holds a revoke does. It calls endLook before it waits for helpers.
+func (t *rootProcesses) coverStart(
+	ctx context.Context, p *rootProcess, client Client, fence Fence, endLook func(),
+) HoldEnd {
 	err := t.awaitStart(ctx, p, Request{HoldsRevoke: true, Fenced: fence.Context})
 	sawHelpers := p.started() && p.link.process.command.HasHelpers() && !p.link.broken()
 	t.release(p, client.Carrier, true, false, "")
 	switch {
 	case errors.Is(err, ErrHelpersLeft):
 		return HelpersLeft
-	case !p.started():
+	case !p.started(), !sawHelpers && !p.link.broken() && p.life.Err() == nil:
 		return NoHelpersCame
 	}
+	endLook()
 	return t.handOver(p, client, fence.Context, sawHelpers)
 }
 
@@ -96,9 +104,11 @@ type spare struct {
 
 func needsSpare(p *rootProcess, request Request) bool { return request.HoldsRevoke && !p.link.unseen }
 
-// spareBefore opens one for a call that takes a task, since a fence may come before the answer. It may return nil.
+// spareBefore opens one for a call that may become a task, since a fence may come before the answer.
+// It may return nil.
 func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Request) (*spare, error) {
-	if !request.TakesTask || !needsSpare(p, request) {
+	mayBeTask := request.TakesTask || request.Method == "tools/call" && t.server.Offer().hasTasks()
+	if !mayBeTask || !needsSpare(p, request) {
 		return nil, nil
 	}
 	s, err := t.openSpare(p, client, request.Attempt)
@@ -124,7 +134,7 @@ func (t *rootProcesses) afterCall(
 		return reply, err
 	}
 	if s == nil {
-		// Nobody asked for this task. If the sink refuses, the task's own permit is all that there is for now.
+		// Neither side had spoken of tasks. If the sink refuses, the task's own permit is all that there is for now.
 		s, _ = t.openSpare(p, client, request.Attempt)
 	}
 	close(s.isTask)
