@@ -41,14 +41,13 @@ type Guard struct {
 	// lock and stopSweeping are set by NewUnderLock.
 	lock         *Lock
 	stopSweeping func()
-	// inherited has the voidable permits of dead holders that the last sweep saw, until RunResolver takes them.
+	// inherited has the voidable permits of stopped holders that the last sweep saw, until RunResolver takes them.
 	inherited atomic.Pointer[[]*apiv1.Permit]
 	// hasResolver is set by RunResolver.
 	hasResolver    atomic.Bool
 	warnUnvoidable sync.Once
-	// nodeMark is set by NewInNode and NewEmbedded, and alone by the latter.
+	// nodeMark is set by NewInNode and NewEmbedded.
 	nodeMark string
-	alone    bool
 }
 
 // New returns a guard on the sink. A nil log means slog.Default. Close it before the process ends.

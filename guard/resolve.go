@@ -70,15 +70,15 @@ func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
 	}
 }
 
-// withInherited adds the permits that no other node can void, since a node's poll has only the partitions that it
-// leads. It keeps them in inherited, by attempt id, from one sweep to the next.
+// withInherited adds this node's own permits. A node's poll has only the partitions that it leads, and their leader
+// may know the upstream by another address. It keeps them in inherited, by attempt id, from one sweep to the next.
 func (g *Guard) withInherited(
 	due []*apiv1.Permit, resolver Resolver, inherited map[string]*apiv1.Permit,
 ) []*apiv1.Permit {
 	if swept := g.inherited.Swap(nil); swept != nil {
 		clear(inherited)
 		for _, p := range *swept {
-			if g.isOnlyKnownHere(p.Holder) && g.isFor(resolver, p.VoidScope, p.Holder) {
+			if g.needsPlace(resolver, p.VoidScope, p.Holder) {
 				inherited[p.AttemptId] = p
 			}
 		}

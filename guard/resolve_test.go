@@ -104,31 +104,34 @@ func (mailOnly) Resolves(voidScope string) bool { return voidScope == "mail" }
 
 func TestANodesResolverVoidsOnlyTheAttemptsOfNodes(t *testing.T) {
 	quiet := slog.New(slog.DiscardHandler)
-	handler := func(sink guard.Sink) *guard.Guard { return guard.NewInNode(sink, quiet, guard.HeldLock("upgraded")) }
-	embedded := func(alone bool) func(guard.Sink) *guard.Guard {
-		return func(sink guard.Sink) *guard.Guard {
-			return guard.NewEmbedded(sink, quiet, guard.HeldLock("upgraded"), alone)
-		}
+	in := func(
+		newGuard func(guard.Sink, *slog.Logger, *guard.Lock, string) *guard.Guard, place string,
+	) func(guard.Sink) *guard.Guard {
+		return func(sink guard.Sink) *guard.Guard { return newGuard(sink, quiet, guard.HeldLock("upgraded"), place) }
 	}
+	handler, embedded := in(guard.NewInNode, "here"), in(guard.NewEmbedded, "here")
 	for name, test := range map[string]struct {
 		guard    func(guard.Sink) *guard.Guard
 		resolver guard.Resolver
 		voided   []int
 	}{
-		"a handler's":                      {handler, unselective{voidsAll}, []int{0, 1}},
-		"a handler's, with another claim":  {handler, mailOnly{voidsAll}, nil},
-		"an upstream":                      {embedded(true), unselective{voidsAll}, []int{2, 3, 6}},
-		"an upstream with another claim":   {embedded(true), mailOnly{voidsAll}, []int{2, 3, 6}},
-		"an upstream that has a neighbour": {embedded(false), unselective{voidsAll}, []int{2, 3}},
+		"a handler's":                     {handler, unselective{voidsAll}, []int{0, 1}},
+		"a handler's, with another claim": {handler, mailOnly{voidsAll}, nil},
+		"a handler's, at another place":   {in(guard.NewInNode, "there"), unselective{voidsAll}, nil},
+		"an upstream":                     {embedded, unselective{voidsAll}, []int{2, 3}},
+		"an upstream with another claim":  {embedded, mailOnly{voidsAll}, []int{2, 3}},
+		"an upstream at another place":    {in(guard.NewEmbedded, "there"), unselective{voidsAll}, nil},
+		"an upstream with no place":       {in(guard.NewEmbedded, ""), mailOnly{voidsAll}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				sink := &fakeSink{}
 				var want []string
 				for i, g := range []*guard.Guard{
-					guard.NewInNode(sink, quiet, guard.HeldLock("node")), guard.NewInNode(sink, quiet, nil),
-					guard.NewEmbedded(sink, quiet, guard.HeldLock("node"), true),
-					guard.NewEmbedded(sink, quiet, nil, true),
+					guard.NewInNode(sink, quiet, guard.HeldLock("node"), "here"),
+					guard.NewInNode(sink, quiet, nil, "here"),
+					guard.NewEmbedded(sink, quiet, guard.HeldLock("node"), "here"),
+					guard.NewEmbedded(sink, quiet, nil, "here"),
 					newGuard(sink), guard.NewUnderLock(sink, quiet, guard.HeldLock("a program")),
 					// A node of release 0.4.0 had this guard.
 					guard.NewUnderLock(sink, quiet, guard.HeldLock("upgraded")),

@@ -80,7 +80,12 @@ func (g *Guard) HasOutlived(attempt Attempt) bool {
 // NewUnderLock is New for a process that holds a lock, which may be nil. Until Close, the guard
 // tells the sink that the holders of earlier processes under that lock have stopped sending.
 func NewUnderLock(sink Sink, log *slog.Logger, lock *Lock) *Guard {
+	return newUnderLock(sink, log, lock, "")
+}
+
+func newUnderLock(sink Sink, log *slog.Logger, lock *Lock, nodeMark string) *Guard {
 	g := New(sink, log)
+	g.nodeMark = nodeMark
 	if lock != nil {
 		ctx, stop := context.WithCancel(context.Background())
 		var sweeping sync.WaitGroup
@@ -122,13 +127,11 @@ func (g *Guard) reportDeadHolders(ctx context.Context) (found int64, complete bo
 	reports.SetLimit(maxResolving)
 	var inherited []*apiv1.Permit
 	for _, p := range permits {
-		if !g.lock.isEarlier(p.Holder) {
-			continue
+		isStopped := p.HolderState == ident.HolderStopped
+		if isStopped && p.Voidable && strings.HasPrefix(p.Holder, g.lock.name) {
+			inherited = append(inherited, p)
 		}
-		if p.HolderState == ident.HolderStopped {
-			if p.Voidable {
-				inherited = append(inherited, p)
-			}
+		if isStopped || !g.lock.isEarlier(p.Holder) {
 			continue
 		}
 		reports.Go(func() error {

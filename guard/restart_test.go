@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -107,30 +108,31 @@ func (s followerSink) ListPermits(
 	return page, err
 }
 
-func TestAFollowerVoidsTheAttemptsThatOnlyItKnows(t *testing.T) {
-	for alone, first := range map[bool]string{true: "failed", false: "open"} {
-		synctest.Test(t, func(t *testing.T) {
-			sink, quiet := &fakeSink{}, slog.New(slog.DiscardHandler)
-			const unvoidable = 1
-			for i, g := range []*guard.Guard{
-				// The nodes of release 0.4.0 had the first three.
-				guard.NewUnderLock(sink, quiet, guard.HeldLock("upgraded")),
-				guard.NewUnderLock(sink, quiet, guard.HeldLock("upgraded")),
-				guard.NewUnderLock(sink, quiet, guard.HeldLock("other node")),
-				guard.NewInNode(sink, quiet, guard.HeldLock("upgraded")),
-				guard.NewEmbedded(sink, quiet, guard.HeldLock("upgraded"), true),
-			} {
-				closeGuard(t, g)
-				leaveOpen(t, g, strconv.Itoa(i))
-				sink.change(func() { sink.attempts[i].voidable = i != unvoidable })
-			}
-			g := guard.NewEmbedded(followerSink{sink}, quiet, guard.HeldLock("upgraded"), alone)
+// The leader may know the upstream by another address.
+func TestAFollowerVoidsItsOwnAttemptsAtItsOwnPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sink, quiet := &fakeSink{}, slog.New(slog.DiscardHandler)
+		const unvoidable = 2
+		follower := guard.NewEmbedded(followerSink{sink}, quiet, guard.HeldLock("node"), "here")
+		for i, g := range []*guard.Guard{
+			follower,
+			guard.NewEmbedded(sink, quiet, guard.HeldLock("node"), "here"),
+			guard.NewEmbedded(sink, quiet, guard.HeldLock("node"), "here"),
+			guard.NewEmbedded(sink, quiet, guard.HeldLock("node"), "there"),
+			guard.NewEmbedded(sink, quiet, guard.HeldLock("other node"), "here"),
+			guard.NewInNode(sink, quiet, guard.HeldLock("node"), "here"),
+			// A node of release 0.4.0 had this guard.
+			guard.NewUnderLock(sink, quiet, guard.HeldLock("node")),
+		} {
 			defer closeGuard(t, g)
-			runResolver(t, g, unselective{voidsAll})
-			want := []string{first, "open", "open", "open", "open"}
-			if ledger := sink.outcomes(); !slices.Equal(ledger, want) {
-				t.Errorf("with alone %v the ledger has %v, want %v", alone, ledger, want)
-			}
-		})
-	}
+			leaveOpen(t, g, strconv.Itoa(i))
+			sink.change(func() { sink.attempts[i].voidable = i != unvoidable })
+		}
+		time.Sleep(time.Minute) // The next sweep has seen them all by then.
+		runResolver(t, follower, unselective{voidsAll})
+		want := []string{"failed", "failed", "open", "open", "open", "open", "open"}
+		if ledger := sink.outcomes(); !slices.Equal(ledger, want) {
+			t.Errorf("the ledger has %v, want %v", ledger, want)
+		}
+	})
 }

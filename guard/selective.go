@@ -23,48 +23,34 @@ const unselectiveWarning = "this resolver is not guard.Selective, so it can find
 var errMayBeAnothers = errors.New("the resolver has not found the attempt, which may be another upstream's; " +
 	"make it guard.Selective, or run rootfence permit settle")
 
-// One of these comes just before the KeyScope in the holder of each attempt that a node admits.
-// No other guard writes them.
+// One of these, and then a tag for the node's place, comes just before the KeyScope in the holder of each attempt
+// that a node admits. No other guard writes them, and nor did release 0.4.0.
 const (
 	handlerMark  = "~h"
 	embeddedMark = "~e"
 )
 
-// NewInNode is NewUnderLock for a service's handler in a node of the cluster. The service's nodes all run
-// that handler, so this guard's resolver need not be Selective to void its attempts.
-func NewInNode(sink Sink, log *slog.Logger, lock *Lock) *Guard {
-	g := NewUnderLock(sink, log, lock)
-	g.nodeMark = handlerMark
-	return g
+// NewInNode is NewUnderLock for a service's handler in a node of the cluster. Place names where that acts, or is "".
+// The service's nodes all run that handler, so this guard's resolver need not be Selective to void
+// the attempts that they made with the same place.
+func NewInNode(sink Sink, log *slog.Logger, lock *Lock, place string) *Guard {
+	return newUnderLock(sink, log, lock, handlerMark+HolderPrefix(place))
 }
 
 // NewEmbedded is NewInNode for the one upstream that a service's nodes embed, which must be the guard's resolver too.
-// So that needs no claim for its attempts that have no scope. Alone says that the nodes have no handler beside it.
-func NewEmbedded(sink Sink, log *slog.Logger, lock *Lock, alone bool) *Guard {
-	g := NewUnderLock(sink, log, lock)
-	g.nodeMark, g.alone = embeddedMark, alone
-	return g
+// So that needs no claim for its attempts that have no scope.
+func NewEmbedded(sink Sink, log *slog.Logger, lock *Lock, place string) *Guard {
+	return newUnderLock(sink, log, lock, embeddedMark+HolderPrefix(place))
 }
 
-// isPeers reports whether this guard is a node's, and the holder is known to be of the same guard in some node.
+// isPeers reports whether this guard is a node's, and the holder is of the same guard and place in some node.
 func (g *Guard) isPeers(holder string) bool {
-	return g.nodeMark != "" && hasMark(holder, g.nodeMark) || g.isOnlyKnownHere(holder)
-}
-
-func hasMark(holder, mark string) bool {
-	return strings.HasSuffix(holder, mark+string(scopeOfHolder(holder))+ident.GuardMark)
-}
-
-// isOnlyKnownHere reports whether the holder is of this node's embedded upstream under release 0.4.0.
-// That wrote no mark, so only the node that now has their lock knows its attempts.
-func (g *Guard) isOnlyKnownHere(holder string) bool {
-	return g.alone && g.lock != nil && g.lock.isEarlier(holder) &&
-		!hasMark(holder, handlerMark) && !hasMark(holder, embeddedMark)
+	return g.nodeMark != "" && strings.HasSuffix(holder, g.nodeMark+string(scopeOfHolder(holder))+ident.GuardMark)
 }
 
 // isEmbeddeds reports whether the attempt has no scope, and went to the upstream that this guard's node embeds.
 func (g *Guard) isEmbeddeds(voidScope, holder string) bool {
-	return g.nodeMark == embeddedMark && voidScope == "" && g.isPeers(holder)
+	return strings.HasPrefix(g.nodeMark, embeddedMark) && voidScope == "" && g.isPeers(holder)
 }
 
 // isFor reports whether the resolver may be given a permit with the scope and the holder.
@@ -81,4 +67,10 @@ func (g *Guard) canVoid(resolver Resolver, attempt Attempt) bool {
 		return g.isFor(resolver, attempt.VoidScope, attempt.holder)
 	}
 	return g.isPeers(attempt.holder)
+}
+
+// needsPlace reports whether the resolver may void the permit only because this node has its holder's place.
+func (g *Guard) needsPlace(resolver Resolver, voidScope, holder string) bool {
+	selective, ok := resolver.(Selective)
+	return g.isPeers(holder) && g.isFor(resolver, voidScope, holder) && (!ok || !selective.Resolves(voidScope))
 }

@@ -279,6 +279,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Resting carriers used up the gateway's CPU](mcp-idle-holds-stall-other-roots.md)
 - [A lock file on a volume proved nothing after a `chown`](mcp-lock-on-a-volume-proves-nothing.md)
 - [The gateway panicked when a task's session was lost](mcp-lost-session-panics.md)
+- [A gateway with `--no-helpers` got an unknown row for helper processes](mcp-no-helpers-start-is-unknown.md)
 - [A null progress token got no answer](mcp-null-progress-token-holds-revoke.md)
 - [In observe mode, a session server's 401 became "try again"](mcp-observe-401-is-unavailable.md)
 - [In observe mode the gateway lent its credential to anyone](mcp-observe-lends-credential.md)
@@ -304,6 +305,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A task's helper acted after the acknowledgement, once its supervisor was killed](mcp-tasks-helper-outlives-killed-supervisor.md)
 - [A helper that a timed-out MCP call started had no hold](mcp-timed-out-call-leaves-helper-uncovered.md)
 - [A list of tools without a token was refused after observe mode](mcp-tools-list-refused-after-observe.md)
+- [The helper of a task that nobody asked for acts after the acknowledgement](mcp-unasked-task-leaves-helper-uncovered.md)
 - [Another task with the same id could settle a permit](mcp-undated-task-settled-by-another.md)
 - [Helpers that the gateway did not wait for](mcp-unseen-helpers.md)
 - [A moved archive was called sound before it had the last packs](move-called-sound-too-early.md)
@@ -316,6 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A crowded cluster did not recover from a peak](no-recovery-after-peak.md)
 - [Commands for nodes let mistakes through](node-commands-let-mistakes-through.md)
 - [`status` was healthy although a node had missed `archive set`](node-without-archive-is-healthy.md)
+- [With two OAuth proxies, no sink that was upgraded first became ready](oauth-upgrade-has-no-ready-first-node.md)
 - [An S3 client that signs for itself could not pass in observe mode](observe-breaks-s3-signature.md)
 - [In observe mode an upload was cut off after 30 s](observe-cuts-long-upload.md)
 - [A request without a token passed the list of allowed calls](observe-passes-the-allow-list.md)
@@ -509,7 +512,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A key that was rotated under an earlier release is not masked after the upgrade](upgrade-forgets-former-secret.md)
 - [In a rolling upgrade, an old leader could not follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
 - [An upgraded node without room for a snapshot waits for a person](upgrade-needs-room-for-snapshot.md)
-- [An attempt that a follower of 0.4.0 left open held its revoke after the upgrade](upgraded-follower-never-voids.md)
+- [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](upgraded-follower-never-voids.md)
+- [A node voided an attempt at another upstream than it had gone to](upgraded-follower-voids-at-other-upstream.md)
 - [A slow upload was admitted by the old settings](upload-outlasts-service-set.md)
 - [An answer in UTF-16 showed the credential](utf16-answer-shows-credential.md)
 - [A varying prefix made an allowed tenant's header count for nothing](varying-prefix-swallows-tenant-header.md)

@@ -11,7 +11,7 @@ So a proxy first greets, with no secret, each node that it has not met. It tries
 Answers count only if a node with a replica has given one, or two added nodes would take each other's word.
 
 Release 0.4.0 refuses the note of such a node. It has no former secret to tell, so its refusal is enough, and the upgrade goes on in any order.
-With OAuth it keeps back its tokens, so the node waits until one with a replica is upgraded.
+With OAuth it keeps back its tokens, so the proxy refuses until one with a replica is upgraded. [The node is ready meanwhile](oauth-upgrade-has-no-ready-first-node.md).
 
 **Cost.** Each proxy connects to every node. While a node that it has never met is down, its first request and its first token wait 0.5 s.
 A certificate of the first release names no service, so its node still needs a replica. `/readyz` says so.

@@ -48,7 +48,7 @@ A tester of the guards had three more finds. In the first two, an effect landed 
 
 Giving the stand-in's own attempts a scope was not built, since those that 0.4.0 left open would have had no resolver.
 
-**Cost.** Two bytes in a node's holders. An attempt of a 0.4.0 node has no mark. An embedded upstream with no claim voids it only in the node that has the same lock, and only if the service has no handler too.
-Any other waits for a 0.4.0 node, a claim of the empty scope, a declaration or a person. So does a handler's attempt whose only resolver is the embedded upstream.
+**Cost.** Two bytes in a node's holders. An attempt of a 0.4.0 node has no mark. The same lock [proves too little](upgraded-follower-voids-at-other-upstream.md),
+so it waits for a 0.4.0 node, a claim of the empty scope, a declaration or a person. So does a handler's attempt whose only resolver is the embedded upstream.
 
 **Tests.** `TestANodesResolverVoidsOnlyTheAttemptsOfNodes` and `TestTheExampleClaimsAnEffectThatNamesNoScope` in guard, and `TestTheResolverClaimsNoOtherProgramsAttempt` in internal/dev/standin.

@@ -77,9 +77,9 @@ type Implementation struct {
 	CheckSettings func(*apiv1.ProxySettings) error
 	// Hear, if it is set, answers the notes of Service.Peers. It must be quick.
 	Hear func(note []byte) []byte
-	// Informed, if it is set, reports that HTTP's handler has what it needs of its peers.
+	// Ready, if it is set, reports that HTTP's handler has all that its peers can tell it.
 	// A node with no replica of the service is not ready until then.
-	Informed func() bool
+	Ready func() bool
 }
 
 // Run runs the node whose node.json is at configPath, until ctx ends. It calls
@@ -117,13 +117,14 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 			}
 			return nil
 		},
-		Informed:  func(name string) bool { return codes[name].Informed == nil || codes[name].Informed() },
+		Ready:     func(name string) bool { return codes[name].Ready == nil || codes[name].Ready() },
 		Connect:   peers.Store,
 		Watch:     cache.Store,
 		Atomic:    map[string]service.Atomic{},
 		Upstreams: map[string]guard.Upstream{},
 		Handlers:  map[string]func(*guard.Guard) http.Handler{},
 		Resolvers: map[string]guard.Resolver{},
+		Places:    map[string]string{},
 	}
 	for _, listed := range c.Services {
 		upstream, keys := newConfiguredUpstream(c.DataDir, listed), c.Keys.Tokens[listed.Name]
@@ -156,7 +157,7 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 			return fmt.Errorf("service %s in %s: %w", s.Name, configPath, err)
 		}
 		code.addTo(services, s.Name)
-		codes[s.Name] = code
+		codes[s.Name], services.Places[s.Name] = code, upstream.digest
 		if code.CheckSettings != nil && s.Upstream != "" {
 			proxies[s.Name] = upstream
 		}

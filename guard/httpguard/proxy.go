@@ -133,10 +133,11 @@ func (p *Proxy) Check(settings *apiv1.ProxySettings) error {
 // Hear answers a note from Config.Peers at another proxy.
 func (p *Proxy) Hear(note []byte) []byte { return p.live.keeper.Hear(note) }
 
-// Informed reports that the proxy knows what to mask. Until then it refuses, and this may wait seconds for its peers.
-func (p *Proxy) Informed() bool {
+// Ready reports that the proxy knows what to mask, or refuses only until a peer of release 0.4.0 is upgraded.
+// It may wait seconds for its peers.
+func (p *Proxy) Ready() bool {
 	_, _ = p.live.bySettings() // They may name the credential. Check says why they cannot be used.
-	return p.live.keeper.Informed()
+	return p.live.keeper.Ready()
 }
 
 // Handler serves agents. It returns only when its effect has ended, even if the caller

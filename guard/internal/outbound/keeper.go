@@ -71,6 +71,8 @@ type Keeper struct {
 	// Until it has heard from a peer, requests wait for catchingUp, which is closed when a round of tries ends.
 	heard, hasTried bool
 	catchingUp      chan struct{}
+	// wasAnswered says that the last note got an answer, if only an empty one.
+	wasAnswered bool
 	// saved is the state that the store has, and failedAt when it last could not be written.
 	saved    *Secrets
 	failedAt time.Time

@@ -103,7 +103,7 @@ func (k *Keeper) tell() {
 	answers, all := k.peers(ctx, note)
 	cancel()
 	k.mu.Lock()
-	k.heard = k.heard || all
+	k.heard, k.wasAnswered = k.heard || all, len(answers) > 0
 	for _, answer := range answers {
 		k.learn(answer)
 		k.heard = k.heard || len(answer) > 0 || k.current.file.settings[oauthURL] == ""
@@ -126,6 +126,15 @@ func (k *Keeper) Informed() bool {
 		k.await(k.catchingUp)
 	}
 	return !k.uninformed
+}
+
+// Ready is Informed, but also true while only peers of release 0.4.0 hold the proxy back.
+// An upgrade of one node at a time would never come to them otherwise.
+func (k *Keeper) Ready() bool {
+	informed := k.Informed()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return informed || k.wasAnswered
 }
 
 // tellIfDue works in the background.

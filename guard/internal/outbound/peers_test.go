@@ -69,6 +69,9 @@ func TestAPeerThatKeepsItsTokensInformsOnlyAProxyWithoutOAuth(t *testing.T) {
 			if got := k.Informed(); got != want {
 				t.Errorf("with %q it is informed: %t", file, got)
 			}
+			if !k.Ready() {
+				t.Errorf("with %q it is not ready, so that peer would never be upgraded", file)
+			}
 		})
 	}
 }

@@ -42,10 +42,10 @@ type Runner struct {
 	second atomic.Pointer[second]
 }
 
-// New returns a runner. Its sink may trust every token. Alone is as in guard.NewEmbedded.
-func New(sink guard.BatchSink, upstream guard.Upstream, log *slog.Logger, lock *guard.Lock, alone bool) *Runner {
+// New returns a runner. Its sink may trust every token. Place is as in guard.NewEmbedded.
+func New(sink guard.BatchSink, upstream guard.Upstream, log *slog.Logger, lock *guard.Lock, place string) *Runner {
 	r := &Runner{
-		upstream: upstream, guard: guard.NewEmbedded(sink, log, lock, alone), places: inflight.New(maxActing), log: log,
+		upstream: upstream, guard: guard.NewEmbedded(sink, log, lock, place), places: inflight.New(maxActing), log: log,
 	}
 	r.pipeline = guard.NewPipeline(r.guard, upstream)
 	life, end := context.WithCancelCause(context.Background())

@@ -53,6 +53,8 @@ type Config struct {
 	Upstreams map[string]guard.Upstream
 	// Handled are the services that have a handler of their own in this node.
 	Handled []string
+	// Places has, by service, where its upstream acts. See guard.NewEmbedded.
+	Places map[string]string
 	// Observes says whether a service's requests without a token may pass. It may be nil.
 	Observes func(service string) (bool, error)
 	// Leased is as in sinkapi.Config.
@@ -89,7 +91,7 @@ func New(config Config) *Front {
 	f.sinks = sinkapi.New(sinkapi.Config{
 		Life: life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring, Access: config.Access,
 		Workers:  workers,
-		Observes: config.Observes, Leased: config.Leased,
+		Observes: config.Observes, Leased: config.Leased, Places: config.Places,
 		Services: config.Services, Upstreams: config.Upstreams, Handled: config.Handled, Lock: config.Lock, Log: log,
 	})
 	f.authority = authorityapi.New(authorityapi.Config{

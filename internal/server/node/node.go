@@ -49,14 +49,16 @@ type Services struct {
 	Handlers map[string]func(*guard.Guard) http.Handler
 	// Resolvers decide the attempts that those leave open.
 	Resolvers map[string]guard.Resolver
+	// Places name where each acts. A resolver with no claim voids only attempts that were made with its place.
+	Places map[string]string
 	// CheckSettings, if set, returns why a service's handler could not use the settings.
 	CheckSettings func(service string, settings *apiv1.ProxySettings) error
 	// Proxy, if set, describes a service's proxy, or returns nil.
 	Proxy func(service string) *pb.ConfiguredProxy
 	// Hear, if set, takes a note from a service's handler on another node, and returns the answer.
 	Hear func(service string, note []byte) []byte
-	// Informed, if set, reports that a service's handler has heard enough from its peers to serve. It may wait.
-	Informed func(service string) bool
+	// Ready, if set, reports that a service's handler has all that its peers can tell it. It may wait.
+	Ready func(service string) bool
 	// Connect, if set, is given the way to send such notes before any handler serves.
 	Connect func(*admin.Server)
 	// Watch, if set, is given the node's view of the control group before any of those is used.
@@ -100,7 +102,7 @@ func Run(ctx context.Context, c *config.Node, services Services, log *slog.Logge
 	if err != nil {
 		return err
 	}
-	n := &node{config: c, log: log, certificates: certificates, informed: services.Informed}
+	n := &node{config: c, log: log, certificates: certificates, informed: services.Ready}
 	if n.cache, err = control.NewCache(c.State, c.DataDir, c.HighestVersion); err != nil {
 		return err
 	}
@@ -258,7 +260,7 @@ func (n *node) startFront(services Services) error {
 		BeforeRoot: n.beforeRoot,
 		Processors: processorsFor(c), Authority: c.Authority, Signers: signers, ActiveSigner: active,
 		Services: c.ServiceNames(), Upstreams: services.Upstreams, Lock: n.lock, Cluster: n.admin, Log: n.log,
-		Handled: slices.Collect(maps.Keys(services.Handlers)),
+		Handled: slices.Collect(maps.Keys(services.Handlers)), Places: services.Places,
 	})
 	n.startAutomation()
 	return nil
@@ -365,7 +367,7 @@ func (n *node) beginServiceCall(service string) bool {
 }
 
 func (n *node) serveService(ctx context.Context, port *port, name string, services Services) {
-	effects := guard.NewInNode(n.front.Sink(name), n.log, n.lock)
+	effects := guard.NewInNode(n.front.Sink(name), n.log, n.lock, services.Places[name])
 	if resolver := services.Resolvers[name]; resolver != nil {
 		defer start(func(ctx context.Context) { effects.RunResolver(ctx, resolver) })()
 	}

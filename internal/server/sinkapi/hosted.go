@@ -42,8 +42,8 @@ func (s *Server) host(name string) *hosted {
 	h := &hosted{server: s, name: name, excess: &excess{}}
 	if upstream := s.config.Upstreams[name]; upstream != nil {
 		verified := &hosted{server: s, name: name, verified: true, excess: h.excess}
-		alone := !slices.Contains(s.config.Handled, name)
-		h.runner = effects.New(verified, upstream, s.config.Log.With("service", name), s.config.Lock, alone)
+		log := s.config.Log.With("service", name)
+		h.runner = effects.New(verified, upstream, log, s.config.Lock, s.config.Places[name])
 	}
 	return h
 }

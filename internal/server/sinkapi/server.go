@@ -35,6 +35,8 @@ type Config struct {
 	Upstreams map[string]guard.Upstream
 	// Handled are the services that have a handler of their own in this node.
 	Handled []string
+	// Places has, by service, where its upstream acts. See guard.NewEmbedded.
+	Places map[string]string
 	// Observes says whether a service's requests without a token may pass. If it is nil, none may.
 	Observes func(service string) (bool, error)
 	// Leased returns the newest map, and whether it is known to be current. If it is nil, the Caller's always is.

@@ -1,0 +1,53 @@
+"""Each sink of an earlier release (ROOTFENCE_OLD) has one attempt open at a paused upstream. They are killed and
+upgraded one at a time, on their own disks. The upstream then goes on, and the root is revoked.
+--control restarts them on the earlier release. --clean stops them with SIGTERM."""
+
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+
+from nodes import Cluster, b64, free_ports, give_up
+
+NEW = os.environ.get("ROOTFENCE") or give_up("set ROOTFENCE")
+OLD = os.environ["ROOTFENCE"] = os.environ.get("ROOTFENCE_OLD") or give_up("set ROOTFENCE_OLD")
+address = f"127.0.0.1:{free_ports('127.0.0.1', 1)}"
+MAIL = {"name": "mail", "handler": "upstream", "external": True, "upstream": address, "partitions": 1}
+
+
+def commit(name, key, timeout):
+    return c.once(c.node[name]["url"], "Sink/Commit", {"token": token, "key": key, "payload": b64(b"x")}, timeout)[0]
+
+
+def permits():
+    return c.must("mail", "Sink/ListPermits", {})["permits"]
+
+
+with tempfile.TemporaryDirectory() as record:
+    upstream = subprocess.Popen([NEW, "upstream", "--listen", address, "--dir", record], stdout=subprocess.DEVNULL)
+    try:
+        with Cluster([MAIL]) as c:
+            token = c.carrier("run", ["mail"])
+            for name in c.sinks:
+                any(commit(name, name, 5) is None or time.sleep(0.2) for _ in range(50)) or give_up("no effect")
+            time.sleep(0.3)
+            upstream.send_signal(signal.SIGSTOP)
+            for name in c.sinks:
+                commit(name, "open-at-" + name, 0.3)
+            len(permits()) == 3 or give_up("three permits should be open")
+            c.program = OLD if "--control" in sys.argv else NEW
+            for name in c.sinks:
+                (c.stop if "--clean" in sys.argv else c.kill)(name)
+                c.start(name)
+                c.ready(name) or give_up(name + " is not ready")
+            upstream.send_signal(signal.SIGCONT)
+            reason, _ = c.revoke("run", seconds=30)
+            left = [(p["key"], p["holderState"]) for p in permits()]
+            leader = [line.split()[1] for line in c.run("status")[1].splitlines() if line.startswith("mail.0")]
+    finally:
+        upstream.kill()
+        upstream.wait()
+print(f"the revoke is {reason or 'acknowledged'}; mail.0 is led by {leader}; still open: {left}")
+sys.exit(0 if reason is None else 1 if reason == "PENDING" and left else 2)
