@@ -49,7 +49,7 @@ func (w *watches) pausesFor(l lineage) func(workflow.Context) error {
 		if err := workflow.Await(ctx, watch.IsReady); err != nil {
 			return err
 		}
-		if wasAnswered(watch) {
+		if wasAnswered(ctx, watch) {
 			pauses, answers = 0, answers+1 // A service may learn of the resume a little later.
 		}
 		return nil
@@ -62,7 +62,7 @@ func (w *watches) join(ctx workflow.Context, l lineage, limit time.Duration) wor
 	if w.last != nil && !w.last.IsReady() {
 		return w.last
 	}
-	if w.last != nil && wasAnswered(w.last) {
+	if w.last != nil && wasAnswered(ctx, w.last) {
 		w.answered++
 	}
 	l.Wait = w.answered
@@ -76,9 +76,9 @@ func (w *watches) join(ctx workflow.Context, l lineage, limit time.Duration) wor
 	return w.last
 }
 
-func wasAnswered(watch workflow.Future) bool {
-	_, err := outcomeOf(watch)
-	failure, ok := errors.AsType[*temporal.ActivityError](err)
+// wasAnswered takes a watch that is ready. Another interceptor may have wrapped it, so outcomeOf cannot read it.
+func wasAnswered(ctx workflow.Context, watch workflow.Future) bool {
+	failure, ok := errors.AsType[*temporal.ActivityError](watch.Get(ctx, nil))
 	return !ok || failure.RetryState() != enumspb.RETRY_STATE_TIMEOUT
 }
 

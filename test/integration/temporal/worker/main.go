@@ -29,7 +29,7 @@ func main() {
 		HostPort: os.Getenv("TEMPORAL"), Interceptors: []interceptor.ClientInterceptor{fence},
 	}))
 	go fence.CancelRevoked(ctx, temporal)
-	w := worker.New(temporal, os.Args[2], worker.Options{})
+	w := worker.New(temporal, os.Args[2], worker.Options{Interceptors: []interceptor.WorkerInterceptor{&wrapping{}}})
 	w.RegisterWorkflow(agent)
 	w.RegisterActivityWithOptions(tickets{c}.act, activity.RegisterOptions{Name: "act"})
 	w.RegisterActivity(undo)
