@@ -47,7 +47,7 @@ type exchange struct {
 	// answer is set once the upstream has sent a status.
 	answer *answer
 	seen   *sighting
-	// openBefore has the root's attempts that were open just before a read was sent.
+	// openBefore has attempts that were open just before a read was sent.
 	openBefore []guard.Attempt
 	// followed says that the request reads where a redirect led, under a key of its own.
 	followed bool

@@ -19,22 +19,32 @@ import (
 // maxListWait is the longest that a read waits for one list of its root's permits before it is sent.
 const maxListWait = 8 * time.Second
 
-// openBeforeRead returns the root's open attempts, if the request may be a poll whose 202 would hold a revoke.
+// openBeforeRead returns the open attempts whose job a read may poll, if its 202 would hold a revoke.
 // Its job may end before that answer arrives, and only the node that began the job would then know of it.
 func (x *exchange) openBeforeRead(ctx context.Context, attempt guard.Attempt) []guard.Attempt {
 	if x.jobs == nil || !x.call.effect.Read || attempt.Declarations.GetReadsHaveNoEffects() {
 		return nil
 	}
-	for wait := time.Second; wait <= maxListWait; wait *= 2 {
+	list := func(root string, wait time.Duration) ([]guard.Attempt, error) {
 		ctx, cancel := context.WithTimeout(ctx, wait)
-		open, err := x.guard.OpenAttempts(ctx, attempt.Carrier.Birth.Name())
-		cancel()
-		// A root's permits are in one partition, so another that is silent need not be waited out.
-		if err == nil || hasAttempt(open, attempt) {
-			return open
+		defer cancel()
+		return x.guard.OpenAttempts(ctx, root)
+	}
+	// A carrier's permits are in one partition, so another that is silent need not be waited out.
+	birth := attempt.Carrier.Birth.Name()
+	open, _ := list(birth, time.Second)
+	if hasAttempt(open, attempt) {
+		return open
+	}
+	// The carrier may be rebound. Its permits are under whichever roots held it, and its token does not name those.
+	for wait := time.Second; wait <= maxListWait; wait *= 2 {
+		if all, err := list("", wait); err == nil || hasAttempt(all, attempt) {
+			return append(open, slices.DeleteFunc(all, func(a guard.Attempt) bool {
+				return a.Carrier.Birth.Name() != birth && !isSameTenant(a.VoidScope, attempt.VoidScope)
+			})...)
 		}
 	}
-	return nil
+	return open
 }
 
 func hasAttempt(open []guard.Attempt, own guard.Attempt) bool {
