@@ -365,6 +365,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A replica said that it was ready between two snapshots](ready-between-two-snapshots.md)
 - [The Go client's RebindBatch denied a rebind that had happened](rebind-batch-denies-earlier-attempt.md)
 - [The Go client's Rebind denied what it had rebound](rebind-forgets-earlier-attempts.md)
+- [A rebound carrier's poll held its new root's revoke](rebound-poll-holds-revoke.md)
 - [One late spawn under a large archived root panicked each leader](recall-of-large-epoch-crashes.md)
 - [Receipt ids began again at 1 after a restore](receipt-ids-repeat.md)
 - [A 303 and then a 307 gave `KEY_REUSED`](redirect-303-then-307-gets-422.md)
@@ -412,6 +413,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A retry after a followed 307 got `KEY_REUSED`](retry-after-307-gets-422.md)
 - [The retry of a redirected request got `KEY_REUSED` once its root was archived, or if its location was long](retry-after-307-of-archived-root.md)
 - [A retry after a 307 that led to a job never got its answer](retry-after-307-to-a-job-never-replays.md)
+- [A retry was led to a location that had not taken its key](retry-after-changing-307-gets-422.md)
 - [A hundred amendments made a certificate unobtainable](revisions-outgrow-a-frame.md)
 - [Revoking a key on old disks hid the control group's rollback](revoke-hides-control-rollback.md)
 - [A revoke with a request id was dropped if its caller hung up during an election](revoke-with-id-dropped-at-hang-up.md)
@@ -458,6 +460,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A provider's event acted again after the upgrade from version 3](signal-repeats-after-upgrade.md)
 - [A signal that was sent again had no report, or part of one](signal-retry-loses-report.md)
 - [A signal that was sent again after a 503 revoked later roots](signal-retry-takes-later-roots.md)
+- [Another partition's outage stalled a rebound carrier's reads for 15 s](silent-partition-stalls-reads.md)
 - [Any node could read the whole audit log](sink-reads-the-audit-log.md)
 - [Slips at the command line exited 0](slips-exit-0.md)
 - [A slow answer with a length had no receipt](slow-answer-has-no-receipt.md)

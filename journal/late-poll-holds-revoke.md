@@ -10,6 +10,6 @@ That poll's permit stayed open as "not followed", until a person settled it.
 Two other ways were rejected. Following every such 202 at its own URL could start work again, after the revoke. A note belongs to one carrier, so a sibling's poll would miss it.
 
 **Cost.** At a service with `--job-url`, each read first lists its root's permits, unless reads are declared to have no effects.
-A silent partition delays it by 1 to 15 s. If no list comes by then, the read is sent, and the old race may need a person.
+A silent partition [delays it](silent-partition-stalls-reads.md). If no list comes by then, the read is sent, and the old race may need a person.
 
 **Test.** `TestAPollAtAnotherNodeThatOutlastsItsJobHoldsNoRevoke` in guard/httpguard.

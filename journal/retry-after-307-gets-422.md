@@ -24,9 +24,6 @@ The note of the latest attempt now decides.
 
 **What is left.** [Long locations and archived roots](retry-after-307-of-archived-root.md) were fixed later.
 A retry can still get 422 if its redirect is slow enough to be relayed, while the sink cannot take the note.
-If the location changes, so can one that was redirected over 16 times, or of which another copy was redirected while the client followed,
-as test/cases/proxy/retry-after-changing-307-gets-422.py shows. The key's row has only a digest of the request that took it.
-Digesting the body once for each location would find the right one, but not along a chain, nor for the copy that follows the other.
-Answering 424 at any location that was given would tell a request with another body that it had committed. Neither was built.
+Copies that are given different locations have [their own entry](retry-after-changing-307-gets-422.md).
 
 **Tests.** `TestAnyProxyKnowsWhereAKeysAnswersLed`, `TestARetryIsLedToTheLastLocation` and `TestEachRedirectMayBeFollowedAtAnotherProxy` in guard/httpguard.

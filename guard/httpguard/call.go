@@ -40,6 +40,7 @@ type call struct {
 	// wanted is the agent's Range, if the upstream is asked for a wider one.
 	wanted  *byteRange
 	digests digests
+	parts   partsDigest
 	// refusal is why the request must not be sent. Its key may still have an answer to
 	// replay, from a time when the owner's settings or the program let the request pass.
 	refusal error
@@ -139,7 +140,7 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 	if c.keyless && c.refusal != nil {
 		return c.refusal
 	}
-	c.digests = h.headers.digests(r.Header, sum.Sum(nil), parts)
+	c.digests, c.parts = h.headers.digests(r.Header, sum.Sum(nil), parts), parts
 	c.effect.PayloadDigest = c.digests.present
 	return nil
 }

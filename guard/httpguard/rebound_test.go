@@ -35,8 +35,8 @@ func TestAReboundCarriersPollAtAnotherNodeHoldsNoRevoke(t *testing.T) {
 		})
 	}
 	send := func(line string, proxy int) {
-		got := request{line: line, token: first.Token, key: fmt.Sprint(proxy)}.sendUntilTaken(t.Context(), r.proxies[proxy])
-		if got.status != http.StatusAccepted {
+		q := request{line: line, token: first.Token, key: fmt.Sprint(proxy)}
+		if got := q.sendUntilTaken(t.Context(), r.proxies[proxy]); got.status != http.StatusAccepted {
 			t.Fatalf("%s got %v", line, got)
 		}
 	}

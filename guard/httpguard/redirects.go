@@ -104,6 +104,9 @@ func (x *exchange) noteMove(next move, receipt *apiv1.Receipt) error {
 		x.redirects.Put(x.call.redirectTo(next.location), struct{}{})
 		return x.guard.Note(ctx, token, x.call.noteAbout(next.location), "read")
 	case x.remarked != nil && receipt.GetOutcome() == ident.NotProcessed.String():
+		if err := x.noteTrail(next.location); err != nil {
+			return err
+		}
 		return x.guard.NoteRemark(ctx, token, x.call.noteAbout(next.from), *x.remarked)
 	}
 	return nil
@@ -172,7 +175,7 @@ func keyAfterRedirect(key string, digest []byte) string {
 	return fmt.Sprintf("redirect-%x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s", key, digest)))
 }
 
-// moveAgain returns the 307 or 308 that this request once had, if its key has an answer, or nil.
+// moveAgain returns the 307 or 308 that this request or a copy once had, if its key has an answer, or nil.
 // It goes with the key's own receipt, since what the request led to may have taken effect.
 // So does errLocationLost.
 func (x *exchange) moveAgain() (*apiv1.CommitResponse, error) {
@@ -180,23 +183,35 @@ func (x *exchange) moveAgain() (*apiv1.CommitResponse, error) {
 	if receipt == nil {
 		return nil, err
 	}
-	last, noted, err := x.guard.LastRemark(x.relay.r.Context(), x.call.effect, x.call.noteAbout(x.call.moveDigest()))
-	if err != nil {
+	m, lost, err := x.moveTowards(receipt)
+	if m == nil && err == nil {
+		var noted bool
+		m, noted, err = x.lastMove(receipt)
+		lost = lost || noted
+	}
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	moves := slices.Concat(restore(receipt.Result).moves, x.recentMoves())
-	if len(last) > 0 {
-		moves = parseMoves([]string{string(last)})
-	}
-	at := slices.IndexFunc(moves, x.call.wasGiven)
-	if at < 0 && noted {
+	case m == nil && lost:
 		receipt.Result = nil // It answered another request.
 		return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}, errLocationLost
-	} else if at < 0 {
+	case m == nil:
 		return nil, nil //nolint:nilnil // It had none.
 	}
-	m := moves[at]
 	again := answer{status: m.status, header: http.Header{"Location": {m.location}}, body: spool.Of(nil)}
 	receipt.Result = again.kept()
 	return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}, nil
+}
+
+// lastMove returns the latest that this request is known to have had, or nil.
+func (x *exchange) lastMove(taken *apiv1.Receipt) (_ *move, noted bool, _ error) {
+	last, noted, err := x.guard.LastRemark(x.relay.r.Context(), x.call.effect, x.call.noteAbout(x.call.moveDigest()))
+	moves := slices.Concat(restore(taken.Result).moves, x.recentMoves())
+	if len(last) > 0 {
+		moves = parseMoves([]string{string(last)})
+	}
+	if at := slices.IndexFunc(moves, x.call.wasGiven); at >= 0 {
+		return &moves[at], noted, err
+	}
+	return nil, noted, err
 }

@@ -68,12 +68,12 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 		}
 		done = &apiv1.CommitResponse{Receipt: &apiv1.Receipt{Outcome: outcome.String(), AttemptId: x.attempt}}
 	}
-	c.body.Forget()
 	given := x.answer
 	if err == nil && !x.ended {
 		given = restore(done.Receipt.Result)
 	}
 	unnoted := x.noteRedirect(given, done.GetReceipt())
+	c.body.Forget()
 	if x.relay.stop() {
 		x.finishRelay(w, done, err)
 		return nil
