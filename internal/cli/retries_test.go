@@ -19,7 +19,8 @@ func TestAnAnswerIsTrueOfWhatHappened(t *testing.T) {
 	onShift(t, local.Spec{Colocate: true, Shards: 2}, aResumeThatEndsOnlySome, aResumeRepeatedAfterARevoke,
 		retriesOfCallsThatMatchedNothing, anAccentInTheOtherForm, aBlockAfterTheSameRevoke, incidentsSinceYearOne,
 		anUnblockRepeatedAfterAnotherSpelling, anAddressWithADottedCapital, anUnblockWithTheIDOfABlock,
-		aNameInTheOtherForm, anUnblockBesideABlockOfBothForms, anotherClustersCertificateInTheFolder, anUnsetVariable)
+		aNameInTheOtherForm, anUnblockBesideABlockOfBothForms, anotherClustersCertificateInTheFolder, anUnsetVariable,
+		anotherClustersCertificateBesideAPendingEpoch)
 }
 
 func (s *shift) resume(request *apiv1.ResumeRequest, want reason.Reason) {
@@ -130,6 +131,23 @@ func anotherClustersCertificateInTheFolder(s *shift) {
 		kept = append(kept, s.read(filepath.Join("out", filepath.Base(path))))
 	}
 	if !slices.Contains(kept, final) || !slices.Contains(kept, "what else it had") {
+		s.Errorf("it kept %q", kept)
+	}
+}
+
+func anotherClustersCertificateBesideAPendingEpoch(s *shift) {
+	other := localtest.Start(s.T, local.Spec{
+		Binary: s.binary, Colocate: true, Shards: 1, Services: []local.Service{local.StandIn("crm")},
+	})
+	s.run("root", "create", "twin", "--service", "crm", "--cluster", other.Path).ends(0)
+	s.revoke("twin", "--out", "out", "--cluster", other.Path).ends(0)
+	final := s.read(filepath.Join("out", filepath.Base(s.files("out/*.dsse.json", 1)[0])))
+	s.permit("twin") // It keeps the epoch pending.
+	s.revoke("twin", "--wait", "0s").ends(3)
+	s.run("certificate", "twin", "--out", "out").ends(3)
+	s.files("out/*.provisional.json", 1)
+	s.files("out/*.dsse.json", 0)
+	if kept := s.read(filepath.Join("out", filepath.Base(s.files("out/*.kept-*.json", 1)[0]))); kept != final {
 		s.Errorf("it kept %q", kept)
 	}
 }

@@ -169,17 +169,21 @@ func (f *Folder) save(epoch *apiv1.Revocation, envelope []byte) (*Saved, error) 
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(f.Dir, certificate.FileName(keyOf(epoch)))
-	stem := strings.TrimSuffix(path, finalSuffix)
-	provisional := stem + provisionalSuffix
+	final := filepath.Join(f.Dir, certificate.FileName(keyOf(epoch)))
+	stem := strings.TrimSuffix(final, finalSuffix)
+	path, provisional := final, stem+provisionalSuffix
 	if !verified.Final {
 		path = provisional
 	}
 	var kept []string
-	for _, displaced := range slices.Compact([]string{path, provisional}) {
+	for _, displaced := range []string{final, provisional} {
 		old, err := os.ReadFile(displaced)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && (bytes.Equal(old, envelope) || f.leadsTo(old, verified)) {
 			continue
+		}
+		isPremature := displaced == final && !verified.Final
+		if err == nil && isPremature && f.isFrom(old, verified.Cluster) {
+			continue // Another command has seen the epoch end since this certificate was fetched.
 		}
 		name := stem + fmt.Sprintf(keptSuffix, certificate.EnvelopeDigest(old))
 		if err == nil {
@@ -189,6 +193,11 @@ func (f *Folder) save(epoch *apiv1.Revocation, envelope []byte) (*Saved, error) 
 			return nil, fmt.Errorf("%s was left as it is, since no copy of it could be kept: %w", displaced, err)
 		}
 		kept = append(kept, name)
+		if isPremature { // Under that name it would pass for proof that this epoch has stopped.
+			if err := os.Remove(final); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+		}
 	}
 	if err := atomicfile.Write(path, envelope, 0o644); err != nil {
 		return nil, err
@@ -212,6 +221,11 @@ func (f *Folder) leadsTo(envelope []byte, next *certificate.Certificate) bool {
 	}
 	old, err := certificate.Verify(envelope, f.Trust)
 	return err == nil && !old.Final && old.Cluster == next.Cluster
+}
+
+func (f *Folder) isFrom(envelope []byte, cluster string) bool {
+	old, err := certificate.Verify(envelope, f.Trust)
+	return err == nil && old.Cluster == cluster
 }
 
 // Saved returns what Save has written for the set, in its order.
