@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const movePollInterval = 250 * time.Millisecond
@@ -26,21 +28,26 @@ If you interrupt the wait the move goes on, and the same command waits again.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			request.Group = args[0]
+			before, err := cluster.health(command.Context())
+			if err != nil {
+				return err
+			}
 			change, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.MoveReplica, request)
 			if err != nil {
 				return err
 			}
+			isMoved := func(g *apiv1.GroupHealth) bool { return g.Name == request.Group }
+			line := "%s has moved from %s to %s."
+			if !slices.ContainsFunc(groupsOn(before, request.From), isMoved) {
+				if err := checkRepeatedMove(command.Context(), cluster, request); err != nil {
+					return err
+				}
+				line = "%s had already left %s, and is on %s."
+			}
 			if err := awaitMoves(command, cluster, change.Map, request.To); err != nil {
 				return err
 			}
-			return output.printLine(
-				command,
-				change,
-				"%s has moved from %s to %s.",
-				request.Group,
-				request.From,
-				request.To,
-			)
+			return output.printLine(command, change, line, request.Group, request.From, request.To)
 		},
 	}
 	command.Flags().StringVar(&request.From, "from", "", "the node that holds the replica")
@@ -62,7 +69,7 @@ If you interrupt it, run it again.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
 			request.From, request.To = args[0], args[1]
-			change, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.ReplaceNode, request)
+			change, err := beginReplace(command.Context(), cluster, request)
 			if err != nil {
 				return err
 			}
@@ -75,6 +82,70 @@ If you interrupt it, run it again.`,
 	command.Flags().BoolVar(&request.Dead, "dead", false, "the old node is gone for good, "+
 		"so remove it at once and do not wait for it")
 	return command
+}
+
+// beginReplace changes the map. It fails unless the old node may then be removed.
+func beginReplace(
+	ctx context.Context, cluster *clusterFlags, request *apiv1.ReplaceNodeRequest,
+) (*apiv1.MapChange, error) {
+	if request.Dead { // The cluster checks that the old node is silent, and that the new one answers.
+		return callCluster(ctx, cluster, apiv1.ClusterClient.ReplaceNode, request)
+	}
+	before, err := cluster.health(ctx)
+	if err != nil {
+		return nil, err
+	}
+	change, err := callCluster(ctx, cluster, apiv1.ClusterClient.ReplaceNode, request)
+	if err != nil {
+		return nil, err
+	}
+	isGone := func(n *apiv1.Node) bool { return n.Name == request.From && n.Removed }
+	if len(groupsOn(before, request.From)) > 0 || len(groupsOn(before, request.To)) == 0 ||
+		slices.ContainsFunc(change.Map.Nodes, isGone) {
+		return change, nil
+	}
+	isRepeat, err := wasAudited(ctx, cluster, "replace-node", func(e *apiv1.AuditEvent) bool {
+		return e.Target == request.From && strings.HasPrefix(e.Detail, "by "+request.To+" in ")
+	})
+	if err == nil && !isRepeat {
+		err = fmt.Errorf("%s holds no replica, and %s holds some but has not replaced it, so nothing was done; "+
+			"name the old node first, or use `rootfence node remove`", request.From, request.To)
+	}
+	return change, err
+}
+
+func checkRepeatedMove(ctx context.Context, cluster *clusterFlags, request *apiv1.MoveReplicaRequest) error {
+	isRepeat, err := wasAudited(ctx, cluster, "move-replica", func(e *apiv1.AuditEvent) bool {
+		return e.Target == request.Group && e.Detail == request.From+" to "+request.To
+	})
+	if err == nil && !isRepeat {
+		err = fmt.Errorf("%s holds no replica of %s, and %s already holds one, so nothing was done; "+
+			"check whether --from and --to are swapped", request.From, request.Group, request.To)
+	}
+	return err
+}
+
+// wasAudited reports whether the control group has recorded such a change. That tells a repeated command from one
+// with swapped nodes. The map cannot, since it does not say who took a former member's place.
+func wasAudited(
+	ctx context.Context, cluster *clusterFlags, action string, matches func(*apiv1.AuditEvent) bool,
+) (bool, error) {
+	request := &apiv1.ListAuditEventsRequest{Action: action}
+	for {
+		page, err := callCluster(ctx, cluster, apiv1.ClusterClient.ListAuditEvents, request)
+		if err == nil && slices.Contains(page.Unreachable, topology.KindControl) {
+			err = incomplete(page.Unreachable)
+		}
+		if err != nil {
+			return false, fmt.Errorf("reading the audit log, to see whether this repeats a command: %w", err)
+		}
+		if slices.ContainsFunc(page.Events, matches) {
+			return true, nil
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return false, nil
+		}
+	}
 }
 
 func newNodeRemoveCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
