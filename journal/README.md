@@ -450,7 +450,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A service's other resolver voided pgguard's attempts](second-resolver-voids-transactions.md)
 - [A corrected move forgot where the nodes were writing](second-set-forgets-old-place.md)
 - [Only the first token on a line was revoked](second-token-on-a-line.md)
-- [Nodes that are started before `bootstrap` get advice that goes in a circle](serve-before-bootstrap.md)
+- [Nodes that were started before `bootstrap` got advice that went in a circle](serve-before-bootstrap.md)
 - [A new service had two replicas of a partition on one machine](service-add-two-replicas-on-one-machine.md)
 - [A second wrong address passed while its partition held an election](set-address-during-an-election.md)
 - [Revoking many holders of the same carriers stalled other roots](shared-carriers-revoke-stalls-others.md)
@@ -467,6 +467,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A node behind a slow link never caught up](slow-link-snapshots.md)
 - [A SOAP request with one boundary was refused](soap-boundary-refused.md)
 - [Disks that were rolled back one machine after another skipped the rollback check](staggered-rollback.md)
+- [`--out` left a lost cluster's certificate as the proof of a pending epoch](stale-final-beside-provisional.md)
 - [A node that missed a change served by the old settings](stale-node-serves-by-old-settings.md)
 - [`safe-to-restart` said yes while a follower's disk was stalled](stalled-disk-safe-to-restart.md)
 - [A node needs more memory to start than to serve](start-exceeds-memory-limit.md)
@@ -476,6 +477,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Fetching a certificate made a suspect shard acknowledge a revoke](suspect-shard-acknowledges.md)
 - [A very late copy of a Suspend acted again](suspend-repeats-when-very-late.md)
 - [After a suspension, a guard returned an empty result](suspension-empties-guard-result.md)
+- [Swapped nodes passed for a repeat if the first had once been a member](swapped-move-from-former-member.md)
 - [After a suspension, activities started again with other arguments](temporal-arguments-change-under-suspension.md)
 - [A child's start waited up to 512 s after a resume](temporal-child-waits-after-resume.md)
 - [A closing workflow lost signals while the authority was out of reach](temporal-closing-run-drops-signals.md)

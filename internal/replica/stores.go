@@ -57,8 +57,7 @@ func BootstrapFrom(volume store.Volume, groups []*topology.Group, seed Seed) err
 		if exists, err := s.hasAny(); err != nil {
 			return err
 		} else if exists {
-			return fmt.Errorf("group %s already exists here, and is bootstrapped only once; just start the node",
-				group.Name)
+			return refuseBootstrap(volume, group)
 		}
 		err := s.receive(true, firstCheckpoint(group.Members).writeTo)
 		if err == nil && seed != nil {
@@ -75,6 +74,48 @@ func BootstrapFrom(volume store.Volume, groups []*topology.Group, seed Seed) err
 		}
 	}
 	return nil
+}
+
+// refuseBootstrap names the next step for a group that has a store. An empty one is refused too, since a node
+// that has lost its disk looks the same. Only a node with nothing in any store is told how to start afresh.
+func refuseBootstrap(volume store.Volume, group *topology.Group) error {
+	if !holdsNothing(volume) {
+		return fmt.Errorf("group %s already exists here, and is bootstrapped only once; just start the node",
+			group.Name)
+	}
+	return fmt.Errorf("group %s already exists here but is empty, because the node was started before bootstrap "+
+		"or has lost its disk. If the group has ever served, do not bootstrap it, which could erase its history: "+
+		"start the node, and it copies from the other members. Only if it has never served on any node: "+
+		"stop its nodes, move each one's data directory aside, and bootstrap them", group.Name)
+}
+
+// holdsNothing reports that every store is a main one without a checkpoint. In doubt it says no.
+func holdsNothing(volume store.Volume) bool {
+	names, listErr := volume.List()
+	groups, err := storedGroups(volume)
+	if listErr != nil || err != nil {
+		return false
+	}
+	for _, id := range groups {
+		s := stores{volume: volume, group: id}
+		at := slices.Index(names, s.name(storeMain))
+		if at < 0 || !s.isEmpty() {
+			return false
+		}
+		names = slices.Delete(names, at, at+1)
+	}
+	return len(names) == 0
+}
+
+// isEmpty reports that the main store, which exists and is closed, can be read and has no checkpoint.
+func (s *stores) isEmpty() (empty bool) {
+	db, err := s.volume.Open(s.name(storeMain))
+	if err != nil {
+		return false
+	}
+	defer func() { empty = errors.Join(asReadError(recover()), db.Close()) == nil && empty }()
+	_, found := db.Get(checkpointKey)
+	return !found
 }
 
 func firstCheckpoint(voters []topology.NodeID) checkpoint {

@@ -94,6 +94,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	c.held = append(c.held, c.reaper)
 	c.File = plan.ClusterFile(c.spec.Dir)
+	if err := checkServicesHaveData(c.File); err != nil {
+		return err
+	}
 	if err := c.keepWebhookSecret(); err != nil {
 		return err
 	}

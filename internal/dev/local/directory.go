@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -193,6 +195,29 @@ func (c *Cluster) reopen(ctx context.Context, r *record) (*config.Plan, error) {
 		}
 	}
 	return plan, nil
+}
+
+// checkServicesHaveData refuses a service none of whose nodes has a data directory, as after `service add`.
+// It could never become ready, and once its nodes had run, bootstrap would refuse them.
+func checkServicesHaveData(file *client.ClusterFile) error {
+	for _, node := range file.Nodes {
+		hasData := func(peer client.ClusterNode) bool {
+			_, err := os.Stat(peer.DataDir)
+			return peer.Hosts(node.Service) && !errors.Is(err, fs.ErrNotExist)
+		}
+		if node.Service == "" || slices.ContainsFunc(file.Nodes, hasData) {
+			continue
+		}
+		var steps strings.Builder
+		for _, peer := range file.Nodes {
+			if peer.Service == node.Service {
+				steps.WriteString("\n  rootfence bootstrap --config " + peer.Config)
+			}
+		}
+		return fmt.Errorf("no node of %s has a data directory, so nothing was started; if it has ever served, "+
+			"put its data back; if it is new, first run:%s", node.Service, &steps)
+	}
+	return nil
 }
 
 // removeClusterFile first saves an operator's key that has been put into it, of which it may have the only copy.
