@@ -277,6 +277,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A restart took a killed supervisor for proof that its helpers were dead](mcp-helper-outlives-killed-supervisor.md)
 - [A hold that a person settled before its call left later helpers uncovered](mcp-hold-settled-before-its-call.md)
 - [Resting carriers used up the gateway's CPU](mcp-idle-holds-stall-other-roots.md)
+- [A stdio server's list of tools once did not come](mcp-listing-hung-once.md)
 - [A lock file on a volume proved nothing after a `chown`](mcp-lock-on-a-volume-proves-nothing.md)
 - [The gateway panicked when a task's session was lost](mcp-lost-session-panics.md)
 - [A gateway with `--no-helpers` got an unknown row for helper processes](mcp-no-helpers-start-is-unknown.md)
@@ -301,8 +302,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A task that a person settled left its helper with no hold](mcp-settled-task-leaves-helper-uncovered.md)
 - [Another root's child process cost a fenced call its answer](mcp-shared-call-stranded-by-anothers-child.md)
 - [A hold that a person had settled still covered new helpers](mcp-shared-helper-outlives-second-root.md)
+- [A spare permit held a revoke although the owner had ruled helpers out](mcp-spare-outlasts-its-call.md)
 - [A stdio server's worker acted after the acknowledgement](mcp-startup-helper-acts-after-ack.md)
 - [A task's helper acted after the acknowledgement, once its supervisor was killed](mcp-tasks-helper-outlives-killed-supervisor.md)
+- [The ledger had committed `helper processes` of a server that never had one](mcp-threads-pass-for-helpers.md)
 - [A helper that a timed-out MCP call started had no hold](mcp-timed-out-call-leaves-helper-uncovered.md)
 - [A list of tools without a token was refused after observe mode](mcp-tools-list-refused-after-observe.md)
 - [The helper of a task that nobody asked for acts after the acknowledgement](mcp-unasked-task-leaves-helper-uncovered.md)

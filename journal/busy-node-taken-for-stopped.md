@@ -10,3 +10,5 @@ A second of delay was enough.
 **Cost.** These commands take two seconds longer for a node that is down. One that is paused for longer still counts as stopped, and its open permits wait for a resolver or a person.
 
 **Test.** `TestANodeThatMissesAnInspectionIsNotTakenForStopped`. It calls new code, so it was not seen to fail.
+
+test/cases/proxy/paused-node-taken-for-stopped.py shows what is left.

@@ -11,3 +11,5 @@ A stand-in for the empty body was not used: the ledger would keep it, and older 
 So does the same key after an empty result of the kind `started` that has no status.
 
 **Tests.** `TestA202WithNoBodyIsReplayed` in client, and `outside answers` in test/integration/sdksuite.
+
+test/cases/disks/sibling-of-empty-202-waits.py shows what is left.

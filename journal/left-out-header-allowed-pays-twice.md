@@ -17,3 +17,5 @@ Refusing only while a root is live was not enough, since a later epoch repeats a
 **What is left.** A service's very first request can slip in between the question and the change. Below cluster version 5, an edit of node.json is not noticed.
 
 **Tests.** `TestAHeaderThatWasLeftOutOfARequestNeverCounts` and `TestAHeaderThatComesToCountLaterChangesNoUpstreamKey` in guard/httpguard.
+
+test/cases/proxy/first-request-races-allowed-header.py shows what is left.

@@ -12,3 +12,5 @@
 The resolver still asks a process by the id alone.
 
 **Test.** `TestTasks/a_process_gives_its_id_out_again` in guard/mcpguard.
+
+test/cases/mcp-temporal/mcp-late-reused-id-gives-siblings-result.py shows what is left.

@@ -16,3 +16,5 @@ which [the assumption](../docs/promises.md) that a result ends the work covers. 
 **Cost.** Such gateways do not start until they move or get the flag, and so does one whose server starts `ssh` for a tunnel.
 
 **Tests.** `TestAServerBehindDockerIsRefused`, in guard/mcpguard, has a mock client that hands its input to a daemon. No real engine was run, and the refusal off Linux is only compiled.
+
+test/cases/mcp-temporal/mcp-unknown-relay-hides-helpers.py shows what is left.

@@ -17,3 +17,5 @@ And where version 5 is known, an answer that reports an earlier one covers nothi
 It cannot be told from a batch that was never confirmed, and no member has it undamaged.
 
 **Tests.** `TestADiskFromBeforeTheUpgradeCoversNoLoss` and `TestAnOldDiskDoesNotHideWhatAShortLogHadCommitted`.
+
+test/cases/disks/last-batch-lost-unseen.py shows what is left.

@@ -22,3 +22,5 @@ Below cluster version 4, and for amendments through a node of an earlier release
 
 **Tests.** `TestACertificateThatMayLackAnAmendmentStaysOwed`, `TestAShardSaysThatACopyWillAskOnlyUntilItHasAsked`, `TestAnAmendmentNeedsARevisionUnlessTheNextCopyWillAsk`,
 and on real processes `TestARestoredCertificateHasTheAmendmentsFromBeforeTheKnownTime` and `TestAConfirmedAmendmentOfACopiedCertificateIsOwedToTheArchive`.
+
+test/cases/archive/down-partition-keeps-certificate-out.py shows what is left.

@@ -25,3 +25,5 @@ I first asked the node's routes who leads, but they are empty until somebody mak
 The next tester lost the same rows through a leader that was heard before it restarted. So a peer's restart now forgets that a leader was heard (`TestALeaderThatHasRestartedSinceCoversNoUnreadSegment`).
 
 **Tests.** `TestANodeGetsAnUnreadableSegmentFromItsPeers`, `TestAPassingErrorOfReadingLosesNothing`, which plays both of the losses above, and `TestAnUnreadableSegmentIsReportedAndLosesNothing`.
+
+test/cases/disks/bad-sector-stops-restarted-group.py shows what is left.

@@ -87,6 +87,17 @@ func TestAPersonsSettlementUncoversNoHelper(t *testing.T) {
 		must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "offers-tasks"), nil, 0o600))
 		taskAfterAFence(t, r, nil)
 	})
+	forEach(t, cluster, "which has no spare if helpers are ruled out", setups, func(t *testing.T, r *rig) {
+		must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "offers-tasks"), nil, 0o600))
+		r.config.NoHelpers = true
+		r.restart(t)
+		a := r.agent(t, r.version)
+		r.setTask(t, `"status":"working"`)
+		a.startTask("")
+		if open := a.OpenPermits(); len(open) != 1 {
+			t.Errorf("%d permits are open, want only the task's", len(open))
+		}
+	})
 	forEach(t, cluster, "of a hold before its call", setups, func(t *testing.T, r *rig) {
 		holdIsSettledFirst(t, r, `{"error":`+rpcError(-32603)+`}`)
 	})

@@ -90,17 +90,15 @@ var kernelListsChildren = sync.OnceValue(func() bool {
 
 // childrenOf returns fs.ErrNotExist for a process that has gone.
 func childrenOf(id string) (children []string, err error) {
-	if !kernelListsChildren() {
-		all, err := allChildren()
-		_, gone := os.Stat(filepath.Join("/proc", id, "stat"))
-		return all[id], errors.Join(err, gone)
-	}
-	for range maxListings {
+	for tries := 0; tries < maxListings && kernelListsChildren(); tries++ {
 		if children, err = childrenOfThreads(id); !errors.Is(err, errThreadEnded) {
-			break
+			return children, err
 		}
 	}
-	return children, err
+	// This reads every process, but no thread.
+	all, err := allChildren()
+	_, gone := os.Stat(filepath.Join("/proc", id, "stat"))
+	return all[id], errors.Join(err, gone)
 }
 
 // childrenOfThreads fails if a thread ends meanwhile, since its children move to one that may have been read.

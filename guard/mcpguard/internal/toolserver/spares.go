@@ -102,13 +102,16 @@ type spare struct {
 	ended chan struct{}
 }
 
-func needsSpare(p *rootProcess, request Request) bool { return request.HoldsRevoke && !p.link.unseen }
+// needsSpare is false for every process that is unseen, since that is served only if helpers are ruled out.
+func (t *rootProcesses) needsSpare(request Request) bool {
+	return request.HoldsRevoke && !t.server.noHelpers
+}
 
 // spareBefore opens one for a call that may become a task, since a fence may come before the answer.
 // It may return nil.
 func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Request) (*spare, error) {
 	mayBeTask := request.TakesTask || request.Method == "tools/call" && t.server.Offer().hasTasks()
-	if !mayBeTask || !needsSpare(p, request) {
+	if !mayBeTask || !t.needsSpare(request) {
 		return nil, nil
 	}
 	s, err := t.openSpare(p, client, request.Attempt)
@@ -130,7 +133,7 @@ func (t *rootProcesses) afterCall(
 		}
 		return reply, err
 	}
-	if !needsSpare(p, request) {
+	if !t.needsSpare(request) {
 		return reply, err
 	}
 	if s == nil {
