@@ -7,7 +7,7 @@
 **Fix.** A node refuses such a disk before it reads the log, with exit status 1, and names the directory and the group.
 
 It refuses only what would have panicked. To refuse every group that the map does not give it would stop a node whose replica was moved while it was down. To mark a disk with its node would refuse swaps that work today.
-So a sink still starts on the authority's disk, and copies its own groups from its peers.
+A sink still started on the authority's disk, which [was a bug too](own-disk-refused-after-swap.md).
 
 **Cost.** None.
 

@@ -98,16 +98,24 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
-// checkStored refuses a disk with a group whose machine cannot run here, before any replica has written to it.
+// checkStored refuses a disk before any replica has written to it: one with a group whose machine cannot run here, or
+// one of another kind of node, which would refuse its own disk once this node had added stores to it.
 // Any other group that the map does not give this node is opened, and leaves once its members can do without it.
 func (n *Node) checkStored(groups []topology.GroupID) error {
 	if n.config.CanRun == nil || n.Unclaimed() && n.Map().ClusterVersion() >= topology.FifthVersion {
 		return nil // All of an unclaimed disk is about to be set aside.
 	}
+	hasOwn := slices.ContainsFunc(n.assigned(), func(id topology.GroupID) bool { return slices.Contains(groups, id) })
 	for _, id := range groups {
-		if g := n.Map().Group(id); g != nil && !n.config.CanRun(g) {
-			return fmt.Errorf("it has a replica of %s, whose service this node does not run; give the node its own "+
-				"data directory, or an empty one; if this is its own, put the service back into its settings", g.Name)
+		g := n.Map().Group(id)
+		if g == nil {
+			continue
+		}
+		hosted := n.Map().HasHosted(n.self, cmp.Or(g.Service, topology.KindAuthority))
+		if !n.config.CanRun(g) || !hasOwn && !hosted && n.config.CanHold != nil && !n.config.CanHold(g) {
+			return fmt.Errorf("it has a replica of %s (stores/group-%d), which this node is not set up to run; "+
+				"erase nothing, since it may be the only copy; give each node its own data directory or, "+
+				"if this is its own, put back into its settings what was taken out", g.Name, id)
 		}
 	}
 	return nil

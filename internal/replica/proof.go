@@ -42,7 +42,7 @@ type ForeignError struct {
 
 func (e *ForeignError) Error() string {
 	return fmt.Sprintf("%s leads %s with another entry %d than this node has, so one of the two has another cluster's "+
-		"data directory; give that node its own, or an empty one", e.Leader, e.Group, e.Index)
+		"data directory; give that node its own, or a new one, and erase nothing", e.Leader, e.Group, e.Index)
 }
 
 // beginProof is called when the log has been replayed.

@@ -78,9 +78,11 @@ type Config struct {
 	Open map[string]Open
 	// CanRun, if set, reports whether Open can make the group's machine.
 	CanRun func(*topology.Group) bool
-	Log    *slog.Logger
-	Tuning Tuning
-	Peers  Peers
+	// CanHold, if set, reports whether the node's settings let it be given the group.
+	CanHold func(*topology.Group) bool
+	Log     *slog.Logger
+	Tuning  Tuning
+	Peers   Peers
 	// HighestVersion is the newest version that the machines know. Zero means topology.HighestVersion.
 	HighestVersion topology.Version
 }

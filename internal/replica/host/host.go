@@ -35,10 +35,10 @@ type Config struct {
 	Network Network
 	// Open has the state machine for each kind of group.
 	Open map[string]replica.Open
-	// CanRun is as in replica.Config.
-	CanRun func(*topology.Group) bool
-	Store  store.Options
-	Peers  replica.Peers
+	// CanRun and CanHold are as in replica.Config.
+	CanRun, CanHold func(*topology.Group) bool
+	Store           store.Options
+	Peers           replica.Peers
 	// HighestVersion is as in replica.Config.
 	HighestVersion topology.Version
 	Log            *slog.Logger
@@ -97,7 +97,7 @@ func Start(config Config) (*Host, error) {
 	}
 	node := replica.Config{
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
-		Marks: data, CanRun: config.CanRun,
+		Marks: data, CanRun: config.CanRun, CanHold: config.CanHold,
 		Open: h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
 		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}

@@ -55,7 +55,7 @@ func (k *marks) checkOwner(m *topology.Map) error {
 	for _, name := range names {
 		if strings.HasPrefix(name, ownerPrefix) && strings.Contains(name, "-generation-") && name != k.owner {
 			return fmt.Errorf("%s holds the data of %s, and this node belongs to %s; "+
-				"give the node its own data directory, or an empty one", k.root, name, k.owner)
+				"give the node its own data directory, or a new one, and erase nothing", k.root, name, k.owner)
 		}
 	}
 	switch {
@@ -64,7 +64,7 @@ func (k *marks) checkOwner(m *topology.Map) error {
 		return k.Claim()
 	case m.ClusterVersion() >= topology.FifthVersion && m.Proto.Version == 1:
 		return fmt.Errorf("%s names no cluster, so it is from before release 0.5.0, which this node's cluster began "+
-			"with; give the node its own data directory, or an empty one", k.root)
+			"with; give the node its own data directory, or a new one, and erase nothing", k.root)
 	default:
 		k.unclaimed.Store(true)
 	}

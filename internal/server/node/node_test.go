@@ -178,13 +178,18 @@ func TestANodeRefusesTheDiskOfAServiceThatItDoesNotRun(t *testing.T) {
 	}
 	check(t, cluster.Terminate("authority-0"), cluster.Terminate("sink-0"))
 	swap()
-	settings := filepath.Join(filepath.Dir(cluster.Path), "nodes", "authority-0", "node.json")
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	serve := exec.CommandContext(ctx, localtest.Binary(t), "serve", "--config", settings)
-	output, _ := serve.CombinedOutput()
-	if serve.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), own+": it has a replica of tickets.0") {
-		t.Fatalf("it ended as %v: %s", serve.ProcessState, output)
+	for name, refusal := range map[string]string{
+		"authority-0": own + ": it has a replica of tickets.0",
+		"sink-0":      other + ": it has a replica of ",
+	} {
+		settings := filepath.Join(filepath.Dir(cluster.Path), "nodes", name, "node.json")
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		serve := exec.CommandContext(ctx, localtest.Binary(t), "serve", "--config", settings)
+		output, _ := serve.CombinedOutput()
+		cancel()
+		if serve.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), refusal) {
+			t.Fatalf("%s ended as %v: %s", name, serve.ProcessState, output)
+		}
 	}
 	swap()
 	check(t, cluster.Restart("authority-0"), cluster.Restart("sink-0"), cluster.WaitReady(t.Context()))
