@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
 )
 
@@ -68,7 +69,7 @@ func (f folder) checkNotLeft(r Restore) (string, error) {
 }
 
 // leave writes the note, unless the old place no longer has the archive. It reports whether nothing is left to do.
-func (f folder) leave(old folder, to string) (done bool, err error) {
+func (f folder) leave(old folder, setting *config.Archive) (done bool, err error) {
 	// This is read first, so the same place under another name never seems to be behind.
 	p, err := f.newestPoint()
 	if p == nil || err != nil {
@@ -84,8 +85,24 @@ func (f folder) leave(old folder, to string) (done bool, err error) {
 	if err != nil || last.TimeMs >= p.KnownUntilMs() {
 		return err == nil && last.TimeMs >= p.TimeMs, err // If the old place is not behind at all, it is in use.
 	}
-	err = old.writeJSON(departureFile, departure{To: to, Last: last})
+	if backup, err := f.isCopiedTo(old, setting.MovedFrom); backup || err != nil {
+		return backup, err
+	}
+	err = old.writeJSON(departureFile, departure{To: setting.Location, Last: last})
 	return err == nil, err
+}
+
+// isCopiedTo reports that the old place now has a backup of this one. Only this one was given the record of the move.
+func (f folder) isCopiedTo(old folder, from string) (bool, error) {
+	own, err := f.lastMove()
+	if err != nil || own == nil || own.From != from {
+		return false, err
+	}
+	other, err := old.lastMove()
+	if err != nil || other == nil {
+		return false, unlessLoss(err)
+	}
+	return other.number == own.number && other.From == own.From && other.Point == own.Point, nil
 }
 
 // leaveOldPlace tries until the archive's old place has its note, or needs none.
@@ -98,7 +115,7 @@ func (k *Keeper) leaveOldPlace(ctx context.Context, log *slog.Logger) {
 		return // followMove has reported it.
 	}
 	for tries, warned := 0, false; ; tries++ {
-		done, err := k.folder.leave(folder{store, k.folder.generation}, k.node.Archive.Location)
+		done, err := k.folder.leave(folder{store, k.folder.generation}, k.node.Archive)
 		if done || ctx.Err() != nil {
 			return
 		}

@@ -34,7 +34,11 @@ func newPlace(t *testing.T) place {
 	return p
 }
 
-func (p place) addPoint(timeMs int64) {
+func (p place) after(old place) *config.Archive {
+	return &config.Archive{Location: p.dir, MovedFrom: old.dir}
+}
+
+func (p place) addPoint(timeMs int64, positions ...*pb.GroupPosition) {
 	m, key := mapWith(p.t, 1).Proto, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	m.Generation = p.generation
 	trust := &certificate.Trust{Version: certificate.TrustVersion, Cluster: m.ClusterId, Keys: []certificate.TrustedKey{
@@ -42,7 +46,7 @@ func (p place) addPoint(timeMs int64) {
 	}}
 	number := must.Get(p.points().Newest()) + 1
 	listed := must.Get(json.Marshal(trust))
-	point := store.Encode(&pb.RestorePoint{Number: number, TimeMs: timeMs, Map: m, Trust: listed})
+	point := store.Encode(&pb.RestorePoint{Number: number, TimeMs: timeMs, Map: m, Trust: listed, Positions: positions})
 	signature := ed25519.Sign(key, append([]byte("rootfence restore point v1\x00"), point...))
 	signed := store.Encode(&pb.SignedPoint{Point: point, KeyId: "1", Signature: signature})
 	must.Do(p.t, p.store.Put(p.points().Name(number), signed))
@@ -60,7 +64,7 @@ func TestOnlyAFinishedMoveWithLaterHistoryIsNoted(t *testing.T) {
 	from, to := newPlace(t), newPlace(t)
 	try := func(when string, old place, wantDone bool, want string) {
 		t.Helper()
-		if done, err := to.leave(old.folder, to.dir); done != wantDone || err != nil {
+		if done, err := to.leave(old.folder, to.after(from)); done != wantDone || err != nil {
 			t.Fatalf("%s, done is %t: %v", when, done, err)
 		}
 		old.names(want, when)
@@ -87,6 +91,66 @@ func TestOnlyAFinishedMoveWithLaterHistoryIsNoted(t *testing.T) {
 	try("after the next move", from, true, to.dir)
 }
 
+// leaves has a node try once, and checks whether it is done and what the old place then names.
+func (p place) leaves(old place, wantDone bool, want, when string) {
+	p.t.Helper()
+	if done, err := p.leave(old.folder, p.after(old)); done != wantDone || err != nil {
+		p.t.Fatalf("%s, done is %t: %v", when, done, err)
+	}
+	old.names(want, when)
+}
+
+func TestABackupAtTheOldPlaceGetsNoNote(t *testing.T) {
+	from, to := newPlace(t), newPlace(t)
+	must.Do(t, from.writeJSON(moveFile(1), move{From: to.dir}))
+	must.Do(t, to.writeJSON(moveFile(1), move{From: from.dir}))
+	from.addPoint(10)
+	to.addPoint(20)
+	to.addPoint(30)
+	to.leaves(from, true, to.dir, "with the record of another move")
+
+	must.Do(t, os.RemoveAll(from.dir))
+	must.Do(t, os.CopyFS(from.dir, os.DirFS(to.dir)))
+	to.addPoint(40)
+	to.leaves(from, true, "", "with a backup")
+}
+
+func TestAnotherClustersArchiveAtTheOldPlaceGetsNoNote(t *testing.T) {
+	dir, to := t.TempDir(), newPlace(t)
+	from := place{folder{must.Get(objectstore.Open(t.Context(), dir)), 1}, t, dir}
+	must.Do(t, from.claim(&Record{Version: recordVersion, Cluster: "another"}))
+	to.addPoint(20)
+	to.leaves(from, true, "", "with another cluster's claim")
+}
+
+func TestAMoveIsNotNotedWhileAGroupHasNoLaterHistory(t *testing.T) {
+	from, to := newPlace(t), newPlace(t)
+	from.addPoint(10)
+	to.addPoint(20, &pb.GroupPosition{Group: 1, KnownUntilMs: 10})
+	to.leaves(from, false, "", "with only a later point")
+	to.addPoint(30, &pb.GroupPosition{Group: 1, KnownUntilMs: 11})
+	to.leaves(from, true, to.dir, "with later history")
+}
+
+func TestANoteCountsOnlyForItsOwnPointAndAnotherPlace(t *testing.T) {
+	from, to, copied := newPlace(t), newPlace(t), newPlace(t)
+	from.addPoint(10)
+	to.addPoint(20)
+	to.leaves(from, true, to.dir, "after the move")
+	if _, err := from.checkNotLeft(Restore{Location: from.dir}); err == nil {
+		t.Error("the old place is not refused")
+	}
+	if left, err := from.checkNotLeft(Restore{Location: to.dir}); left != "" || err != nil {
+		t.Errorf("copied to the place that its note names, it has left for %q: %v", left, err)
+	}
+
+	var note departure
+	must.Do(t, from.readJSON(departureFile, &note))
+	must.Do(t, copied.writeJSON(departureFile, note))
+	copied.addPoint(15)
+	copied.names("", "with another point of the same number")
+}
+
 // onLog runs a function for each line of a log.
 type onLog func()
 
@@ -109,4 +173,7 @@ func TestANodeNotesAMoveAtTheOldPlaceOnceItCan(t *testing.T) {
 	node := &config.Node{Settings: config.Settings{Archive: &config.Archive{Location: to.dir, MovedFrom: from.dir}}}
 	(&Keeper{node: node, folder: to.folder}).leaveOldPlace(ctx, slog.New(slog.NewTextHandler(mend, nil)))
 	from.names(to.dir, "after a failure")
+	if ctx.Err() != nil {
+		t.Fatal("the node went on trying after it had written the note")
+	}
 }
