@@ -160,6 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [After a node had caught up under a memory limit, the cluster refused all effects](catch-up-holds-memory.md)
 - [A replica never catches up if too much log passes during each snapshot](catch-up-never-ends.md)
 - [After an accepted loss, `archive check` exited 3 for good](check-fails-for-good-after-accepted-loss.md)
+- [Without a retired key, `archive check` never finds the archive sound](check-never-sound-without-retired-key.md)
 - [The independent check called a restore's abandoned permits violations](checker-blames-abandoned-rows.md)
 - [A cleanly restarted member waits for a move's target](clean-stop-during-move-waits.md)
 - [A client said `KEY_REUSED` of a revoke that had cut its root](client-says-key-reused-after-cut.md)
@@ -341,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A request with one more header got another request's receipt](other-header-gets-first-receipt.md)
 - [A node of the authority panicked on a sink's disk](other-nodes-disk-panics.md)
 - [A decoy in Content-Type took an override past the check](override-passes-the-check.md)
+- [After a swap of volumes was undone, the authority refused its own disk](own-disk-refused-after-swap.md)
 - [Page tokens named other issuers' roots](page-token-names-foreign-roots.md)
 - [Pages that disagreed with each other, or with the code](pages-and-code-disagreed.md)
 - [After a panic in `Act`, the declared time never started](panic-never-starts-declared-time.md)
@@ -392,6 +394,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [The resolver did not get the user of the upstream's URL](resolver-lacks-url-credential.md)
 - [A restart made the cluster forget a missed signal](restart-clears-missed-signal.md)
 - [A node could not start without a credential file that was replaced](restart-needs-replaced-credential-file.md)
+- [A restart put the note of a move into a backup at the archive's old place](restart-notes-backup-at-old-place.md)
 - [A restore said that a whole ledger lacked rows](restore-calls-whole-ledger-missing.md)
 - [A restore dropped allow lists, providers and undelivered events](restore-drops-restrictions-and-events.md)
 - [A restore dropped the audit log's reports on providers' signals](restore-drops-signal-reports.md)
@@ -410,6 +413,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [The results of open permits filled a disk that was at its reserve](results-overrun-the-reserve.md)
 - [A resume of two roots answered INVALID, and one ran again](resume-invalid-resumes.md)
 - [A resume that had worked was reported as REVOKED](resume-revoked-resumed.md)
+- [`rotate signing retire` passed before a restore could do without the old keys](retire-passes-before-the-store-has-it.md)
 - [A key was reported retired while it was still the active one](retire-without-use.md)
 - [A retired signing key stayed in the operator's directory](retired-signing-key-stays-in-directory.md)
 - [An unchanged retry got 422 after two more changes of the settings](retry-422-after-settings.md)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -178,11 +180,18 @@ func checkArchiveSwept(health *apiv1.Health) error {
 	if !slices.ContainsFunc(health.Nodes, func(n *apiv1.NodeHealth) bool { return n.Status.GetArchives() }) {
 		return nil
 	}
+	maxAgeMs := uint64(archive.MaxLoss.Milliseconds())
 	for _, g := range health.Groups {
-		if a := g.Archive; g.Kind != topology.KindControl && (a == nil || a.Suspect || a.NeedsOlderKey) {
+		if a := g.Archive; g.Kind != topology.KindControl && (a == nil || a.Suspect || a.NeedsOlderKey ||
+			a.Failure != "" || a.LagMs > maxAgeMs) {
 			return fmt.Errorf("a restore of %s may still need the older keys; its leader archives it again by itself, "+
 				"so check `rootfence status` and run this again in a minute", g.Name)
 		}
+	}
+	// A sweep counts from when it is in its group's log, and a restore has it only with a later point.
+	if p := health.RestorePoint; p.GetNumber() == 0 || p.Failure != "" || p.AgeMs > maxAgeMs || len(p.Stale) > 0 {
+		return errors.New("the archive's restore points are not keeping up, so a restore may still need the older " +
+			"keys; check `rootfence status` and run this again in a minute")
 	}
 	return nil
 }

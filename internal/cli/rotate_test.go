@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -33,9 +34,13 @@ func TestASigningKeyIsKeptWhileACertificateMayNeedIt(t *testing.T) {
 }
 
 func TestASigningKeyIsNotRetiredWhileARestoreMayNeedIt(t *testing.T) {
+	const hourMs = 3_600_000
+	type point = apiv1.RestorePointHealth
+	swept := &apiv1.ArchiveHealth{}
 	for name, tc := range map[string]struct {
 		archives bool
 		archive  *apiv1.ArchiveHealth
+		point    *point
 		retire   bool
 	}{
 		"there is no archive":     {retire: true},
@@ -43,11 +48,18 @@ func TestASigningKeyIsNotRetiredWhileARestoreMayNeedIt(t *testing.T) {
 		"the sweep is under way":  {archives: true, archive: &apiv1.ArchiveHealth{NeedsOlderKey: true}},
 		"the group is suspect":    {archives: true, archive: &apiv1.ArchiveHealth{Suspect: true}},
 		"the leader has not said": {archives: true},
+		"uploads fail":            {archives: true, archive: &apiv1.ArchiveHealth{Failure: "down"}},
+		"uploads hang":            {archives: true, archive: &apiv1.ArchiveHealth{LagMs: hourMs}},
+		"there is no point":       {archives: true, archive: swept, point: &point{}},
+		"points fail":             {archives: true, archive: swept, point: &point{Number: 1, Failure: "down"}},
+		"the point is old":        {archives: true, archive: swept, point: &point{Number: 1, AgeMs: hourMs}},
+		"the point is stale":      {archives: true, archive: swept, point: &point{Number: 1, Stale: []string{"a"}}},
 	} {
 		health := &apiv1.Health{
 			Nodes:  []*apiv1.NodeHealth{{Status: &apiv1.NodeStatus{Archives: tc.archives}}},
 			Groups: []*apiv1.GroupHealth{{Kind: topology.KindControl}, {Kind: topology.KindSink, Archive: tc.archive}},
 		}
+		health.RestorePoint = cmp.Or(tc.point, &point{Number: 1})
 		if err := checkArchiveSwept(health); (err == nil) != tc.retire {
 			t.Errorf("%s: %v", name, err)
 		}
