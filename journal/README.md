@@ -228,6 +228,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A gRPC message of over 32 MiB is refused with no reason](huge-grpc-message-has-no-reason.md)
 - [A huge message ended its stream before earlier calls were answered](huge-message-drops-earlier-answers.md)
 - [A node never stopped while the archive's directory hung](hung-directory-blocks-stop.md)
+- [An idle group repairs a loss in the store only once every group answers](idle-group-waits-to-repair.md)
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
 - [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
 - [A restore forgot which keys had used a live root](issuer-lost-in-restore.md)

@@ -16,3 +16,5 @@ Two testers saw permits stranded on a busy proxy, in 4 of 15 runs and in 3 of 4.
 **Test.** `TestANodeIsNotRemovedDuringItsProxysCalls` in guard/httpguard.
 
 A tester then found that an emptied node still said that it was ready, so a balancer kept sending it calls. `/readyz` is now 503 there, if the node has a port for the service. `status` does not mention it.
+
+test/cases/proxy/call-races-set-address.py shows a call that begins just as `set-address` moves its node, which is still open.
