@@ -10,7 +10,7 @@ import sys
 import time
 
 from helperrig import start, stop
-from rig import CONTROL, Trouble, main, wait_for
+from rig import CONTROL, main, wait_for
 
 OWN, LIVE = "--own" in sys.argv, "--live" in sys.argv
 
@@ -26,7 +26,8 @@ def body(rig):
     if not LIVE and not OWN:
         rig.revoke("run", "1s")
     if rig.effects():
-        raise Trouble("the helper came too early")
+        print("the race was not staged: the helper came too early")
+        sys.exit(2)
     if not CONTROL:
         settle("helper processes", "no helper runs")
     wait_for(rig.effects, 20, "the helper did not start")

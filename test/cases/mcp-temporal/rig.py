@@ -52,8 +52,7 @@ def main(body):
         shows, saw = body(rig)
         status = int(bool(shows))
     except Exception as error:
-        if not isinstance(error, Trouble):
-            traceback.print_exc()
+        traceback.print_exc()
         with contextlib.suppress(OSError), open(rig.path("log"), errors="replace") as f:
             print(f.read()[-3000:])
         status, saw = 2, f"the script failed: {error}"
