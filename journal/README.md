@@ -474,6 +474,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A slow answer with a length had no receipt](slow-answer-has-no-receipt.md)
 - [A node behind a slow link never caught up](slow-link-snapshots.md)
 - [A SOAP request with one boundary was refused](soap-boundary-refused.md)
+- [A sink with no replica refuses its own disk after a swap is undone](spare-refuses-own-disk-after-swap.md)
 - [Disks that were rolled back one machine after another skipped the rollback check](staggered-rollback.md)
 - [`--out` left a lost cluster's certificate as the proof of a pending epoch](stale-final-beside-provisional.md)
 - [A node that missed a change served by the old settings](stale-node-serves-by-old-settings.md)
@@ -502,9 +503,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A new workflow got the carrier of a finished one with the same id](temporal-reused-id-gets-old-carrier.md)
 - [A rolling deployment of Go workers left a run that could not be replayed](temporal-rolling-workers-wedge-run.md)
 - [One silent shard delayed the cancellation of every workflow](temporal-silent-shard-stalls-sweeper.md)
+- [A local activity still waits out its pause at its third long suspension](temporal-third-suspension-waits.md)
 - [A timer won against an activity that had finished before it](temporal-timer-beats-finished-activity.md)
 - [A TypeScript child started with what its arguments held later](temporal-ts-child-gets-later-arguments.md)
 - [A TypeScript worker never ran the activities of a later plugin](temporal-ts-plugin-activities-never-run.md)
+- [A watch panicked a Go workflow whose worker wraps activities' futures](temporal-wrapped-future-panics-watch.md)
 - [Three wrong answers that testers of the clients had only read](three-leads-of-the-clients.md)
 - [A Global Token Revocation cut nothing while the authority waited for the archive](token-revocation-cuts-nothing-while-suspect.md)
 - [A trailing slash widened a scope](trailing-slash-widens-scope.md)

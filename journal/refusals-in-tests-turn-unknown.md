@@ -4,4 +4,4 @@
 
 **Cause.** The client had made a second attempt, and rightly said that the first may have taken effect. The log that was read shows no change of leader, so it most likely left a node whose probe was late. That was not proved.
 
-**Fix.** Both calls name their node, which the client then never leaves. The assertions are unchanged.
+**Fix.** Both calls name their node, which the client then never leaves. The assertions are unchanged. A third test of that package then failed in the same way, so its other tests of a refused change do so too.

@@ -17,3 +17,10 @@ as test/cases/proxy/retry-after-respelled-307-gets-422.py shows. A row's digest 
 The same goes for a redirect that an earlier release gave or whose settlement the sink had not confirmed, and for a proxy that a Go program embeds, whose stream leaves the row's digest out of a receipt.
 
 **Test.** `TestEveryCopyIsLedToTheLocationThatTookItsKey` in guard/httpguard.
+
+A tester of this fix found two more ways, both older than it. Neither fix was tried.
+
+| script in test/cases/proxy | cause | a possible fix |
+|---|---|---|
+| copy-after-direct-answer-gets-422.py | The copy that took the key was served at the first URL, so it has no trail, and `moveTowards` never looks at the other copy's | Answer 424 with the receipt if the copy's own trail reaches the taker's digest |
+| retry-after-looping-307-gets-422.py | `trailTo` reads only the latest move to each digest, which after a redirect to itself is the loop's | Walk all of a digest's notes |

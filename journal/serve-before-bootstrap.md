@@ -10,6 +10,7 @@ start the node if the group has ever served, and otherwise move the data directo
 So a node that has other groups' data beside the empty one still gets "just start the node". `service add` makes no such node.
 
 `dev` starts nothing if no node of a service has a data directory, and prints the `bootstrap` commands.
+A first version looked for the directories where the plan puts them, and a tester showed that it refused a cluster whose `dataDir` had been edited. It now reads each node.json.
 
 We did not let `bootstrap` take an empty store. A replica that has lost its disk looks the same, and bootstrapping most of such a group would erase its history. `dev` does not bootstrap by itself for the same reason.
 

@@ -189,7 +189,7 @@ func TestAHeaderThatWasLeftOutOfARequestNeverCounts(t *testing.T) {
 		return q.send(t, r.proxies[0], want)
 	}
 	first := pay("first", "")
-	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	cluster := localtest.Connect(t, r.File).Cluster(atOneNode)
 	for entry, want := range map[string]reason.Reason{
 		"cookie": reason.Invalid, "Co*": reason.Invalid, "X-Auth-Tenant": reason.Invalid, "x-auth-t*": reason.Invalid,
 		"X-Api-Key": "", "X-Author": "", "X-Shop-*": "",
@@ -311,7 +311,7 @@ func TestAVaryingPrefixSwallowsNoAllowedHeader(t *testing.T) {
 		}
 	})
 	r.awaitNotedLists(t, "X-Acme-Tenant")
-	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	cluster := localtest.Connect(t, r.File).Cluster(atOneNode)
 	for _, c := range []struct {
 		allow, varying string
 		want           reason.Reason

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -121,7 +120,7 @@ func TestANodeNeedsNoFileOfItsOwnToNoticeAnEditedUpstream(t *testing.T) {
 func TestACredentialGoesToAnotherHostOnlyIfItIsNamedAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, http.HandlerFunc(echo), false)
-	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	cluster := localtest.Connect(t, r.File).Cluster(atOneNode)
 	moved := &apiv1.SetServiceRequest{Service: service, Settings: &apiv1.ProxySettings{
 		Upstream: strings.Replace(r.upstream.URL, "127.0.0.1", "localhost", 1),
 	}}

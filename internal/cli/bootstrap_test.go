@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestDevNamesTheStepThatANewServiceLacks(t *testing.T) {
@@ -18,6 +20,7 @@ func TestDevNamesTheStepThatANewServiceLacks(t *testing.T) {
 	s.persist(0, "Added", "service", "add", "crm", "--external", "--port", s.freePorts(12))
 	s.must(s.cluster.Stop())
 
+	elsewhere := t.TempDir()
 	cluster, err := local.Start(t.Context(), spec)
 	if err == nil {
 		t.Fatal("it started", cluster.Stop())
@@ -26,6 +29,11 @@ func TestDevNamesTheStepThatANewServiceLacks(t *testing.T) {
 		if !strings.Contains(err.Error(), "rootfence bootstrap --config "+s.settings(node)) {
 			t.Fatal(err)
 		}
+		// Only its node.json says where its data is.
+		var settings map[string]json.RawMessage
+		s.must(json.Unmarshal(must.Get(os.ReadFile(s.settings(node))), &settings))
+		settings["dataDir"] = must.Get(json.Marshal(filepath.Join(elsewhere, node)))
+		s.must(os.WriteFile(s.settings(node), must.Get(json.Marshal(settings)), 0o600))
 		s.run("bootstrap", "--config", s.settings(node)).ends(0)
 	}
 	localtest.Start(t, spec)

@@ -197,13 +197,22 @@ func (c *Cluster) reopen(ctx context.Context, r *record) (*config.Plan, error) {
 	return plan, nil
 }
 
+// mayHaveData goes by node.json, whose dataDir may have been edited. The node itself reports a file that is wrong.
+func mayHaveData(node client.ClusterNode) bool {
+	settings, err := config.Load(node.Config)
+	if err != nil {
+		return true
+	}
+	_, err = os.Stat(settings.DataDir)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // checkServicesHaveData refuses a service none of whose nodes has a data directory, as after `service add`.
 // It could never become ready, and once its nodes had run, bootstrap would refuse them.
 func checkServicesHaveData(file *client.ClusterFile) error {
 	for _, node := range file.Nodes {
 		hasData := func(peer client.ClusterNode) bool {
-			_, err := os.Stat(peer.DataDir)
-			return peer.Hosts(node.Service) && !errors.Is(err, fs.ErrNotExist)
+			return peer.Hosts(node.Service) && mayHaveData(peer)
 		}
 		if node.Service == "" || slices.ContainsFunc(file.Nodes, hasData) {
 			continue
