@@ -11,4 +11,4 @@ They also check it before each attempt, and so do `Rebind`, `Renew`, `Resume`, `
 
 **Cost.** Two more hashes of the key for each root. These calls make no attempt while their node has no lease on the keys.
 
-**Tests.** `TestAKeyThatIsRefusedWhileItsShardAnswersGetsNoToken` and `TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt`.
+**Tests.** `TestAKeyThatIsRefusedWhileItsShardAnswersGetsNoToken` and `TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt`, which has each of these calls.

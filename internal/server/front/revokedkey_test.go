@@ -8,18 +8,40 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 var errKeyRevoked = reason.Unauthenticated.Errorf("the key was revoked")
 
-// refusingRig refuses every key from its first request on, and counts the requests.
+// answerRead answers what a call reads before its change: one block stands, and no permit is open.
+func answerRead(request proto.Message) proto.Message {
+	switch request.(type) {
+	case *pb.ListBlocks:
+		return &pb.Blocks{Blocks: []*pb.BlockRecord{{Labels: blockedLabels, Stands: true, Revision: 1}}}
+	case *pb.ListPermits:
+		return &pb.PermitPage{}
+	case *pb.Inspect:
+		return &pb.RootDetail{}
+	}
+	return nil
+}
+
+var blockedLabels = map[string]string{"team": "a"}
+
+// refusingRig refuses every key from its first change on, and counts the changes that are asked for.
 func refusingRig(t *testing.T, refusal *reason.Error, answer proto.Message, failure error) (*rig, *atomic.Int32) {
 	var r atomic.Pointer[rig]
 	var requests atomic.Int32
-	r.Store(newRig(t, nil, func(_ *topology.Group, _ proto.Message, reply replica.Reply) {
+	r.Store(newRig(t, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
+		if read := answerRead(request); read != nil {
+			reply(read, nil)
+			return
+		}
 		r.Load().keyRefusal.Store(refusal)
 		requests.Add(1)
 		reply(answer, failure)
@@ -38,6 +60,10 @@ func TestAKeyThatIsRefusedWhileItsShardAnswersGetsNoToken(t *testing.T) {
 
 func TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt(t *testing.T) {
 	t.Parallel()
+	carrier := ident.Carrier{Birth: ident.NewRoot("a", 1), Ordinal: 1}
+	permit := permitid.ID{
+		Cluster: rigMap(t).Proto.ClusterId, Service: "mail", Carrier: carrier, Key: []byte("k"), Attempt: 1,
+	}.String()
 	for name, call := range map[string]func(context.Context, apiv1.AuthorityClient, reason.Reason){
 		"CreateRoot": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
 			got(c.CreateRoot(ctx, &apiv1.CreateRootRequest{Root: "a", Services: []string{"mail"}})).fails(t, want)
@@ -51,6 +77,20 @@ func TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt(t *testing.T) {
 		},
 		"Resume": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
 			got(c.Resume(ctx, &apiv1.ResumeRequest{Roots: epochs(1, "a"), Suspension: 1})).fails(t, want)
+		},
+		"Unblock": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+			got(c.Unblock(ctx, &apiv1.UnblockRequest{Labels: blockedLabels})).fails(t, want)
+		},
+		"SettlePermit": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+			got(c.SettlePermit(ctx, &apiv1.SettlePermitRequest{Permit: permit, Outcome: "failed", Note: "n"})).fails(t, want)
+		},
+		"AmendOutcome": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+			got(c.AmendOutcome(ctx, &apiv1.AmendOutcomeRequest{
+				Service: "mail", Carrier: carrier.String(), Key: "k", Outcome: "failed", Note: "n",
+			})).fails(t, want)
+		},
+		"AbandonPermits": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+			got(c.AbandonPermits(ctx, &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: "n"})).fails(t, want)
 		},
 	} {
 		// Only an attempt without an answer may have changed something.
