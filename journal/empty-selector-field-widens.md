@@ -7,6 +7,8 @@
 **Fix.** The Python and TypeScript clients refuse an empty `issuer` or `labels` where no root is named, a `suspension` of 0, and an empty `suspendedBy`.
 Python's defaults are now a value of their own. The command already refused an empty `--issuer`, and now refuses `--suspended-by=` and `--suspension 0`.
 
+The first fix missed a `suspension` of `"0"`, as read from a variable, and TypeScript's `Infinity`, which JSON makes null. Both clients now take only a whole number.
+
 The Go client takes the API's own messages, in which an empty field is one that was left out. It has nothing to check. Python's `labels=None` still means none.
 
 **Cost.** A program that passed an empty value for "any" must leave the field out.

@@ -125,6 +125,8 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(told(call, labels={}, issuer="ci", **more), "INVALID", method)
         for name, empty in (("suspension", 0), ("suspension", None), ("suspended_by", ""), ("suspended_by", None)):
             self.assertEqual(told(self.client.resume, "run", **{name: empty}), "INVALID", name)
+        for text in ("0", "0.0", "-0"):
+            self.assertEqual(told(self.client.resume, "run", suspension=text), "INVALID", text)
         self.assertEqual(node.requests, [])
         self.assertEqual(told(self.client.revoke, labels={"team": "support"}, reason="r"), "FORBIDDEN")
         self.assertEqual(told(self.client.revoke, issuer="ci", reason="r"), "FORBIDDEN")

@@ -84,6 +84,10 @@ export function selectionRequest(request: RevokeRequest | ResumeRequest, pinSuff
       throw new RootfenceError("INVALID", `${name} is ${given[name]}; give it a value, or leave the field out`);
     }
   }
+  // A node would read "0" as none, and JSON makes null of Infinity.
+  if ("suspension" in given && !Number.isInteger(given.suspension)) {
+    throw new RootfenceError("INVALID", "suspension is not a whole number; give it one, or leave the field out");
+  }
   const labels = checkedLabels(request.labels);
   const roots = request.roots?.map(epochRequest);
   // A node takes an empty field for none. Beside named roots, labels and an issuer narrow nothing.

@@ -121,6 +121,10 @@ test("an empty field widens no selection", async (t) => {
     assert.equal(await told(() => call({ labels: {}, issuer: "ci" })), "INVALID");
   }
   assert.equal(await told(() => client.resume({ roots: ["run"], suspension: 0 })), "INVALID");
+  // JSON makes null of Infinity, and a node reads a number in a string.
+  for (const suspension of [Number.POSITIVE_INFINITY, "0", "0.0"] as number[]) {
+    assert.equal(await told(() => client.resume({ roots: ["run"], suspension })), "INVALID", `${suspension}`);
+  }
   assert.equal(await told(() => client.resume({ roots: ["run"], suspendedBy: "" })), "INVALID");
   assert.deepEqual(node.requests, []);
   assert.equal(await told(() => client.resume({ roots: ["run"], labels: {}, issuer: "" })), "FORBIDDEN");

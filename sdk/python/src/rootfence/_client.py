@@ -244,6 +244,8 @@ class Client:
         With one epoch and the number of a `suspension`, it ends that one, whoever made it.
         """
         request = selection_request(roots, labels, issuer, request_id, "\nresume")
+        if not isinstance(suspension, int | LeftOut):  # A node would read "0" as none.
+            raise Error("INVALID", f"suspension is {suspension!r:.60}; give it a whole number, or leave it out")
         request |= narrowing("suspension", suspension) | narrowing("suspendedBy", suspended_by)
         return self._acknowledged("Resume", request, read_resumed, retry_for)
 
