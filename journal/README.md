@@ -254,6 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A limited revoker needed the archive to cut live roots](limited-revoker-needs-archive.md)
 - [A limited revoker could not revoke while the store was down](limited-revoker-needs-store.md)
 - [A limited revoker that could read all stopped nothing by label](limited-revoker-with-auditor.md)
+- [During an upgrade, a list by a label with K missed a root that had the Kelvin sign](list-misses-kelvin-sign.md)
 - [A plain 201 with a `Location` holds its revoke](location-of-no-job-holds-revoke.md)
 - [A node died, or froze, with the reader of its log](log-reader-gone.md)
 - [A node whose log was not being read froze its replicas](log-reader-stalled.md)

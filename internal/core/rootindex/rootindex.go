@@ -169,10 +169,11 @@ func (h Index) FinalRoots(
 // hasSpellings reports that, until Refile is done, a root with the labels may be filed only under another spelling
 // of an address or of an accent.
 func hasSpellings(labels map[string]string, version topology.Version) bool {
-	isWide := func(r rune) bool { return r > unicode.MaxASCII }
+	// Three signs of ASCII are the canonical forms of others, as K is of the Kelvin sign.
+	mayVary := func(r rune) bool { return r > unicode.MaxASCII || strings.ContainsRune("K;`", r) }
 	for name, value := range labels {
-		if strings.ContainsFunc(name, isWide) ||
-			version >= topology.FifthVersion && (strings.Contains(value, "@") || strings.ContainsFunc(value, isWide)) {
+		if strings.ContainsFunc(name, mayVary) ||
+			version >= topology.FifthVersion && (strings.Contains(value, "@") || strings.ContainsFunc(value, mayVary)) {
 			return true
 		}
 	}
