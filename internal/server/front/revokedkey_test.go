@@ -82,7 +82,8 @@ func TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt(t *testing.T) {
 			got(c.Unblock(ctx, &apiv1.UnblockRequest{Labels: blockedLabels})).fails(t, want)
 		},
 		"SettlePermit": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			got(c.SettlePermit(ctx, &apiv1.SettlePermitRequest{Permit: permit, Outcome: "failed", Note: "n"})).fails(t, want)
+			request := &apiv1.SettlePermitRequest{Permit: permit, Outcome: "failed", Note: "n"}
+			got(c.SettlePermit(ctx, request)).fails(t, want)
 		},
 		"AmendOutcome": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
 			got(c.AmendOutcome(ctx, &apiv1.AmendOutcomeRequest{
@@ -90,7 +91,8 @@ func TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt(t *testing.T) {
 			})).fails(t, want)
 		},
 		"AbandonPermits": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			got(c.AbandonPermits(ctx, &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: "n"})).fails(t, want)
+			request := &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: "n"}
+			got(c.AbandonPermits(ctx, request)).fails(t, want)
 		},
 	} {
 		// Only an attempt without an answer may have changed something.
