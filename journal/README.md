@@ -473,6 +473,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Any node could read the whole audit log](sink-reads-the-audit-log.md)
 - [Slips at the command line exited 0](slips-exit-0.md)
 - [A slow answer with a length had no receipt](slow-answer-has-no-receipt.md)
+- [On slow disks, a clean stop still ended calls as unknown](slow-commit-outlasts-handover.md)
 - [A node behind a slow link never caught up](slow-link-snapshots.md)
 - [A SOAP request with one boundary was refused](soap-boundary-refused.md)
 - [A sink with no replica refuses its own disk after a swap is undone](spare-refuses-own-disk-after-swap.md)

@@ -280,6 +280,12 @@ func TestACallFindsALeaderWhoseTermHasFallen(t *testing.T) {
 }
 
 func TestAHandoverWaitsForACommitOnSlowDisks(t *testing.T) {
+	for _, commit := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
+		t.Run(commit.String(), func(t *testing.T) { handOverDuring(t, commit) })
+	}
+}
+
+func handOverDuring(t *testing.T, commit time.Duration) {
 	w := newWorld(t, 1, 4, A, B, C)
 	w.resumes(D)
 	w.run(time.Second, w.everyone()...)
@@ -289,13 +295,37 @@ func TestAHandoverWaitsForACommitOnSlowDisks(t *testing.T) {
 	w.node(A).Resign()
 	w.pump(w.everyone()...)
 	values = append(values, w.submit(D), w.submit(A)) // Their refusals tell the callers that A has stopped serving.
-	w.run(300*time.Millisecond, w.everyone()...)
+	w.run(commit, w.everyone()...)
+	if got := w.node(A).TimeToFinish(); got < commit-5*pace {
+		t.Errorf("the node's host would allow %s for a commit of %s", got, commit)
+	}
 	w.node(B).stalled, w.node(C).stalled = false, false
 	w.run(time.Second, w.everyone()...)
 	for _, value := range values {
 		if !w.confirmed(value) {
 			t.Errorf("%s ended with %v", value, w.outcomes[value])
 		}
+	}
+}
+
+func TestALeaderThatStopsHandsOverThoughEveryOtherDiskIsSlow(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	w.resumes(D)
+	w.run(time.Second, w.everyone()...)
+	slowly := func(rounds int) {
+		for range rounds {
+			w.node(B).stalled, w.node(C).stalled = true, true
+			w.submit(D)
+			w.run(200*time.Millisecond, w.everyone()...)
+			w.node(B).stalled, w.node(C).stalled = false, false
+			w.pump(w.everyone()...)
+		}
+	}
+	slowly(5)
+	w.node(A).Resign()
+	slowly(4)
+	if status := w.node(A).status(); status.Role == replica.RoleLeader {
+		t.Errorf("the node would stop with requests under way: %+v", status)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,9 +13,11 @@ import (
 
 const (
 	// Requests get quiesceTime to finish, or up to quiesceLimit while they may be waiting for the other members.
-	quiesceTime, quiesceLimit = 50 * time.Millisecond, 500 * time.Millisecond
+	quiesceTime, quiesceLimit = 50 * time.Millisecond, 3 * time.Second
 	// quiesceCommits is how many commits a request may need: the one under way as it came, and its own.
 	quiesceCommits = 2
+	// patience is how long a leader that stops waits for a fit successor, before it takes a slow one.
+	patience = 300 * time.Millisecond
 	// lingerTime is how long a node that stops stays for the requests that are on their way to it.
 	lingerTime = 150 * time.Millisecond
 )
@@ -27,6 +30,24 @@ type handover struct {
 	// commits counts the times that all which was proposed, up to awaited, has been applied.
 	commits int
 	awaited uint64
+	// leavingSince is when the leader of a node that has resigned first found no fit successor.
+	leavingSince Instant
+}
+
+// lastResort returns a voter that keeps up, for a leader that stops and has found none that is fit.
+// Otherwise it would take requests until its node's last moment. A voter that may not lead declines.
+func (l *leadership) lastResort() topology.NodeID {
+	r := l.r
+	if !r.node.resigned.Load() {
+		return 0
+	}
+	l.leavingSince = cmp.Or(l.leavingSince, r.now)
+	for _, id := range r.members.voters {
+		if r.now-l.leavingSince >= patience && id != r.node.self && r.keepsUp(r.peer(id), r.raft.progressOf(id)) {
+			return id
+		}
+	}
+	return 0
 }
 
 // handOver takes no more requests, and has step end the Role when those under way are done.
@@ -66,6 +87,18 @@ func (n *Node) Resign() {
 			r.now = n.shell.Now()
 			r.followMapAsLeader()
 		})
+	}
+}
+
+// TimeToFinish returns the longest that a leadership has waited for its requests since the node resigned.
+// A limit on the node's stop must not count that time.
+func (n *Node) TimeToFinish() time.Duration { return time.Duration(n.timeToFinish.Load()) }
+
+// noteFinishing is called while a handover waits for its requests.
+func (l *leadership) noteFinishing() {
+	n := l.r.node
+	if waited := int64(l.r.now - l.since); n.resigned.Load() && waited > n.timeToFinish.Load() {
+		n.timeToFinish.Store(waited)
 	}
 }
 

@@ -151,6 +151,7 @@ func (l *leadership) step() (wake Instant) {
 		return wake
 	}
 	if until := l.finishBy(); l.r.now < until {
+		l.noteFinishing()
 		return min(wake, until)
 	}
 	l.r.endLeadership()

@@ -183,7 +183,7 @@ func (r *replica) chooseSuccessor() topology.NodeID {
 			return id
 		}
 	}
-	return 0
+	return r.leadership.lastResort()
 }
 
 // nextChange returns one step toward the map's members: add as a learner, promote, and only then remove.

@@ -35,8 +35,8 @@ type Node struct {
 	replicas atomic.Pointer[map[topology.GroupID]*replica]
 
 	resigned atomic.Bool
-	// lingerUntil is an Instant (handover.go).
-	lingerUntil atomic.Int64
+	// lingerUntil is an Instant, and timeToFinish a Duration (handover.go).
+	lingerUntil, timeToFinish atomic.Int64
 	// ownership says whether the data is known to be this node's (unclaimed.go).
 	ownership atomic.Int32
 	// unproven counts the replicas whose proofs are pending.

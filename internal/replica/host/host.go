@@ -120,7 +120,7 @@ func (h *Host) Close() error { return h.close() }
 func (h *Host) shutDown() error {
 	h.Resign()
 	deadline := time.Now().Add(handOverLimit)
-	for h.Lingers() && h.shell.stopped.Err() == nil && time.Now().Before(deadline) {
+	for h.Lingers() && h.shell.stopped.Err() == nil && time.Now().Before(deadline.Add(h.TimeToFinish())) {
 		time.Sleep(handOverPoll)
 	}
 	limit := closeLimit
