@@ -33,6 +33,8 @@ type Config struct {
 	DataDir string
 	Map     *topology.Map
 	Network Network
+	// Kind is the same for nodes whose settings let them hold the same groups.
+	Kind string
 	// Open has the state machine for each kind of group.
 	Open map[string]replica.Open
 	// CanRun and CanHold are as in replica.Config.
@@ -102,11 +104,17 @@ func Start(config Config) (*Host, error) {
 		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}
 	injectIntoNode(&node)
-	if h.Node, err = replica.Start(node); err != nil {
+	if err = data.checkUser(userOf(&config), config.Map); err == nil {
+		h.Node, err = replica.Start(node)
+	}
+	if err != nil {
 		h.shell.stop()
 		return nil, errors.Join(fmt.Errorf("%s: %w", config.DataDir, err), data.close())
 	}
 	h.close = sync.OnceValue(h.shutDown)
+	if err := data.noteUser(userOf(&config)); err != nil {
+		return nil, errors.Join(fmt.Errorf("marking the data directory: %w", err), h.Close())
+	}
 	return h, nil
 }
 

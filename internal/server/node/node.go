@@ -181,6 +181,7 @@ func (n *node) startHost(services Services) (err error) {
 			OpenTables: n.files.tables, CacheBytes: n.memory.within(store.DefaultCacheBytes, blocksPart),
 			SpareBytes: int(n.memory.within(store.DefaultSpareBytes, buffersPart)),
 		},
+		Kind:    fmt.Sprint(c.Authority, slices.Sorted(slices.Values(c.ServiceNames()))),
 		CanHold: c.CanHold,
 		CanRun: func(g *topology.Group) bool {
 			return g.Kind != topology.KindSink || g.External || services.Atomic[g.Service] != nil
