@@ -23,5 +23,5 @@ its group waits for a vouch. That cannot be told from a foreign disk.
 
 **Tests.** `TestADiskThatNamesNoClusterIsNotBelievedIfItIsAnothers`, `TestAnotherClustersDiskDoesNotLeadWhenAllHaveRestarted`, `TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded` and `TestRandomFaultsOnDisksThatNameNoCluster`.
 
-**Not covered.** A replica that leads before it is proven is compared only by members that are unproven too. It leads only if the others have had no leader for 3 s, which [a restart of all can cause](foreign-disk-leads-after-restart.md).
+**Not covered.** A replica that leads before it is proven is compared only by members that are unproven too. So it now [leads only if all are](foreign-disk-leads-after-restart.md).
 A replica whose log has no command left compares only positions, and relies on the node's other groups. The single node of `rootfence dev` has nobody to compare with, and no file of 0.4.0 holds the cluster's id.

@@ -1,13 +1,26 @@
-# Another cluster's log with one entry more leads, if the whole group restarts in the upgrade
+# Another cluster's log with one entry more led, if the whole group restarted in the upgrade
 
-**Found by** an attack on [the fix for logs of equal length](foreign-disk-of-equal-length.md): test/cases/disks/foreign-disk-leads-after-restart.py. The ledger had 0 of 10 confirmed rows.
+**Found by** an attack on [the fix for logs of equal length](foreign-disk-of-equal-length.md). The ledger had 0 of 10 confirmed rows.
 
-**Cause.** The foreign log is ahead only by entries that it does not know to be committed, so it is not [doubted](foreign-disk-joins-in-the-upgrade.md).
-The others have restarted, and vote for no log short of it. It leads after 3 s, and members that run 0.4.0, or are proven, compare nothing.
+**Cause.** The foreign log was ahead only by entries that it did not know to be committed, so it was not [doubted](foreign-disk-joins-in-the-upgrade.md).
+The others had restarted, and voted for no log short of it. It led after 3 s, and members that run 0.4.0, or are proven, compare nothing.
 
-**Open.** A member's own disk looks the same, if it led and was killed with an entry on its way. Only a leader sends entries, so nothing can be compared before the election.
+**Fix.** An answer to a poll now says whether its replica is unproven. An unproven replica never leads if a voter with a log is not, however long the logs are.
+After 3 s with no leader, `status` names it. The operator mounts the right disk, or vouches. Earlier releases pass over the new bit.
+
+A member's own disk looks the same, if it led and was killed with an entry on its way. Only a leader sends entries, so nothing can be compared before the election.
+A first attempt was undone for that reason: `TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded` wanted such a disk to lead with no person, in 8 of its 16 cases.
+That is to want the foreign one to lead too. The test now requires the doubt in exactly those steps, and no person in any other.
 
 | option | why not |
 |---|---|
-| Wait for a vouch, unless all the others are unproven and so compare | Tried and undone. It stops the loss, but own disks then need a person too: `TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded` failed in 8 of 16 cases |
 | Report only what the others have, so that one of them leads | The last entry may be confirmed, and on no other disk |
+| Let another member lead just long enough to send the sample | Its first entry has a higher term, so the unproven log's last entry is lost all the same |
+
+**Cost.** A group waits for a vouch if only a newly upgraded member could lead it. That takes a second fault, or two nodes upgraded at once.
+
+**Still open.** If all are unproven, one must lead. A leader that has checkpointed has no sample to send, and the others take its snapshot unseen: test/cases/disks/foreign-disk-leads-when-all-are-upgraded.py.
+Members checkpoint at different entries, so their stores cannot be compared. A digest of the sample in each answer would catch only those whose samples have one position, and was not built.
+To ask for a vouch here too would stop every group in each upgrade from version 1 or 2, which must be of all nodes at once.
+
+**Tests.** `TestAnotherClustersLogWithOneEntryMoreDoesNotLead` and `TestAnotherClustersLogDoesNotLeadWhileItsEqualIsAway`.

@@ -26,14 +26,19 @@ type report struct {
 	savedMembers []topology.NodeID
 	// clusterVersion is that of its node's map. Release 0.4.0 always says 1, and takes any for "there is a report".
 	clusterVersion topology.Version
+	// unproven says that it will compare a leader's log with its own (proof.go).
+	unproven bool
 }
+
+// unprovenBit is sent as a part of the version, since a farewell may follow the report's end.
+const unprovenBit = 1 << 13
 
 func (g greeting) frame(kind frameKind, group topology.GroupID) []byte {
 	b := codec.AppendNumbers(newFrame(kind, group, 0), g.run, g.nonce, g.echo)
 	if a := g.report; a == nil {
 		b = codec.AppendNumbers(b, 0)
 	} else {
-		b = codec.AppendNumbers(b, uint64(max(a.clusterVersion, 1)))
+		b = codec.AppendNumbers(b, uint64(max(a.clusterVersion, 1))|number(a.unproven)*unprovenBit)
 		b = codec.AppendNumbers(b, a.term, a.last.term, a.last.index, a.matched, a.saved)
 		b = appendNodes(appendNodes(b, a.members), a.savedMembers)
 	}
@@ -48,7 +53,8 @@ func readGreeting(r *codec.Reader) greeting {
 	g := greeting{run: r.Uvarint(), nonce: r.Uvarint(), echo: r.Uvarint()}
 	if version := r.Uvarint(); version != 0 {
 		g.report = &report{
-			clusterVersion: topology.Version(version),
+			clusterVersion: topology.Version(version &^ unprovenBit),
+			unproven:       version&unprovenBit != 0,
 
 			term:         r.Uvarint(),
 			last:         readPosition(r),

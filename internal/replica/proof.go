@@ -32,6 +32,8 @@ type proof struct {
 	joined Instant
 	// alone says that it has committed entries which the others, a majority, all lack. It then never leads.
 	alone bool
+	// unchecked says that a voter with a log would follow it and compare nothing. It then never leads either.
+	unchecked bool
 }
 
 // ForeignError says that a group's leader has another entry than this node has at the same term and index.
@@ -91,7 +93,10 @@ func (r *replica) weighAnswers(best position) (withheld bool) {
 	for _, p := range r.restart.peers {
 		if a := p.report; a != nil {
 			withheld = withheld || a.matched > 0 && (a.matched >= r.proof.sample.index || r.proof.needsStore)
-			whole += int(number(a.last.index > 0 && slices.Contains(r.members.voters, p.id)))
+			if a.last.index > 0 && slices.Contains(r.members.voters, p.id) {
+				whole++
+				r.proof.unchecked = r.proof.unchecked || !a.unproven
+			}
 		}
 	}
 	r.proof.joined, r.proof.alone = r.node.shell.Now(), 2*whole > len(r.members.voters) && best.less(r.committed)
@@ -105,8 +110,16 @@ func (r *replica) weighAnswers(best position) (withheld bool) {
 // defers reports that the replica leaves the leading to the others. They may be unable to elect one, since they too
 // may be unproven, or wait for this one's last entries.
 func (r *replica) defers() bool {
-	soon := r.node.shell.Now() < max(r.proof.joined, r.leaderHeard)+deferTime
-	return r.proof.pending && len(r.members.voters) > 1 && (soon || r.proof.alone)
+	return r.proof.pending && len(r.members.voters) > 1 && (r.expectsLeader() || r.proof.alone || r.proof.unchecked)
+}
+
+func (r *replica) expectsLeader() bool {
+	return r.node.shell.Now() < max(r.proof.joined, r.leaderHeard)+deferTime
+}
+
+// doubted reports that the replica would campaign, if an operator vouched for its disk.
+func (r *replica) doubted() bool {
+	return r.proof.alone || r.proof.unchecked && !r.expectsLeader() && r.votes() && !r.restart.underFloor(r.log.last())
 }
 
 // tickProof takes a leader for proven once a majority has acknowledged its log.

@@ -105,13 +105,49 @@ func TestAnotherClustersDiskDoesNotLeadWhenAllHaveRestarted(t *testing.T) {
 			w.node(id).marks.Nameless = othersAreUpgraded
 			w.restore(id, w.node(id).disks)
 		}
-		w.run(10*time.Second, A, B, C)
-		if s := w.node(A).status(); !s.Doubted || s.Role == replica.RoleLeader {
-			t.Fatalf("the disk was believed: %+v", s)
-		}
+		w.expectDoubted(A)
 		w.restore(A, w.node(A).emptied())
 		w.heal(A, B, C)
 	}
+}
+
+func (w *world) expectDoubted(id nodeID) {
+	w.t.Helper()
+	w.run(10*time.Second, A, B, C)
+	if s := w.node(id).status(); !s.Doubted || s.Role == replica.RoleLeader {
+		w.t.Fatalf("the disk was believed: %+v", s)
+	}
+}
+
+// No record names the foreign log's last entry as committed, and the others would compare nothing.
+func TestAnotherClustersLogWithOneEntryMoreDoesNotLead(t *testing.T) {
+	other, w := worldBeforeUpgrade(t, 1, 6, pace), worldBeforeUpgrade(t, 2, 5, pace)
+	w.trusting = B
+	w.restore(B, other.node(B).unclaimed())
+	for _, id := range []nodeID{A, C} {
+		w.restore(id, w.node(id).disks)
+	}
+	w.expectDoubted(B)
+	w.restore(B, w.node(B).emptied())
+	w.heal(A, B, C)
+}
+
+// C lags, and A falls silent once it has answered, so only B could be elected.
+func TestAnotherClustersLogDoesNotLeadWhileItsEqualIsAway(t *testing.T) {
+	other, w := worldBeforeUpgrade(t, 1, 6, pace), worldBeforeUpgrade(t, 2, 5, pace)
+	w.mustWrite(1, A, A, B)
+	w.trusting = B
+	w.restore(A, w.node(A).disks)
+	w.restore(B, other.node(B).unclaimed())
+	for range 20 {
+		w.tick(B, A, B, C)
+	}
+	w.run(10*time.Second, B, C)
+	if s := w.node(B).status(); !s.Doubted || s.Role == replica.RoleLeader {
+		t.Fatalf("the disk was believed: %+v", s)
+	}
+	w.restore(B, w.node(B).emptied())
+	w.heal(A, B, C)
 }
 
 func TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded(t *testing.T) {
@@ -122,6 +158,9 @@ func TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded(t *testing.T) {
 				t.Run(fmt.Sprint(order, idle, othersRestart), func(t *testing.T) {
 					w := worldBeforeUpgrade(t, 1, 5, idle)
 					for _, step := range order {
+						// Only it can then lead, and another cluster's disk would look the same.
+						needsVouch := w.node(step[0]).status().Role == replica.RoleLeader &&
+							(len(step) == 2 || len(step) == 1 && othersRestart)
 						w.submit(step[0])
 						w.pump(step[0]) // If it leads, it has one entry more than the others.
 						for _, id := range step {
@@ -130,6 +169,12 @@ func TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded(t *testing.T) {
 						for _, id := range w.everyone() {
 							if othersRestart {
 								w.restore(id, w.node(id).disks)
+							}
+						}
+						if needsVouch {
+							w.expectDoubted(step[0])
+							if err := w.node(step[0]).Vouch(group); err != nil {
+								t.Fatal(err)
 							}
 						}
 						for _, id := range step {

@@ -79,6 +79,7 @@ func (r *replica) reportTo(poller topology.NodeID) *report {
 		savedMembers: r.saved.members.all(),
 
 		clusterVersion: r.node.reportedVersion(),
+		unproven:       r.proof.pending,
 	}
 	if !r.votes() {
 		// A learner reports only what is committed.

@@ -77,7 +77,7 @@ func (r *replica) publish() {
 	}
 	s := &Status{
 		Group: r.id, Role: r.role(), Leader: r.liveLeader(), Term: r.term, Applied: r.applied.index, Commit: r.commit,
-		Version: r.version, Suspect: !r.restart.cleared, Doubted: r.proof.alone,
+		Version: r.version, Suspect: !r.restart.cleared,
 		Checkpoint: r.saved.index, LowOnDisk: r.node.writer.lowOnDisk.Load(), Voters: r.members.voters,
 		Learners: r.members.learners,
 	}
@@ -90,7 +90,7 @@ func (r *replica) publish() {
 		}
 		s.Ready = s.Leader != 0 && current && !r.proof.pending && !r.restart.underFloor(r.log.last())
 		s.Damaged = r.short || s.Leader == 0 && (r.hidesEntries() || r.log.last().less(r.committed))
-		s.LacksRoom = r.receiver.shortage != nil
+		s.LacksRoom, s.Doubted = r.receiver.shortage != nil, r.doubted()
 	}
 	if r.leadership != nil {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

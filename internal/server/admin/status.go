@@ -77,8 +77,9 @@ func needsOperator(group, node string, r *replica.Status) (problems []string) {
 		problems = append(problems, group+" on "+node+" "+replica.DamagedAdvice)
 	}
 	if r.Doubted {
-		problems = append(problems, group+" on "+node+" has entries that no other member has, on a disk that names "+
-			"no cluster; if that is the node's own, run `rootfence node vouch "+node+"`, or else mount its own")
+		problems = append(problems, group+" on "+node+" cannot lead, since its disk names no cluster and no "+
+			"leader has checked it; if that is the node's own, run `rootfence node vouch "+node+
+			"`, or else mount its own")
 	}
 	return problems
 }
