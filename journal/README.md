@@ -209,7 +209,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [During the upgrade, another cluster's disk of 0.4.0 still joined](foreign-disk-joins-in-the-upgrade.md)
 - [A foreign disk of release 0.4.0 still joined an upgraded cluster](foreign-disk-joins-upgraded.md)
 - [A node on another cluster's data directory joined, led, and lost confirmed effects](foreign-disk-joins.md)
-- [Another cluster's log with one entry more leads, if the whole group restarts in the upgrade](foreign-disk-leads-after-restart.md)
+- [Another cluster's log with one entry more led, if the whole group restarted in the upgrade](foreign-disk-leads-after-restart.md)
 - [Another cluster's log of equal length joined during the upgrade](foreign-disk-of-equal-length.md)
 - [Another cluster's disk still passed by term and index alone](foreign-disk-passes-by-position.md)
 - [A restart unmasked the former secrets](former-secret-after-restart.md)
@@ -476,7 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [On slow disks, a clean stop still ended calls as unknown](slow-commit-outlasts-handover.md)
 - [A node behind a slow link never caught up](slow-link-snapshots.md)
 - [A SOAP request with one boundary was refused](soap-boundary-refused.md)
-- [A sink with no replica refuses its own disk after a swap is undone](spare-refuses-own-disk-after-swap.md)
+- [A sink with no replica refused its own disk after a swap was undone](spare-refuses-own-disk-after-swap.md)
 - [Disks that were rolled back one machine after another skipped the rollback check](staggered-rollback.md)
 - [`--out` left a lost cluster's certificate as the proof of a pending epoch](stale-final-beside-provisional.md)
 - [A node that missed a change served by the old settings](stale-node-serves-by-old-settings.md)
