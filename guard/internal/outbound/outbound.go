@@ -29,8 +29,9 @@ const (
 	connectTimeout = 5 * time.Second
 	// maxIdleTime is below common servers' keep-alive limits. A request that crosses
 	// the server's closing of its connection cannot be told from one that was carried out.
-	maxIdleTime    = time.Second
-	maxHeaderBytes = 64 << 10
+	maxIdleTime = time.Second
+	// maxHeaderBytes is far more than any client takes, since an answer that is not read leaves its permit open.
+	maxHeaderBytes = 4 << 20
 )
 
 // The errors of RoundTrip.
