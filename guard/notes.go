@@ -84,20 +84,24 @@ func (g *Guard) NoteRemark(ctx context.Context, token, name string, attempt Atte
 	return g.Note(ctx, token, name, fmt.Sprintf("%020s %s", number, attempt.permit))
 }
 
-// LastRemark returns that of the latest attempt that is noted under the name, if one is.
-// The remark is empty if its root has left for the archive.
-func (g *Guard) LastRemark(ctx context.Context, effect Effect, name string) (remark []byte, noted bool, _ error) {
+// Remarks returns those of the attempts that are noted under the name, the latest first.
+// Each is empty if its root has left for the archive.
+func (g *Guard) Remarks(ctx context.Context, effect Effect, name string) (remarks []string, _ error) {
 	notes, err := g.Noted(ctx, effect, name)
-	if notes == nil || err != nil {
-		return nil, false, err
+	if err != nil {
+		return nil, err
 	}
-	_, permit, _ := strings.Cut(slices.Max(notes), " ")
-	// Only a repeat of its settlement finds an attempt's row once the key has another. It changes nothing.
-	settled, err := g.sink.Settle(ctx, g.settlement(permit, ident.NotProcessed, Result{}))
-	if transient(err) {
-		return nil, true, failed(reason.Unavailable, "the sink did not say how an earlier attempt ended", err)
+	slices.Sort(notes)
+	for _, note := range slices.Backward(notes) {
+		_, permit, _ := strings.Cut(note, " ")
+		// Only a repeat of its settlement finds an attempt's row once the key has another. It changes nothing.
+		settled, err := g.sink.Settle(ctx, g.settlement(permit, ident.NotProcessed, Result{}))
+		if transient(err) {
+			return nil, failed(reason.Unavailable, "the sink did not say how an earlier attempt ended", err)
+		}
+		remarks = append(remarks, string(settled.GetReceipt().GetResult()))
 	}
-	return settled.GetReceipt().GetResult(), true, nil
+	return remarks, nil
 }
 
 func (g *Guard) readNote(ctx context.Context, effect Effect, name string) (string, error) {

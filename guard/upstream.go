@@ -84,7 +84,7 @@ type Result struct {
 	Kind Kind
 	// Status is the answer's HTTP status or JSON-RPC error code, which the owner may have declared final.
 	Status int
-	// Remark is kept in place of Body if the attempt is not processed, for LastRemark. It is in no export or archive.
+	// Remark is kept in place of Body if the attempt is not processed, for Remarks. It is in no export or archive.
 	Remark []byte
 }
 

@@ -7,9 +7,9 @@ Found by reading the Python guard. The Go and TypeScript guards did the same, wh
 **Fix.** The node that takes such a settlement marks it as an empty answer, with a flag that every release stores. It changes no state but that flag, so a mixed cluster agrees.
 A stand-in for the empty body was not used: the ledger would keep it, and older SDKs would return it.
 
-**Limit.** A sibling with the same key and payload still gets `IN_PROGRESS` until the permit ends. Admitting it changes what a log's replay does, which needs a new cluster version.
-So does the same key after an empty result of the kind `started` that has no status.
+**The sibling.** One with the same key and payload still got `IN_PROGRESS` until the permit ended, since only an answer with a body admitted it.
+From cluster version 5 an empty answer does too, and so does one for which there was no room. The stored report is marked, since a checkpoint must not admit the sibling of an older answer on only some replicas.
 
-**Tests.** `TestA202WithNoBodyIsReplayed` in client, and `outside answers` in test/integration/sdksuite.
+**Limit.** An empty result of the kind `started` that has no status is not known to be an answer. Nor is a proxy's 202 that is too long to keep. Their keys and siblings get `IN_PROGRESS` until the permit ends.
 
-test/cases/disks/sibling-of-empty-202-waits.py shows what is left.
+**Tests.** `TestA202WithNoBodyIsReplayed` in client, `outside answers` in test/integration/sdksuite, and `TestAnAnswerWithNoBodyAdmitsTwins` in internal/core/sink.

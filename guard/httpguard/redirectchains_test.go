@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -108,4 +109,91 @@ func TestEveryCopyIsLedToTheLocationThatTookItsKey(t *testing.T) {
 	if orders.Load() != 2 {
 		t.Errorf("the upstream made %d orders", orders.Load())
 	}
+}
+
+// postUntilAnswered returns the first answer that a client would not simply send again.
+func (r *rig) postUntilAnswered(t *testing.T, q request, target string) (got reply) {
+	t.Helper()
+	q.line = "POST " + target
+	localtest.Eventually(t, func() error {
+		got = q.sendOnce(t.Context(), r.proxies[len(target)%3])
+		if got.status == 0 || got.reason().Temporary() || got.reason().Uncertain() || got.outcome() == "open" {
+			return fmt.Errorf("%.80s got %.300v", q.line, got)
+		}
+		return nil
+	})
+	return got
+}
+
+func TestNoCopyOfARedirectedRequestGetsKeyReused(t *testing.T) {
+	t.Parallel()
+	var locations sync.Map
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		if next, _ := locations.Load(q.URL.Path); next != nil && next != "" {
+			http.Redirect(w, q, "/v1"+next.(string), http.StatusTemporaryRedirect)
+		}
+	}), false)
+	token := r.root(t).Token
+	// Each step is a target, and the location that the API gives it. The last takes the key.
+	for name, c := range map[string]struct {
+		steps  [][2]string
+		copies []string
+		want   int
+	}{
+		"direct": {[][2]string{{"/a", "/a1?n=%7E"}, {"/a", ""}}, []string{"/a1?n=%7E", "/a1?n=~"}, 200},
+		"loop": {
+			[][2]string{{"/b", "/b1"}, {"/b", "/b2"}, {"/b1", "/b1"}, {"/b1", "/b3"}, {"/b3", ""}},
+			[]string{"/b", "/b1", "/b2"}, 200,
+		},
+		"respelled path": {[][2]string{{"/c", "/c%7E1"}, {"/c", "/c%7E2"}, {"/c~1", ""}}, []string{"/c"}, 200},
+		"respelled query": {
+			[][2]string{{"/d", "/d1?n=%7E1"}, {"/d", "/d1?n=%7E2"}, {"/d1?n=~1", ""}},
+			[]string{"/d", "/d1?n=~2", "/d1?n=%7E1"}, 200,
+		},
+		"respelled quote": {[][2]string{{"/h", "/h1?'1"}, {"/h", "/h1?'2"}, {"/h1?%271", ""}}, []string{"/h"}, 200},
+		"oddly spelled": {
+			[][2]string{{"/i", "/i1?n=1"}, {"/i", "/i1?n=2"}, {"/i1?n=%31", ""}}, []string{"/i", "/i1?n=2"}, 424,
+		},
+		"reused":          {[][2]string{{"/e", "/e1"}, {"/e", "/e2"}, {"/other", ""}}, []string{"/e", "/e1"}, 422},
+		"both redirected": {[][2]string{{"/f", "/f/"}, {"/g", "/g/"}, {"/g/", ""}}, []string{"/f", "/f/"}, 422},
+	} {
+		q, taken := request{token: token, key: name, body: "tea"}, reply{}
+		for _, step := range c.steps {
+			path, _, _ := strings.Cut(step[0], "?")
+			locations.Store("/v1"+path, step[1])
+			taken = r.postUntilAnswered(t, q, step[0])
+		}
+		for _, start := range c.copies {
+			got := r.postUntilAnswered(t, q, start)
+			for hops := 0; hops < 3 && got.status == http.StatusTemporaryRedirect; hops++ {
+				got = r.postUntilAnswered(t, q, strings.ReplaceAll(got.header.Get("Location"), "%7E", "~"))
+			}
+			hasReceipt := got.header.Get("Rootfence-Receipt") == taken.header.Get("Rootfence-Receipt")
+			if got.status != c.want || hasReceipt == (c.want == http.StatusUnprocessableEntity) {
+				t.Errorf("%s: the copy at %s ended with %v, want %d", name, start, got, c.want)
+			}
+			other := request{token: token, key: name, body: "rum"}
+			if got := r.postUntilAnswered(t, other, start); got.reason() != reason.KeyReused {
+				t.Errorf("%s: another body at %s got %v", name, start, got)
+			}
+		}
+	}
+}
+
+func TestAnAnswerWithAVeryLongLocationEndsItsPermit(t *testing.T) {
+	t.Parallel()
+	location := "/orders/1?state=" + strings.Repeat("x", 70<<10)
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		w.Header().Set("Location", "/v1"+location)
+		w.WriteHeader(map[string]int{"/v1/made": 201, "/v1/moved": 307}[q.URL.Path])
+	}), false)
+	root := r.root(t)
+	for path, want := range map[string]string{"/made": "committed", "/moved": "not_processed"} {
+		got := r.postUntilAnswered(t, request{token: root.Token, key: path}, path)
+		// A replay cannot have so long an answer.
+		if got.outcome() != want || !got.replayed() && got.header.Get("Location") != location {
+			t.Errorf("%s got %.300v", path, got)
+		}
+	}
+	root.Revoke()
 }

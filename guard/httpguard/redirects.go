@@ -29,8 +29,8 @@ const (
 	maxMoves = 2 << 10
 )
 
-var errLocationLost = reason.AnswerUnavailable.Errorf("the API redirected this request, and the location is not " +
-	"kept. The outcome and the receipt are those of the request that then took its key, as one that follows a " +
+var errLocationLost = reason.AnswerUnavailable.Errorf("the API redirected this request, and where it led is not " +
+	"known. The outcome and the receipt are those of the request that then took its key, as one that follows a " +
 	"redirect does. Sending it again with a new key or none would repeat that")
 
 // move is a 307 or 308 that a request was given.
@@ -175,43 +175,41 @@ func keyAfterRedirect(key string, digest []byte) string {
 	return fmt.Sprintf("redirect-%x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s", key, digest)))
 }
 
-// moveAgain returns the 307 or 308 that this request or a copy once had, if its key has an answer, or nil.
-// It goes with the key's own receipt, since what the request led to may have taken effect.
-// So does errLocationLost.
-func (x *exchange) moveAgain() (*apiv1.CommitResponse, error) {
+// answerOfCopy returns what a request gets that the key's redirects join to the one that took the key, or nil.
+// That is its 307 or 308 if it is on the way there, and otherwise the key's answer, or errLocationLost.
+// Each goes with the key's own receipt, since what the request led to may have taken effect.
+func (x *exchange) answerOfCopy() (*apiv1.CommitResponse, error) {
 	receipt, err := x.guard.LookUp(x.relay.r.Context(), x.call.effect)
 	if receipt == nil {
 		return nil, err
 	}
-	m, lost, err := x.moveTowards(receipt)
-	if m == nil && err == nil {
-		var noted bool
-		m, noted, err = x.lastMove(receipt)
-		lost = lost || noted
+	k, err := x.kinshipWith(receipt)
+	if k == (kinship{}) && err == nil {
+		k.next, k.mayBeCopy, err = x.lastMove(receipt)
 	}
+	done := &apiv1.CommitResponse{Receipt: receipt, Replayed: true}
 	switch {
 	case err != nil:
 		return nil, err
-	case m == nil && lost:
-		receipt.Result = nil // It answered another request.
-		return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}, errLocationLost
-	case m == nil:
-		return nil, nil //nolint:nilnil // It had none.
+	case k.isCopy:
+		return done, nil
+	case k.next != nil:
+		again := answer{status: k.next.status, header: http.Header{"Location": {k.next.location}}, body: spool.Of(nil)}
+		receipt.Result = again.kept()
+		return done, nil
+	case k.mayBeCopy:
+		receipt.Result = nil // It may have answered another request.
+		return done, errLocationLost
 	}
-	again := answer{status: m.status, header: http.Header{"Location": {m.location}}, body: spool.Of(nil)}
-	receipt.Result = again.kept()
-	return &apiv1.CommitResponse{Receipt: receipt, Replayed: true}, nil
+	return nil, nil //nolint:nilnil // It is another request.
 }
 
 // lastMove returns the latest that this request is known to have had, or nil.
-func (x *exchange) lastMove(taken *apiv1.Receipt) (_ *move, noted bool, _ error) {
-	last, noted, err := x.guard.LastRemark(x.relay.r.Context(), x.call.effect, x.call.noteAbout(x.call.moveDigest()))
-	moves := slices.Concat(restore(taken.Result).moves, x.recentMoves())
-	if len(last) > 0 {
-		moves = parseMoves([]string{string(last)})
-	}
+func (x *exchange) lastMove(taken *apiv1.Receipt) (_ *move, lost bool, _ error) {
+	noted, err := x.movesUnder(x.call.noteAbout(x.call.moveDigest()))
+	moves := slices.Concat(noted.moves, restore(taken.Result).moves, x.recentMoves())
 	if at := slices.IndexFunc(moves, x.call.wasGiven); at >= 0 {
-		return &moves[at], noted, err
+		return &moves[at], noted.lost, err
 	}
-	return nil, noted, err
+	return nil, noted.lost, err
 }

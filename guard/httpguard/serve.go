@@ -94,7 +94,7 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 	done, err := x.effects.Do(r.Context(), effect, x.act)
 	if errors.Is(err, reason.InProgress) {
 		// The request at the location may hold the key for as long as its job runs.
-		if again, _ := x.moveAgain(); again != nil {
+		if again, _ := x.answerOfCopy(); again != nil {
 			// The key's answer may be this request's own, which has come since.
 			done, err = x.effects.Do(r.Context(), effect, x.act)
 			if errors.Is(err, reason.InProgress) && x.attempt == "" && again.Receipt.Id == "" {
@@ -123,7 +123,7 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 		}
 	}
 	if errors.Is(err, reason.KeyReused) {
-		if again, unknown := x.moveAgain(); again != nil || unknown != nil {
+		if again, unknown := x.answerOfCopy(); again != nil || unknown != nil {
 			return again, unknown
 		}
 		return nil, errKeyReused

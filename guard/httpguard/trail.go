@@ -8,19 +8,33 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 )
 
-// An API may give each 307 or 308 another location, and a key's row has only the digest of the request that took it.
-// So a move is also noted under the digest that its follower will have. Those notes lead back from the row.
+// Two requests with one key are copies if the key's 307s and 308s lead to both from one request, which may be either.
+// A key's row has only the digest and the operation of the request that took it. So a move is noted under those that
+// its follower will have, and the notes lead back from any request to all that it may have come from.
 
-func (c *call) noteOfMoveTo(digest string) string { return c.noteAbout("to " + digest) }
+// maxTrail bounds the requests whose notes one search reads.
+const maxTrail = 2 * maxRedirects
 
-// noteTrail notes this attempt's move under the digests of the request that will follow it.
+func (c *call) noteOfMoveTo(name string) string { return c.noteAbout("to " + name) }
+
+// nameOfPath is the same for any query, body, headers and spelling.
+func nameOfPath(method, target string) string {
+	path, _, _ := strings.Cut(target, "?")
+	if plain, err := url.PathUnescape(path); err == nil {
+		path = plain
+	}
+	return method + " " + path
+}
+
+// noteTrail notes this attempt's move under the names of the request that will follow it.
 func (x *exchange) noteTrail(location string) error {
-	for _, digest := range x.digestsAt(location) {
-		err := x.guard.NoteRemark(x.relay.r.Context(), x.call.effect.Token, x.call.noteOfMoveTo(digest), *x.remarked)
+	for _, name := range append(x.digestsAt(location), nameOfPath(x.call.method, location)) {
+		err := x.guard.NoteRemark(x.relay.r.Context(), x.call.effect.Token, x.call.noteOfMoveTo(name), *x.remarked)
 		if err != nil {
 			return err
 		}
@@ -48,38 +62,122 @@ func (x *exchange) digestsAt(location string) []string {
 	return slices.Compact([]string{hex.EncodeToString(d.present), hex.EncodeToString(d.lasting)})
 }
 
-// trailTo returns the moves that led to the request with a digest, the last one first.
-// lost says that one was noted, and its location is no longer kept.
-func (x *exchange) trailTo(digest string) (trail []move, lost bool, _ error) {
-	for range maxRedirects {
-		remark, noted, err := x.guard.LastRemark(x.relay.r.Context(), x.call.effect, x.call.noteOfMoveTo(digest))
-		found := parseMoves([]string{string(remark)})
-		if err != nil || found == nil {
-			return trail, noted, err
-		}
-		if slices.Contains(trail, found[0]) {
-			break
-		}
-		trail, digest = append(trail, found[0]), found[0].from
-	}
-	return trail, false, nil
+// trail has the moves that lead to a request, the nearest first.
+type trail struct {
+	moves []move
+	// lost says that another was noted, and its location is no longer kept.
+	lost bool
 }
 
-// moveTowards returns a move on the way to the request that took the key, or nil.
-// It was given to this request, or to one that was also sent here.
-func (x *exchange) moveTowards(taken *apiv1.Receipt) (_ *move, lost bool, _ error) {
-	trail, lost, err := x.trailTo(hex.EncodeToString(taken.PayloadDigest))
-	if err != nil || trail == nil && !lost {
-		return nil, false, err
-	}
-	if at := slices.IndexFunc(trail, x.call.wasGiven); at >= 0 {
-		return &trail[at], false, nil
-	}
-	own, ownLost, err := x.trailTo(x.call.moveDigest())
-	for _, m := range trail {
-		if slices.ContainsFunc(own, func(o move) bool { return o.from == m.from }) {
-			return &m, false, nil
+func (t trail) passes(digest string) bool {
+	return slices.ContainsFunc(t.moves, func(m move) bool { return m.from == digest })
+}
+
+func (t trail) meets(other trail) bool {
+	return slices.ContainsFunc(t.moves, func(m move) bool { return other.passes(m.from) })
+}
+
+// forks reports that the API gave one request different locations.
+func forks(moves []move) bool {
+	return slices.ContainsFunc(moves, func(m move) bool {
+		return slices.ContainsFunc(moves, func(o move) bool { return o.from == m.from && o.location != m.location })
+	})
+}
+
+// movesUnder returns those of one note's name, the latest first.
+func (x *exchange) movesUnder(note string) (trail, error) {
+	remarks, err := x.guard.Remarks(x.relay.r.Context(), x.call.effect, note)
+	moves := parseMoves(remarks)
+	return trail{moves, len(moves) < len(remarks)}, err
+}
+
+// trailTo takes a request's names.
+func (x *exchange) trailTo(names ...string) (t trail, _ error) {
+	for i := 0; i < min(len(names), maxTrail); i++ {
+		last, err := x.movesUnder(x.call.noteOfMoveTo(names[i]))
+		if err != nil {
+			return t, err
+		}
+		t.moves, t.lost = append(t.moves, last.moves...), t.lost || last.lost
+		for _, m := range last.moves {
+			if !slices.Contains(names, m.from) {
+				names = append(names, m.from)
+			}
 		}
 	}
-	return nil, lost && ownLost, err
+	return t, nil
+}
+
+// ownTrail leads to this request, which may spell its location otherwise than the API did.
+func (x *exchange) ownTrail() (trail, error) {
+	own, err := x.trailTo(x.call.moveDigest())
+	if err != nil || own.moves != nil || own.lost {
+		return own, err
+	}
+	asked := x.relay.r.URL
+	near, err := x.movesUnder(x.call.noteOfMoveTo(nameOfPath(x.call.method, asked.RequestURI())))
+	if at := slices.IndexFunc(near.moves, func(m move) bool { return isSameTarget(m.location, asked) }); at >= 0 {
+		return x.trailTo(x.digestsAt(near.moves[at].location)...)
+	}
+	return own, err
+}
+
+// trailToTaker leads to the request that took the key. If nobody foresaw its digest, it leads only to its path:
+// its client may have changed the location's spelling or a header, or it may be another request.
+func (x *exchange) trailToTaker(digest, operation string) (way trail, unforeseen bool, err error) {
+	if way, err = x.trailTo(digest); way.moves != nil || err != nil {
+		return way, false, err
+	}
+	method, path, _ := strings.Cut(operation, " ")
+	if way, err = x.trailTo(nameOfPath(method, path)); err != nil {
+		return way, true, err
+	}
+	for _, m := range way.moves {
+		for _, spelled := range respellings(m.location) {
+			if spelled != m.location && slices.Contains(x.digestsAt(spelled), digest) {
+				way, err = x.trailTo(x.digestsAt(m.location)...)
+				return way, false, err
+			}
+		}
+	}
+	return way, true, nil
+}
+
+// respellings returns a location as clients write it that follow RFC 3986, and as those that follow WHATWG.
+func respellings(location string) []string {
+	normal := escape.ReplaceAllStringFunc(location, func(code string) string {
+		if plain, _ := url.PathUnescape(code); url.QueryEscape(plain) == plain {
+			return plain
+		}
+		return strings.ToUpper(code)
+	})
+	path, _, _ := strings.Cut(location, "?")
+	return []string{normal, path + strings.ReplaceAll(location[len(path):], "'", "%27")}
+}
+
+// kinship is what the notes say of this request and the one that took its key.
+type kinship struct {
+	// next is this request's move on the shortest way to that one, if it is on the way.
+	next *move
+	// isCopy is for one that is not on the way. mayBeCopy says that the notes cannot tell.
+	isCopy, mayBeCopy bool
+}
+
+func (x *exchange) kinshipWith(taken *apiv1.Receipt) (k kinship, _ error) {
+	digest := hex.EncodeToString(taken.PayloadDigest)
+	way, unforeseen, err := x.trailToTaker(digest, taken.Operation)
+	if err != nil {
+		return k, err
+	}
+	own, err := x.ownTrail()
+	if at := slices.IndexFunc(way.moves, x.call.wasGiven); at >= 0 {
+		k.next = &way.moves[at]
+	}
+	switch {
+	case unforeseen && (k.next != nil || way.meets(own)) && forks(slices.Concat(way.moves, own.moves)):
+		return kinship{isCopy: own.passes(digest), mayBeCopy: true}, err
+	case k.next == nil:
+		k.isCopy, k.mayBeCopy = own.passes(digest) || !unforeseen && way.meets(own), own.lost
+	}
+	return k, err
 }

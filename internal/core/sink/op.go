@@ -83,7 +83,7 @@ type Op struct {
 func (o *Op) createsEffect() bool { return o.Kind == Commit || o.Kind == Admit }
 
 // SetEmptyAnswer says of a Settle with ident.Open that the upstream's answer had no body. A permit with no room for
-// its answer has no Payload either. Every release stores this flag, and it changes only what a replay is told.
+// its answer has no Payload either. Every release stores this flag. Before version 5 it admits no twin.
 func (o *Op) SetEmptyAnswer() { o.Read = true }
 
 // hasAnswer reports whether such a Settle has an answer to replay.

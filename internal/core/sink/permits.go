@@ -174,6 +174,9 @@ func (ps *permits) markStopped(p *permit, report *Op, version topology.Version) 
 		version >= topology.ThirdVersion && !share.Fits(size, own, ps.kept, maxKeptBytes) {
 		stop.Payload = nil
 	}
+	if version >= topology.FifthVersion && len(stop.Payload) == 0 && report.hasAnswer() {
+		stop.setAdmitsTwins()
+	}
 	ps.setStop(p, stop.Append(nil))
 }
 
@@ -184,7 +187,7 @@ func (ps *permits) setStop(p *permit, encoded []byte) {
 	}
 	p.status = declared.StatusOf(string(p.stop.Declaration))
 	ps.stopped[p.attempt] = p
-	if len(p.stop.Payload) > 0 {
+	if p.stop.admitsTwins() {
 		ps.admitTwins(p)
 	}
 	ps.countStop(p, 1)

@@ -69,8 +69,6 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 		r.reserved.release(w)
 		w.root = ""
 		return 0
-	case status == keyReused && r.permits.find(op.Carrier, op.Key) != nil:
-		return inProgress // That permit may have failed meanwhile, which frees the key.
 	}
 	return status
 }

@@ -34,3 +34,9 @@ func (ps *permits) admitTwins(p *permit) {
 		delete(ps.unanswered, twin)
 	}
 }
+
+// setAdmitsTwins marks a permit's stored report of an answer that has no body, or had no room. From version 5.
+// Twins waited after such an answer before, and a checkpoint must tell which it was.
+func (o *Op) setAdmitsTwins() { o.Exclusive = true }
+
+func (o *Op) admitsTwins() bool { return len(o.Payload) > 0 || o.Exclusive }
