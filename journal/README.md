@@ -169,6 +169,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Four commands left something out](commands-leave-things-unsaid.md)
 - [The console stopped the wrong agents, or said what was not so](console-untruths.md)
 - [The control state could outgrow an entry](control-state-outgrows-an-entry.md)
+- [A copy of a redirected request got `KEY_REUSED`, though its effect had happened](copy-of-redirected-request-gets-422.md)
 - [A corrupt block in a blob file made a node panic at every start](corrupt-blob-rewrite-panics.md)
 - [A Host line in the credential file was never sent](credential-host-not-sent.md)
 - [Many clients took a crowded cluster for silent](crowded-cluster-taken-for-silent.md)
@@ -258,6 +259,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A plain 201 with a `Location` holds its revoke](location-of-no-job-holds-revoke.md)
 - [A node died, or froze, with the reader of its log](log-reader-gone.md)
 - [A node whose log was not being read froze its replicas](log-reader-stalled.md)
+- [An answer with a very long `Location` left its permit open](long-location-leaves-permit-open.md)
 - [Losing generation.json ended the archive](lost-claim-ends-archive.md)
 - [After a change of leader, a pack that the store lost was not uploaded again](lost-pack-after-restart.md)
 - [`status` said that a restore point had been read back, after its store had gone](lost-point-called-whole.md)

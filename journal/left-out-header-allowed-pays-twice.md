@@ -14,8 +14,13 @@ Refusing only while a root is live was not enough, since a later epoch repeats a
 
 **Cost.** A service that has been used cannot be given a tenant's header of that kind. That takes another service.
 
-**What is left.** A service's very first request can slip in between the question and the change. Below cluster version 5, an edit of node.json is not noticed.
+**The race.** A service's very first request could slip in between the question and the change. Asking again afterwards would not do, since a sibling may have paid by then.
+So `service set` first stores a hold, waits until every proxy knows it, and then asks. A proxy looks for a hold after each admission, so a request either sees it or is counted.
+The change is made only if its own hold has lasted, and ends it.
 
-**Tests.** `TestAHeaderThatWasLeftOutOfARequestNeverCounts` and `TestAHeaderThatComesToCountLaterChangesNoUpstreamKey` in guard/httpguard.
+That costs one more change of the control state, which the audit log has as `hold-requests`, and needs cluster version 5. A request with any left-out header gets 503 meanwhile.
+If the node that serves the command dies in between, that lasts until the command is repeated or the service is changed.
 
-test/cases/proxy/first-request-races-allowed-header.py shows what is left.
+**What is left.** Below cluster version 5, an edit of node.json is not noticed.
+
+**Tests.** `TestAHeaderThatWasLeftOutOfARequestNeverCounts`, `TestAHeaderThatComesToCountLaterChangesNoUpstreamKey` and those of leftout_test.go in guard/httpguard, and `TestAChangeNeedsItsOwnHold` in internal/core/control.

@@ -49,6 +49,8 @@ type Service struct {
 	Current func() bool
 	// Edited reports that Upstream is not the one that the service began with.
 	Edited func() bool
+	// Held reports that `rootfence service set` is about to allow a header that a proxy leaves out.
+	Held func() bool
 	// Peers sends a note to Implementation.Hear on the service's other nodes.
 	Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
 	// Store keeps one note in the node's data directory, encrypted with its keys.
@@ -142,6 +144,9 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 				return nil, false
 			},
 			Current: func() bool { return cache.Load() != nil && cache.Load().AwaitLeased() },
+			Held: func() bool {
+				return cache.Load() != nil && control.FindHold(cache.Load().State(), listed.Name) != ""
+			},
 			Settings: func() *apiv1.ProxySettings {
 				if running := cache.Load(); running != nil {
 					return control.FindSettings(running.State(), listed.Name)

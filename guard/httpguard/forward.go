@@ -73,6 +73,9 @@ type exchange struct {
 func (x *exchange) act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 	x.attempt, x.fenced = attempt.ID, attempt.Fenced
 	x.grace = graceOf(x.call.effect, attempt.Declarations, x.rules.timeout)
+	if x.call.refusal == nil {
+		x.call.refusal = x.checkStillLeftOut(x.relay.r.Header)
+	}
 	if x.call.refusal != nil {
 		return guard.Result{}, guard.NotDone(x.call.refusal)
 	}

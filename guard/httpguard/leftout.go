@@ -1,14 +1,50 @@
 package httpguard
 
 import (
+	"net/http"
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // A request that has a header of leftOut passes without it. If that header came to count later, the same request would
 // have another upstream key, and its repeat would act twice. If it never counted, two tenants could share a key.
-// So such a header can be allowed only before the service's first request.
+// So such a header can be allowed only before the service's first request, which is held back meanwhile.
+
+var errHeld = reason.Unavailable.Errorf("the service's owner is allowing a header; try again. " +
+	"If this lasts, the owner must repeat `rootfence service set`")
+
+// leavesOut reports a header that passes for none, and may yet be allowed.
+func (h *headerRules) leavesOut(name string) bool { return leftOut.has(name) && !h.isListed(name) }
+
+// checkNotHeld comes before the admission too, so that a request which is held back does not count as the first.
+func (h *handler) checkNotHeld(header http.Header) error {
+	if h.live.config.Held() && pick(header, h.headers.leavesOut) != nil {
+		return errHeld
+	}
+	return nil
+}
+
+// checkStillLeftOut follows the admission, which a hold that comes later will find.
+func (h *handler) checkStillLeftOut(header http.Header) error {
+	left := pick(header, h.headers.leavesOut)
+	if left == nil {
+		return nil
+	}
+	// Each answer speaks for what is read after it: a hold ends with its change.
+	if !h.live.config.Current() {
+		return errStale
+	}
+	if err := h.checkNotHeld(left); err != nil {
+		return err
+	}
+	now, err := h.live.current()
+	if err == nil && pick(left, now.headers.changesMeaning) != nil {
+		return errChanged
+	}
+	return err
+}
 
 // NewlyCounted returns a header, or a prefix, that the proxy has left out so far and the given settings
 // would make count. It returns "" if there is none.

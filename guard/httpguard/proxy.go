@@ -45,6 +45,9 @@ type Config struct {
 	// Edited, if set, reports that Upstream is not the one that the service began with. What was said of that one,
 	// in declarations, a resolver or a job's statuses, then does not apply.
 	Edited func() bool
+	// Held, if set, reports that Settings may be about to allow a header that is left out.
+	// No request that has such a header is sent meanwhile.
+	Held func() bool
 	// Peers, if set, sends a secret note to Hear at the service's other proxies, and returns their answers, and
 	// whether all gave one. Proxies tell each other their secrets so, since each must mask them all.
 	Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
@@ -101,6 +104,9 @@ func New(config Config) (*Proxy, error) {
 	}
 	if config.Edited == nil {
 		config.Edited = func() bool { return false }
+	}
+	if config.Held == nil {
+		config.Held = func() bool { return false }
 	}
 	p := &Proxy{live: newLiveRules(config), log: config.Log, room: spool.NewRoom(config.Log)}
 	if err := p.live.keeper.Recall(config.Store); err != nil {

@@ -51,6 +51,9 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if gate.TakeBearer(r.Header); gate.LacksToken(r.Header) {
 		return h.passUnfenced(w, r)
 	}
+	if err := h.checkNotHeld(r.Header); err != nil {
+		return err
+	}
 	c, err := h.readHead(r)
 	if err != nil {
 		return err

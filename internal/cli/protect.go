@@ -36,7 +36,7 @@ func implementProxy(s sinknode.Service) (sinknode.Implementation, error) {
 func newProxy(s sinknode.Service) (*httpguard.Proxy, error) {
 	settings := cmp.Or(s.Proxy, &config.Proxy{})
 	return httpguard.New(httpguard.Config{
-		Service: s.Name, Settings: s.Settings, Current: s.Current, Edited: s.Edited, Peers: s.Peers,
+		Service: s.Name, Settings: s.Settings, Current: s.Current, Edited: s.Edited, Held: s.Held, Peers: s.Peers,
 		Store: s.Store, Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver,
 		AllowHeaders: settings.AllowHeaders, VaryingHeaders: settings.VaryingHeaders,
 		AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL,

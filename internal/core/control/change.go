@@ -78,7 +78,9 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 	case *pb.ChangeControl_Declare:
 		return d.declare(c.Declare)
 	case *pb.ChangeControl_SetService:
-		return d.setService(c.SetService)
+		return d.setHeldService(c.SetService, change.HoldId)
+	case *pb.ChangeControl_Hold:
+		return d.hold(c.Hold)
 	case *pb.ChangeControl_SetWebhook:
 		return d.setWebhook(c.SetWebhook)
 	case *pb.ChangeControl_RemoveWebhook:

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,10 +32,19 @@ func (s *Server) SetService(ctx context.Context, request *apiv1.SetServiceReques
 	if err := s.trySettings(ctx, request); err != nil {
 		return nil, err
 	}
-	if err := s.checkLists(ctx, request); err != nil {
+	counted, err := s.checkLists(ctx, request)
+	if err != nil {
 		return nil, err
 	}
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}}
+	if counted != "" {
+		change.HoldId = rand.Text()
+		defer s.endHold(ctx, request.Service, change.HoldId)
+		hold := &pb.ServiceHold{Service: request.Service, Id: change.HoldId}
+		if err := s.holdUnused(ctx, hold, counted); err != nil {
+			return nil, err
+		}
+	}
 	state, unconfirmed, err := s.commit(ctx, change)
 	if onlyLooks := proto.Size(request.Settings) == 0 && !request.Replace; err == nil && !onlyLooks {
 		err = s.outlastLeases(ctx, unconfirmed)
@@ -106,16 +116,17 @@ func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceReque
 }
 
 // checkLists refuses lists of headers that would change what a key stands for, in a way that the operator cannot mean.
-func (s *Server) checkLists(ctx context.Context, request *apiv1.SetServiceRequest) error {
+// It returns a header that the proxy has left out so far and that would count, or "".
+func (s *Server) checkLists(ctx context.Context, request *apiv1.SetServiceRequest) (counted string, _ error) {
 	if len(request.Settings.GetAllowHeaders())+len(request.Settings.GetVaryingHeaders()) == 0 {
-		return nil
+		return "", nil
 	}
 	before := &apiv1.ProxySettings{}
 	proto.Merge(before, control.FindSettings(s.config.Cache.State(), request.Service))
 	if len(before.ConfiguredHeaders) == 0 { // The nodes have not reported theirs yet.
 		answers, err := s.askProxies(ctx, request.Service, nil)
 		if err != nil {
-			return err
+			return "", err
 		}
 		for _, answer := range answers {
 			if lists := answer.GetProxy().GetHeaders(); lists != nil {
@@ -124,12 +135,36 @@ func (s *Server) checkLists(ctx context.Context, request *apiv1.SetServiceReques
 		}
 	}
 	if err := httpguard.CheckLists(before, request); err != nil {
-		return reason.Invalid.Errorf("nothing was set, since %v", err)
+		return "", reason.Invalid.Errorf("nothing was set, since %v", err)
 	}
-	if header := httpguard.NewlyCounted(before, request.Settings); header != "" {
-		return s.checkUnused(ctx, request.Service, header)
+	return httpguard.NewlyCounted(before, request.Settings), nil
+}
+
+// holdUnused returns nil if the service has had no request, and sends none without the header while the hold lasts.
+// A proxy looks for a hold after each admission, so a request either sees it or is counted.
+func (s *Server) holdUnused(ctx context.Context, hold *pb.ServiceHold, header string) error {
+	// A service that is in use is not held at all.
+	if err := s.checkUnused(ctx, hold.Service, header); err != nil {
+		s.endHold(ctx, hold.Service, control.FindHold(s.config.Cache.State(), hold.Service))
+		return err
 	}
-	return nil
+	_, unconfirmed, err := s.commit(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_Hold{Hold: hold}})
+	if err != nil {
+		return err
+	}
+	if s.outlastLeases(ctx, unconfirmed) != nil {
+		return reason.Unavailable.Errorf("nothing was set, since a node did not answer; try again, and wait %v",
+			control.KeyLease)
+	}
+	return s.checkUnused(ctx, hold.Service, header)
+}
+
+// endHold ends one whose change was not made, even if the caller has gone. If it fails, the next change does that.
+func (s *Server) endHold(ctx context.Context, service, id string) {
+	if id != "" && control.FindHold(s.config.Cache.State(), service) == id {
+		ended := &pb.ChangeControl{Change: &pb.ChangeControl_Hold{Hold: &pb.ServiceHold{Service: service}}}
+		_, _, _ = s.commit(context.WithoutCancel(ctx), ended)
+	}
 }
 
 // checkUnused refuses to have a header change the upstream key of a request that may have been sent.

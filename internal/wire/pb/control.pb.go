@@ -43,7 +43,9 @@ type ControlState struct {
 	// From version 5.
 	FirstUpstreams []*FirstUpstream `protobuf:"bytes,151,rep,name=first_upstreams,json=firstUpstreams,proto3" json:"first_upstreams,omitempty"`
 	// From version 5.
-	ToolServers   []*ToolServers `protobuf:"bytes,160,rep,name=tool_servers,json=toolServers,proto3" json:"tool_servers,omitempty"`
+	ToolServers []*ToolServers `protobuf:"bytes,160,rep,name=tool_servers,json=toolServers,proto3" json:"tool_servers,omitempty"`
+	// From version 5.
+	Holds         []*ServiceHold `protobuf:"bytes,152,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,67 @@ func (x *ControlState) GetToolServers() []*ToolServers {
 	return nil
 }
 
+func (x *ControlState) GetHolds() []*ServiceHold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+// Has a service's proxies refuse the requests of which they would leave out a header, while one is being allowed.
+type ServiceHold struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// As a change, an id takes the place of any other, and none ends the hold.
+	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceHold) Reset() {
+	*x = ServiceHold{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceHold) ProtoMessage() {}
+
+func (x *ServiceHold) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceHold.ProtoReflect.Descriptor instead.
+func (*ServiceHold) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ServiceHold) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceHold) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // The places of the tool servers that a service's gateways were started with, first and last.
 type ToolServers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -174,7 +237,7 @@ type ToolServers struct {
 
 func (x *ToolServers) Reset() {
 	*x = ToolServers{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +249,7 @@ func (x *ToolServers) String() string {
 func (*ToolServers) ProtoMessage() {}
 
 func (x *ToolServers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +262,7 @@ func (x *ToolServers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToolServers.ProtoReflect.Descriptor instead.
 func (*ToolServers) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ToolServers) GetService() string {
@@ -234,7 +297,7 @@ type NoteToolServer struct {
 
 func (x *NoteToolServer) Reset() {
 	*x = NoteToolServer{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +309,7 @@ func (x *NoteToolServer) String() string {
 func (*NoteToolServer) ProtoMessage() {}
 
 func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +322,7 @@ func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteToolServer.ProtoReflect.Descriptor instead.
 func (*NoteToolServer) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NoteToolServer) GetService() string {
@@ -289,7 +352,7 @@ type FirstUpstream struct {
 
 func (x *FirstUpstream) Reset() {
 	*x = FirstUpstream{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +364,7 @@ func (x *FirstUpstream) String() string {
 func (*FirstUpstream) ProtoMessage() {}
 
 func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +377,7 @@ func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstUpstream.ProtoReflect.Descriptor instead.
 func (*FirstUpstream) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FirstUpstream) GetService() string {
@@ -343,7 +406,7 @@ type ConfiguredHeaders struct {
 
 func (x *ConfiguredHeaders) Reset() {
 	*x = ConfiguredHeaders{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +418,7 @@ func (x *ConfiguredHeaders) String() string {
 func (*ConfiguredHeaders) ProtoMessage() {}
 
 func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +431,7 @@ func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredHeaders.ProtoReflect.Descriptor instead.
 func (*ConfiguredHeaders) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfiguredHeaders) GetService() string {
@@ -407,7 +470,7 @@ type ConfiguredProxy struct {
 
 func (x *ConfiguredProxy) Reset() {
 	*x = ConfiguredProxy{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +482,7 @@ func (x *ConfiguredProxy) String() string {
 func (*ConfiguredProxy) ProtoMessage() {}
 
 func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +495,7 @@ func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredProxy.ProtoReflect.Descriptor instead.
 func (*ConfiguredProxy) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfiguredProxy) GetFirst() *FirstUpstream {
@@ -480,7 +543,7 @@ type ServiceSettings struct {
 
 func (x *ServiceSettings) Reset() {
 	*x = ServiceSettings{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +555,7 @@ func (x *ServiceSettings) String() string {
 func (*ServiceSettings) ProtoMessage() {}
 
 func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +568,7 @@ func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSettings.ProtoReflect.Descriptor instead.
 func (*ServiceSettings) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ServiceSettings) GetService() string {
@@ -533,7 +596,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +608,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +621,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredKey) GetKey() *apiv1.Key {
@@ -587,7 +650,7 @@ type WatchControl struct {
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +662,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +675,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchControl) GetVersion() uint64 {
@@ -653,7 +716,10 @@ type ChangeControl struct {
 	//	*ChangeControl_RemoveProvider
 	//	*ChangeControl_Observe
 	//	*ChangeControl_SetService
+	//	*ChangeControl_Hold
 	Change isChangeControl_Change `protobuf_oneof:"change"`
+	// When set, a change of a service is refused unless the service still has this hold.
+	HoldId string `protobuf:"bytes,152,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion    uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -662,7 +728,7 @@ type ChangeControl struct {
 
 func (x *ChangeControl) Reset() {
 	*x = ChangeControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +740,7 @@ func (x *ChangeControl) String() string {
 func (*ChangeControl) ProtoMessage() {}
 
 func (x *ChangeControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +753,7 @@ func (x *ChangeControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControl.ProtoReflect.Descriptor instead.
 func (*ChangeControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeControl) GetSecret() string {
@@ -857,6 +923,22 @@ func (x *ChangeControl) GetSetService() *apiv1.SetServiceRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetHold() *ServiceHold {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
+func (x *ChangeControl) GetHoldId() string {
+	if x != nil {
+		return x.HoldId
+	}
+	return ""
+}
+
 func (x *ChangeControl) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -936,6 +1018,10 @@ type ChangeControl_SetService struct {
 	SetService *apiv1.SetServiceRequest `protobuf:"bytes,150,opt,name=set_service,json=setService,proto3,oneof"`
 }
 
+type ChangeControl_Hold struct {
+	Hold *ServiceHold `protobuf:"bytes,151,opt,name=hold,proto3,oneof"`
+}
+
 func (*ChangeControl_AddNode) isChangeControl_Change() {}
 
 func (*ChangeControl_MoveReplica) isChangeControl_Change() {}
@@ -970,6 +1056,8 @@ func (*ChangeControl_Observe) isChangeControl_Change() {}
 
 func (*ChangeControl_SetService) isChangeControl_Change() {}
 
+func (*ChangeControl_Hold) isChangeControl_Change() {}
+
 // Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
 type RaiseVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -981,7 +1069,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1081,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1094,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -1033,7 +1121,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1133,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1146,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -1080,7 +1168,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1180,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1193,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -1135,7 +1223,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1235,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1248,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -1217,7 +1305,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1317,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1330,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1327,7 +1415,7 @@ type OwedBound struct {
 
 func (x *OwedBound) Reset() {
 	*x = OwedBound{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1427,7 @@ func (x *OwedBound) String() string {
 func (*OwedBound) ProtoMessage() {}
 
 func (x *OwedBound) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1440,7 @@ func (x *OwedBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedBound.ProtoReflect.Descriptor instead.
 func (*OwedBound) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OwedBound) GetDigest() []byte {
@@ -1380,7 +1468,7 @@ type Examination struct {
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1480,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1493,7 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Examination) GetPeers() []uint64 {
@@ -1432,7 +1520,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1532,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1545,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -1487,7 +1575,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1587,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1600,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -1540,7 +1628,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xf7\x04\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xb2\x05\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -1553,7 +1641,11 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\x12\x18\n" +
 	"\asuspect\x18( \x01(\bR\asuspect\x12N\n" +
 	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\x12F\n" +
-	"\ftool_servers\x18\xa0\x01 \x03(\v2\".rootfence.internal.v1.ToolServersR\vtoolServers\"Q\n" +
+	"\ftool_servers\x18\xa0\x01 \x03(\v2\".rootfence.internal.v1.ToolServersR\vtoolServers\x129\n" +
+	"\x05holds\x18\x98\x01 \x03(\v2\".rootfence.internal.v1.ServiceHoldR\x05holds\"7\n" +
+	"\vServiceHold\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"Q\n" +
 	"\vToolServers\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
@@ -1582,7 +1674,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xe0\t\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb5\n" +
+	"\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -1608,7 +1701,9 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x0fremove_provider\x18{ \x01(\v2#.rootfence.v1.RemoveProviderRequestH\x00R\x0eremoveProvider\x128\n" +
 	"\aobserve\x18| \x01(\v2\x1c.rootfence.v1.ObserveRequestH\x00R\aobserve\x12C\n" +
 	"\vset_service\x18\x96\x01 \x01(\v2\x1f.rootfence.v1.SetServiceRequestH\x00R\n" +
-	"setService\x12\x1f\n" +
+	"setService\x129\n" +
+	"\x04hold\x18\x97\x01 \x01(\v2\".rootfence.internal.v1.ServiceHoldH\x00R\x04hold\x12\x18\n" +
+	"\ahold_id\x18\x98\x01 \x01(\tR\x06holdId\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersionB\b\n" +
 	"\x06change\"I\n" +
@@ -1666,99 +1761,102 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
-	(*ToolServers)(nil),                 // 1: rootfence.internal.v1.ToolServers
-	(*NoteToolServer)(nil),              // 2: rootfence.internal.v1.NoteToolServer
-	(*FirstUpstream)(nil),               // 3: rootfence.internal.v1.FirstUpstream
-	(*ConfiguredHeaders)(nil),           // 4: rootfence.internal.v1.ConfiguredHeaders
-	(*ConfiguredProxy)(nil),             // 5: rootfence.internal.v1.ConfiguredProxy
-	(*ServiceSettings)(nil),             // 6: rootfence.internal.v1.ServiceSettings
-	(*StoredKey)(nil),                   // 7: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 8: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 9: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 10: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                     // 11: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 12: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 13: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 14: rootfence.internal.v1.Probe
-	(*OwedBound)(nil),                   // 15: rootfence.internal.v1.OwedBound
-	(*Examination)(nil),                 // 16: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 17: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 18: rootfence.internal.v1.AuditCursor
-	nil,                                 // 19: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 20: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),               // 21: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 22: rootfence.v1.Provider
-	(*Observation)(nil),                 // 23: rootfence.internal.v1.Observation
-	(*apiv1.ProxySettings)(nil),         // 24: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 25: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 26: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 27: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 28: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 29: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 30: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 31: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 32: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 33: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 34: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 35: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 36: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 37: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 38: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 39: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 40: rootfence.v1.ObserveRequest
-	(*apiv1.SetServiceRequest)(nil),     // 41: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 42: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 43: rootfence.v1.NodeStatus
+	(*ServiceHold)(nil),                 // 1: rootfence.internal.v1.ServiceHold
+	(*ToolServers)(nil),                 // 2: rootfence.internal.v1.ToolServers
+	(*NoteToolServer)(nil),              // 3: rootfence.internal.v1.NoteToolServer
+	(*FirstUpstream)(nil),               // 4: rootfence.internal.v1.FirstUpstream
+	(*ConfiguredHeaders)(nil),           // 5: rootfence.internal.v1.ConfiguredHeaders
+	(*ConfiguredProxy)(nil),             // 6: rootfence.internal.v1.ConfiguredProxy
+	(*ServiceSettings)(nil),             // 7: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 8: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 9: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 10: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 11: rootfence.internal.v1.RaiseVersion
+	(*Founded)(nil),                     // 12: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 13: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 14: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 15: rootfence.internal.v1.Probe
+	(*OwedBound)(nil),                   // 16: rootfence.internal.v1.OwedBound
+	(*Examination)(nil),                 // 17: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 18: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 19: rootfence.internal.v1.AuditCursor
+	nil,                                 // 20: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 21: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),               // 22: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 23: rootfence.v1.Provider
+	(*Observation)(nil),                 // 24: rootfence.internal.v1.Observation
+	(*apiv1.ProxySettings)(nil),         // 25: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 26: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 27: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 28: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 29: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 30: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 31: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 32: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 33: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 34: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 35: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 36: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 37: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 38: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 39: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 40: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 41: rootfence.v1.ObserveRequest
+	(*apiv1.SetServiceRequest)(nil),     // 42: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 43: rootfence.v1.AuditEvent
+	(*apiv1.NodeStatus)(nil),            // 44: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	20, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	7,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	21, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	22, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	23, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	6,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
-	3,  // 6: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
-	1,  // 7: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
-	3,  // 8: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	4,  // 9: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	24, // 10: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	25, // 11: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	26, // 12: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	27, // 13: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	28, // 14: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	29, // 15: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	30, // 16: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	31, // 17: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	32, // 18: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	7,  // 19: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	33, // 20: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	34, // 21: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	35, // 22: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	36, // 23: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	37, // 24: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	38, // 25: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	39, // 26: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	40, // 27: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	41, // 28: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	42, // 29: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 30: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	42, // 31: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 32: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	43, // 33: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	6,  // 34: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	17, // 35: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	5,  // 36: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	16, // 37: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	15, // 38: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	19, // 39: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	21, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	8,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	22, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	23, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	24, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	7,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	4,  // 6: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
+	2,  // 7: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
+	1,  // 8: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
+	4,  // 9: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	5,  // 10: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	25, // 11: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	26, // 12: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	27, // 13: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	28, // 14: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	29, // 15: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	30, // 16: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	31, // 17: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	32, // 18: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	33, // 19: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	8,  // 20: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	34, // 21: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	35, // 22: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	36, // 23: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	37, // 24: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	38, // 25: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	39, // 26: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	40, // 27: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	41, // 28: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	42, // 29: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	1,  // 30: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	43, // 31: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 32: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	43, // 33: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 34: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	44, // 35: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	7,  // 36: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	18, // 37: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	6,  // 38: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	17, // 39: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	16, // 40: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	20, // 41: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1767,7 +1865,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_observe_proto_init()
-	file_rootfence_internal_v1_control_proto_msgTypes[9].OneofWrappers = []any{
+	file_rootfence_internal_v1_control_proto_msgTypes[10].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
 		(*ChangeControl_ReplaceNode)(nil),
@@ -1785,6 +1883,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_RemoveProvider)(nil),
 		(*ChangeControl_Observe)(nil),
 		(*ChangeControl_SetService)(nil),
+		(*ChangeControl_Hold)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1792,7 +1891,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,48 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// A header that the proxy leaves out may come to count only while the service has had no request.
+// A hold keeps that true from the question to the change. Ending one is always safe, since its change is then refused.
+
+// FindHold returns the id of the service's hold, or "".
+func FindHold(state *pb.ControlState, service string) string {
+	return find(state.Holds, func(h *pb.ServiceHold) bool { return h.Service == service }).GetId()
+}
+
+func (d *draft) endHold(service string) {
+	d.Holds = slices.DeleteFunc(d.Holds, func(h *pb.ServiceHold) bool { return h.Service == service })
+}
+
+func (d *draft) hold(h *pb.ServiceHold) (*apiv1.AuditEvent, error) {
+	err := d.clusterVersion().Require(topology.FifthVersion, "allowing a header that the proxy leaves out")
+	if err != nil || FindHold(d.ControlState, h.GetService()) == h.GetId() {
+		return nil, err
+	}
+	if d.endHold(h.Service); h.Id == "" {
+		return &apiv1.AuditEvent{Action: "release-requests", Target: h.Service}, nil
+	}
+	d.Holds = append(d.Holds, h)
+	return &apiv1.AuditEvent{Action: "hold-requests", Target: h.Service}, nil
+}
+
+// setHeldService ends any hold with the change. With an id, it changes nothing unless that hold has lasted.
+func (d *draft) setHeldService(request *apiv1.SetServiceRequest, id string) (*apiv1.AuditEvent, error) {
+	event, err := d.setService(request)
+	if event == nil {
+		return nil, err
+	}
+	if id != "" && FindHold(d.ControlState, request.Service) != id {
+		return nil, reason.Unavailable.Errorf("nothing was set, since another change of the service came between; " +
+			"try again")
+	}
+	d.endHold(request.Service)
+	return event, nil
+}
