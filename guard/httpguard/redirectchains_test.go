@@ -151,8 +151,13 @@ func TestNoCopyOfARedirectedRequestGetsKeyReused(t *testing.T) {
 			[]string{"/d", "/d1?n=~2", "/d1?n=%7E1"}, 200,
 		},
 		"respelled quote": {[][2]string{{"/h", "/h1?'1"}, {"/h", "/h1?'2"}, {"/h1?%271", ""}}, []string{"/h"}, 200},
+		"respelled hop": {
+			[][2]string{{"/j", "/j1?%7E|"}, {"/j", "/j2"}, {"/j1?~%7C", "/j3"}, {"/j3", ""}},
+			[]string{"/j", "/j2"}, 200,
+		},
 		"oddly spelled": {
-			[][2]string{{"/i", "/i1?n=1"}, {"/i", "/i1?n=2"}, {"/i1?n=%31", ""}}, []string{"/i", "/i1?n=2"}, 424,
+			[][2]string{{"/i", "/i1?n=1"}, {"/i", "/i1?n=2"}, {"/i1?n=%31", ""}},
+			[]string{"/i", "/i1?n=2", "/i1?n=%32"}, 424,
 		},
 		"reused":          {[][2]string{{"/e", "/e1"}, {"/e", "/e2"}, {"/other", ""}}, []string{"/e", "/e1"}, 422},
 		"both redirected": {[][2]string{{"/f", "/f/"}, {"/g", "/g/"}, {"/g/", ""}}, []string{"/f", "/f/"}, 422},

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,6 +20,12 @@ import (
 
 // maxTrail bounds the requests whose notes one search reads.
 const maxTrail = 2 * maxRedirects
+
+// What clients encode in a query.
+var (
+	strayByRFC    = regexp.MustCompile("[^!-~]|[\"<>\\\\^`{|}]")
+	strayByWHATWG = regexp.MustCompile(`[^!-~]|["'<>]`)
+)
 
 func (c *call) noteOfMoveTo(name string) string { return c.noteAbout("to " + name) }
 
@@ -33,13 +40,34 @@ func nameOfPath(method, target string) string {
 
 // noteTrail notes this attempt's move under the names of the request that will follow it.
 func (x *exchange) noteTrail(location string) error {
-	for _, name := range append(x.digestsAt(location), nameOfPath(x.call.method, location)) {
+	names := []string{nameOfPath(x.call.method, location)}
+	for _, spelled := range spellings(location) {
+		names = append(names, x.digestsAt(spelled)...)
+	}
+	for _, name := range names {
 		err := x.guard.NoteRemark(x.relay.r.Context(), x.call.effect.Token, x.call.noteOfMoveTo(name), *x.remarked)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// spellings returns a location as it is, and as clients write it that follow RFC 3986 or WHATWG.
+func spellings(location string) []string {
+	normal := escape.ReplaceAllStringFunc(location, func(code string) string {
+		if plain, _ := url.PathUnescape(code); url.QueryEscape(plain) == plain {
+			return plain
+		}
+		return strings.ToUpper(code)
+	})
+	encode := func(stray string) string { return strings.ReplaceAll(url.QueryEscape(stray), "+", "%20") }
+	path, _, _ := strings.Cut(location, "?")
+	all := []string{
+		location, strayByRFC.ReplaceAllStringFunc(normal, encode),
+		path + strayByWHATWG.ReplaceAllStringFunc(location[len(path):], encode),
+	}
+	return slices.Compact(slices.Sorted(slices.Values(all)))
 }
 
 // digestsAt returns what the same request would have at a location: its row's digest, and its moves' if that differs.
@@ -123,36 +151,14 @@ func (x *exchange) ownTrail() (trail, error) {
 }
 
 // trailToTaker leads to the request that took the key. If nobody foresaw its digest, it leads only to its path:
-// its client may have changed the location's spelling or a header, or it may be another request.
+// its client may have spelled the location oddly or changed a header, or it may be another request.
 func (x *exchange) trailToTaker(digest, operation string) (way trail, unforeseen bool, err error) {
 	if way, err = x.trailTo(digest); way.moves != nil || err != nil {
 		return way, false, err
 	}
 	method, path, _ := strings.Cut(operation, " ")
-	if way, err = x.trailTo(nameOfPath(method, path)); err != nil {
-		return way, true, err
-	}
-	for _, m := range way.moves {
-		for _, spelled := range respellings(m.location) {
-			if spelled != m.location && slices.Contains(x.digestsAt(spelled), digest) {
-				way, err = x.trailTo(x.digestsAt(m.location)...)
-				return way, false, err
-			}
-		}
-	}
-	return way, true, nil
-}
-
-// respellings returns a location as clients write it that follow RFC 3986, and as those that follow WHATWG.
-func respellings(location string) []string {
-	normal := escape.ReplaceAllStringFunc(location, func(code string) string {
-		if plain, _ := url.PathUnescape(code); url.QueryEscape(plain) == plain {
-			return plain
-		}
-		return strings.ToUpper(code)
-	})
-	path, _, _ := strings.Cut(location, "?")
-	return []string{normal, path + strings.ReplaceAll(location[len(path):], "'", "%27")}
+	way, err = x.trailTo(nameOfPath(method, path))
+	return way, true, err
 }
 
 // kinship is what the notes say of this request and the one that took its key.
