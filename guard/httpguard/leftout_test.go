@@ -23,20 +23,20 @@ func TestNoRequestLosesAHeaderThatIsAllowedDuringItsAdmission(t *testing.T) {
 			t.Error("a request was sent without its header")
 		}
 	}), false)
-	var held, changes atomic.Bool
+	var admitted, changes atomic.Bool
 	var settings atomic.Pointer[apiv1.ProxySettings]
 	effects := guard.New(watchedSink{localtest.Connect(t, r.File).GuardSink(service), func(*apiv1.AdmitRequest) {
-		if held.Store(!changes.Load()); changes.Load() {
+		if admitted.Store(true); changes.Load() {
 			settings.CompareAndSwap(nil, &apiv1.ProxySettings{AllowHeaders: []string{"Cookie"}})
 		}
 	}}, nil)
-	config := httpguard.Config{Upstream: r.upstream.URL + "/v1", Settings: settings.Load, Held: held.Load}
+	held := func() bool { return admitted.Load() && !changes.Load() }
+	config := httpguard.Config{Upstream: r.upstream.URL + "/v1", Settings: settings.Load, Held: held}
 	server := httptest.NewServer(must.Get(httpguard.New(config)).Handler(effects))
 	defer server.Close()
 	q := request{line: "POST /", token: r.root(t).Token, key: "k", headers: []string{"Cookie: a=b"}}
 	q.send(t, server.URL, reason.Unavailable)
 	changes.Store(true)
-	held.Store(false)
 	q.send(t, server.URL, "")
 }
 
