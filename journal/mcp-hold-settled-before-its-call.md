@@ -1,14 +1,15 @@
 # A hold that a person settled before its call left later helpers uncovered
 
-Found while fixing [its neighbour](mcp-settled-hold-still-covers.md). A call timed out, and a person truthfully settled its hold while no helper ran. The tool started one and ended, and the person settled the call. The helper acted after the acknowledgement. **This is narrowed, and still open.**
+Found while fixing [its neighbour](mcp-settled-hold-still-covers.md). A call timed out, and a person truthfully settled its hold while no helper ran. The tool started one and ended, and the person settled the call. The helper acted after the acknowledgement.
 
-**Cause.** Nothing tells the gateway of a settlement.
+**Cause.** A hold also stands for helpers that are still to come, and the sink let a person end it on a word about the present.
 
-**Fix.** The gateway already lists the open permits once a second while a call is in doubt. It now looks for the hold there too, and opens another if that is gone. A task's spare does the same. If a call's root can get no other, its own process is killed.
+**First attempt.** The gateway looks for the hold once a second, and opens another if it is gone. A fenced or suspended root gets no new permit, so that only narrowed the bug. It stays, for sinks of 0.4.0.
 
-**What is left.** A fenced or suspended root gets no new permit, and a shared process cannot be killed, so the gateway has no means left there. A task's process is not killed before the task is settled. And a person may settle both before the gateway has looked.
-Only the sink could close these, by refusing to settle a hold before its call. That needs a link between the two permits, which no record has. It was not tried.
+**Fix.** The sink's leader refuses a person's settlement of a hold while the same carrier has a call with effects open, under any root.
+It was a wrong guess that this needs a link between the two permits: they share their carrier, and so their partition. Nothing that is stored changes. `--force` still abandons a hold.
 
-**Cost.** A settled hold comes back. To settle it during a suspension costs the root its process.
+**Cost.** The person settles the calls first, or waits for them. That includes calls that have nothing to do with the hold, also those of a rebound carrier under its new root.
+Before cluster version 5 the refusal has the text about a holder that may be alive, since an older node would take a new status for a success.
 
-**Tests.** `TestAPersonsSettlementUncoversNoHelper`, in guard/mcpguard. test/cases/mcp-temporal/mcp-hold-settled-before-its-call.py shows what is left.
+**Tests.** `TestAPersonSettlesAHoldOnlyAfterItsCarriersCalls`, in internal/core/sink, and `TestAPersonsSettlementUncoversNoHelper`, in guard/mcpguard.

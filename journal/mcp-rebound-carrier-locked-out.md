@@ -8,6 +8,7 @@ Found by a tester of the gateway. A carrier had left a helper, and its rebound s
 Both count against `--max-processes`. `TestHelpersAndFences` ("a rebound carrier goes on while its process ends") shows it.
 
 **Open.** The revoke still waits for the sibling's task, as test/cases/mcp-temporal/mcp-rebound-task-holds-revoke.py shows.
+The revoked carrier's helper and the live task share one process, and only its end proves that no helper is left. So the wait protects a promise. These were weighed, and none was built.
 
 | way | against |
 |---|---|

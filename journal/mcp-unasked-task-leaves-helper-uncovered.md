@@ -1,15 +1,16 @@
-# The helper of a task that nobody asked for acts after the acknowledgement
+# The helper of a task that nobody asked for acted after the acknowledgement
 
-Found by a tester of [the fix for settled tasks](mcp-settled-task-leaves-helper-uncovered.md). After a revoke, a stdio server answered with a task although its agent took none. The task failed and left a helper, and a person truthfully settled it. **This is narrowed, and still open.**
+Found by a tester of [the fix for settled tasks](mcp-settled-task-leaves-helper-uncovered.md). After a revoke, a stdio server answered with a task although its agent took none. The task failed and left a helper, and a person truthfully settled it.
 
 **Cause.** Such a task got its spare hold after the answer, and a fenced root gets no new permit.
 
-**Fix.** Each tool call gets its spare before it is sent if the server offers tasks, whatever the agent takes.
+**First attempt.** Each tool call gets its spare before it is sent if the server offers tasks. That left a server that offers none, and gives one unasked.
+[The sink's refusal](mcp-hold-settled-before-its-call.md) does not help either, since there is no hold to protect.
 
-**What is left.** A server that breaks MCP twice: it offers no tasks, and gives one unasked.
+**Fix.** At a shared process every call with effects gets its spare first. At a root's own, a task that can get no spare is a call in doubt, so the process is killed before the agent has the answer.
 
-**Tried on paper.** A spare before every call would close this, but doubles the permits of every stdio server. Killing the process loses the task's outcome, and a shared one cannot be killed. A mark on the task's permit does not stop a person.
+**The same mistake elsewhere.** A call that a shared process left open after a fence had only a note about helpers on its permit. It now keeps its spare, as a task does.
 
-**Cost.** Each call with effects to a stdio server that offers tasks has a second permit, which leaves no row.
+**Cost.** Each call with effects to a stdio server that is shared or offers tasks has a second permit. A task that is killed loses its outcome, and needs a person.
 
-**Tests.** `TestAPersonsSettlementUncoversNoHelper`, in guard/mcpguard. test/cases/mcp-temporal/mcp-unasked-task-leaves-helper-uncovered.py shows what is left.
+**Tests.** `TestAPersonsSettlementUncoversNoHelper`, in guard/mcpguard.

@@ -13,6 +13,12 @@ After each start the gateway looks at all of the command's processes, so a wrapp
 The first verdict was that no fix exists, since a list of names is a guess. It is, but only in what it lets pass: a relay with another name looks like a server that calls a remote API,
 which [the assumption](../docs/promises.md) that a result ends the work covers. Leaving every call's permit to a person would be true too, and of no use.
 
+**A relay that hands over its input and output: refused.** The kernel says which process wrote the first answer. If that is no descendant of the command, the name does not matter.
+`TestAServerThatAnswersFromElsewhereIsRefused` shows it.
+
+**A relay that copies messages: no fix exists.** It reads a request, writes to a socket, reads from that, and answers. A server that calls a database does just the same, and nothing on the gateway's side of the socket differs.
+To refuse every server that has a socket would refuse nearly all. Only the owner knows what the other end does after an answer.
+
 **Cost.** Such gateways do not start until they move or get the flag, and so does one whose server starts `ssh` for a tunnel.
 
 **Tests.** `TestAServerBehindDockerIsRefused`, in guard/mcpguard, has a mock client that hands its input to a daemon. No real engine was run, and the refusal off Linux is only compiled.

@@ -180,7 +180,9 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
 		sent.HoldsRevoke = declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
-		sent.TakesTask = q.takesTask()
+		if sent.TakesTask = q.takesTask(); sent.TakesTask {
+			defer g.starts.begin(q.client.Carrier.Birth)()
+		}
 		sent.StaysOpen = func(reply toolserver.Reply) bool {
 			seen := observe(q.method, reply)
 			return guard.Classify(
@@ -280,9 +282,15 @@ func (g *Gateway) poll(q *request, _ guard.Effect, talk *conversation) response 
 	}
 	defer g.listeners.places.Leave(q.client.Carrier)
 	reply, _, err := g.send(ctx, q, talk.attach(q.forServer(""), func() context.Context { return ctx }))
+	var anothers error
+	if err == nil {
+		anothers = g.checkStillOwn(ctx, q, reply.Result())
+	}
 	switch {
 	case guard.IsFenced(context.Cause(ctx)):
 		err = context.Cause(ctx)
+	case anothers != nil:
+		err = anothers
 	case errors.Is(err, toolserver.ErrTaskLost):
 		err = errTaskLost
 	case err != nil:

@@ -32,7 +32,7 @@ func TestACallInDoubtMayYetStartAHelper(t *testing.T) {
 	forEach(t, cluster, "a resumed root keeps its later helpers", setups, helperAfterAResume)
 	// This one declares a time, so it comes last.
 	forEach(t, cluster, "after its fence, at a shared process", setups, func(t *testing.T, r *rig) {
-		a := r.failAfterFence(t)
+		a := r.failAfterFence(t, "")
 		guardtest.Declare(t, cluster, service, &apiv1.Declarations{FinishedWithinMs: 1})
 		for range 5 {
 			a.RevokeAndBeHeldUp()
@@ -69,10 +69,10 @@ func (r *rig) leaveHelper(t *testing.T, file string) int {
 }
 
 // failAfterFence returns an agent whose call a shared process has answered with an error, while its revoke waited.
-func (r *rig) failAfterFence(t *testing.T) *agent {
+func (r *rig) failAfterFence(t *testing.T, moreOrders string) *agent {
 	r.shareProcess(t)
 	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
-	orders := fmt.Sprintf(`{"say":[%s],"waitForFile":%q,"error":%s}`, progress, goOn, rpcError(-32603))
+	orders := fmt.Sprintf(`{%s"say":[%s],"waitForFile":%q,"error":%s}`, moreOrders, progress, goOn, rpcError(-32603))
 	call := a.start(t.Context(), "tools/call", toolCall("", orders))
 	<-call.messages
 	a.RevokeAndBeHeldUp()
@@ -137,7 +137,7 @@ func doubtWithoutAHelper(t *testing.T, r *rig) {
 	a.expectOutcomes("committed", "committed", "committed")
 }
 
-// A person may truthfully settle a hold while no helper runs, and nothing tells the gateway.
+// A person may end a hold while no helper runs, and nothing tells the gateway.
 func helperAfterAnEmptyHoldIsSettled(t *testing.T, r *rig) {
 	a, operator := r.agent(t, r.version), localtest.Connect(t, r.cluster.File)
 	a.call("", `{"error":`+rpcError(-32603)+`}`, "")
@@ -146,9 +146,7 @@ func helperAfterAnEmptyHoldIsSettled(t *testing.T, r *rig) {
 	if at < 0 {
 		t.Fatalf("the call in doubt has no hold: %v", open)
 	}
-	must.Get(operator.SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
-		Permit: open[at].Permit, Outcome: "committed", Note: "no helper runs",
-	}))
+	r.endHoldEarly(t, open[at].AttemptId)
 	helper := helperOf(a)
 	a.settleCall()
 	must.Do(t, a.Suspend(time.Minute))

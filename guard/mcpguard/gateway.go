@@ -100,6 +100,7 @@ type Gateway struct {
 	// questions maps the id under which an agent was asked for input to a chan mcpwire.Object.
 	questions sync.Map
 	known     knownTasks
+	starts    taskStarts
 	// These bound the large requests that are being read: those with a valid token in a header, and all others.
 	knownSenders *inflight.Places
 	otherSenders chan struct{}
@@ -118,7 +119,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	gateway.listeners = newListeners(&gateway.known)
 	processes := cmp.Or(max(config.MaxProcesses, 0), DefaultMaxProcesses)
 	if config.SharedProcess {
-		processes = 0
+		processes, gateway.starts.shared = 0, true
 	}
 	sink := &sinkView{guard: g, place: newPlace(config)}
 	server, err := toolserver.Connect(ctx, toolserver.Config{

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/rootfence/rootfence/guard"
@@ -14,9 +13,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/token"
 )
-
-// helperScope marks a hold: a permit that is open while the helper processes of a stdio server run.
-const helperScope = "mcp/helpers"
 
 // kindMarks are the private parts of holds' void scopes. One that has seen helpers has none.
 var kindMarks = map[toolserver.HoldKind]string{
@@ -29,7 +25,7 @@ const liftedTimeout = 10 * time.Second
 
 var errNoHelpersCame = errors.New("no helper came, or another permit stands for it")
 
-func isHold(attempt guard.Attempt) bool { return strings.HasPrefix(attempt.VoidScope, helperScope) }
+func isHold(attempt guard.Attempt) bool { return externalref.IsHold(attempt.VoidScope) }
 
 // Hold implements toolserver.Sink.
 func (v *sinkView) Hold(
@@ -37,7 +33,7 @@ func (v *sinkView) Hold(
 ) error {
 	effect := guard.Effect{
 		Token: carrierToken, Key: rand.Text(), Operation: "helper processes", Call: token.NoCall,
-		Voidable: true, VoidScope: helperScope + v.place.mark(), Distinct: true,
+		Voidable: true, VoidScope: externalref.HelperScope + v.place.mark(), Distinct: true,
 	}
 	if mark := kindMarks[kind]; mark != "" {
 		effect.VoidScope = externalref.WithPrivate(effect.VoidScope, mark)

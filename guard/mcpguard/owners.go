@@ -93,10 +93,15 @@ func (g *Gateway) findTask(ctx context.Context, q *request) (t task, err error) 
 		}
 		g.known.remember(t)
 	}
-	if last, ok := g.known.byPlace.Get(placeOf(t.Route, t.ID)); ok && last.hasTakenIDOf(t) {
-		return t, errNotOwnTask
+	return t, cmp.Or(g.known.checkKeepsID(t), q.scope.Check(t.call()))
+}
+
+// checkKeepsID returns an error if a later task is known to have this one's id.
+func (k *knownTasks) checkKeepsID(t task) error {
+	if last, ok := k.byPlace.Get(placeOf(t.Route, t.ID)); ok && last.hasTakenIDOf(t) {
+		return errNotOwnTask
 	}
-	return t, q.scope.Check(t.call())
+	return nil
 }
 
 // askSinkForTask looks at the replay of the carrier's own call, and then at the open permits of its root.

@@ -1,12 +1,15 @@
 package mcpguard_test
 
 import (
+	"crypto/rand"
 	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/rootfence/rootfence/guard/mcpguard"
@@ -76,4 +79,57 @@ func TestAServerBehindDockerIsRefused(t *testing.T) {
 	a.RevokeAndBeHeldUp()
 	r.awaitPolls(t)
 	a.RevokeAndBeHeldUp()
+}
+
+// handOverArgument makes the test binary a client that gives a daemon its input and output, and then waits.
+const handOverArgument = "hand-over-to"
+
+func handOverTo(daemon string) {
+	conn := must.Get(net.DialUnix("unix", nil, &net.UnixAddr{Name: daemon}))
+	_, _, _ = conn.WriteMsgUnix([]byte{0}, syscall.UnixRights(0, 1), nil)
+	_, _ = io.Copy(io.Discard, conn)
+}
+
+// serveHandedOver runs the command on the two files that a client sends.
+func serveHandedOver(conn *net.UnixConn, command []string) {
+	defer conn.Close()
+	control := make([]byte, syscall.CmsgSpace(8))
+	_, n, _, _, _ := conn.ReadMsgUnix(make([]byte, 1), control)
+	for _, message := range must.Get(syscall.ParseSocketControlMessage(control[:n])) {
+		ends := must.Get(syscall.ParseUnixRights(&message))
+		input, output := os.NewFile(uintptr(ends[0]), "input"), os.NewFile(uintptr(ends[1]), "output")
+		server := exec.Command(command[0], command[1:]...)
+		server.Stdin, server.Stdout = input, output
+		_ = server.Run()
+		input.Close()
+		output.Close()
+	}
+}
+
+func TestAServerThatAnswersFromElsewhereIsRefused(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says who has written to a socket")
+	}
+	r := newRig(t, startCluster(t), stdioStateless)
+	r.stopGateway()
+	daemon, command := "@"+rand.Text(), r.config.Command
+	listener := must.Get(net.ListenUnix("unix", &net.UnixAddr{Name: daemon}))
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.AcceptUnix(); err == nil; conn, err = listener.AcceptUnix() {
+			go serveHandedOver(conn, command)
+		}
+	}()
+	r.config.Command = []string{must.Get(os.Executable()), handOverArgument, daemon}
+	gateway, err := mcpguard.New(t.Context(), localtest.Connect(t, r.cluster.File).Guard(service), r.config)
+	if err == nil {
+		gateway.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), "that the command has not started") {
+		t.Errorf("got %v", err)
+	}
+	r.config.NoHelpers = true
+	r.startGateway(t)
+	r.agent(t, stateless).warm()
 }

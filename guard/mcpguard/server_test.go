@@ -45,6 +45,10 @@ func TestMain(m *testing.M) {
 		relayTo(os.Args[2])
 		return
 	}
+	if len(os.Args) == 3 && os.Args[1] == handOverArgument {
+		handOverTo(os.Args[2])
+		return
+	}
 	os.Exit(m.Run())
 }
 

@@ -1,6 +1,7 @@
 package mcpguard_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,8 +13,11 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -87,6 +91,21 @@ func TestAPersonsSettlementUncoversNoHelper(t *testing.T) {
 		must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "offers-tasks"), nil, 0o600))
 		taskAfterAFence(t, r, nil)
 	})
+	forEach(t, cluster, "of such a task that was not offered either", stdioSetups, func(t *testing.T, r *rig) {
+		taskAfterAFence(t, r, nil)
+	})
+	forEach(t, cluster, "of one that the root's own process gave", stdioSetups, func(t *testing.T, r *rig) {
+		a := r.agent(t, r.version).warm()
+		// A person may settle the task from here on.
+		expectGone(t, a.getTaskAfterAFence(t))
+		a.settleCall()
+		a.Revoke()
+	})
+	forEach(t, cluster, "of a call that a shared process failed after the fence", setups, func(t *testing.T, r *rig) {
+		later := filepath.Join(t.TempDir(), "later")
+		a := r.failAfterFence(t, fmt.Sprintf(`"leaveAfter":%q,`, later))
+		a.expectWaitFor(t, r.leaveHelper(t, later))
+	})
 	forEach(t, cluster, "which has no spare if helpers are ruled out", setups, func(t *testing.T, r *rig) {
 		must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "offers-tasks"), nil, 0o600))
 		r.config.NoHelpers = true
@@ -114,21 +133,21 @@ func expectGone(t *testing.T, helper int) {
 	}
 }
 
-// awaitHold returns an open hold of the root's, other than this one.
-func (a *agent) awaitHold(except string) (permit string) {
+// awaitHold returns the attempt of an open hold of the root's, other than this one.
+func (a *agent) awaitHold(except string) (attempt string) {
 	operator := localtest.Connect(a.t, a.rig.cluster.File)
 	localtest.Eventually(a.t, func() error {
 		page, err := operator.ListPermits(a.t.Context(), &apiv1.ListPermitsRequest{Root: a.Name})
 		at := slices.IndexFunc(page.GetPermits(), func(p *apiv1.Permit) bool {
-			return p.Operation == "helper processes" && p.Permit != except
+			return p.Operation == "helper processes" && p.AttemptId != except
 		})
 		if at < 0 {
 			return errors.Join(err, errors.New("no hold has been opened"))
 		}
-		permit = page.Permits[at].Permit
+		attempt = page.Permits[at].AttemptId
 		return nil
 	})
-	return permit
+	return attempt
 }
 
 // A new gateway starts the root's process to look for a task that the server may have kept.
@@ -146,10 +165,9 @@ func pollStartsAWorker(t *testing.T, r *rig) {
 	a.CheckCertified(2)
 }
 
-func taskAfterAFence(t *testing.T, r *rig, capabilities mcpwire.Fields) {
-	r.shareProcess(t)
-	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
-	a.capabilities = capabilities
+// getTaskAfterAFence makes the agent's second call, and returns the helper that its task has left.
+func (a *agent) getTaskAfterAFence(t *testing.T) int {
+	r, goOn := a.rig, filepath.Join(t.TempDir(), "go-on")
 	r.setTask(t, `"status":"cancelled"`)
 	orders := fmt.Sprintf(`{"helper":true,"say":[%s],"waitForFile":%q,%s`, progress, goOn, r.taskOrders()[1:])
 	answered := make(chan reply, 1)
@@ -162,7 +180,18 @@ func taskAfterAFence(t *testing.T, r *rig, capabilities mcpwire.Fields) {
 	})
 	a.RevokeAndBeHeldUp()
 	must.Do(t, os.WriteFile(goOn, nil, 0o600))
-	helper := int((<-answered).expect(t, "").result().Int("pid"))
+	return int((<-answered).expect(t, "").result().Int("pid"))
+}
+
+func taskAfterAFence(t *testing.T, r *rig, capabilities mcpwire.Fields) {
+	r.shareProcess(t)
+	a := r.agent(t, r.version).warm()
+	a.capabilities = capabilities
+	a.expectWaitFor(t, a.getTaskAfterAFence(t))
+}
+
+// expectWaitFor settles the agent's call, and expects its revoke to wait until the helper has ended.
+func (a *agent) expectWaitFor(t *testing.T, helper int) {
 	a.settleCall()
 	for range 8 {
 		a.RevokeAndBeHeldUp()
@@ -174,13 +203,37 @@ func taskAfterAFence(t *testing.T, r *rig, capabilities mcpwire.Fields) {
 	a.Revoke()
 }
 
+// findsEnded is a resolver that settles whatever it is given.
+type findsEnded struct{}
+
+func (findsEnded) Resolve(context.Context, guard.Attempt) (guard.Resolution, error) {
+	return guard.Resolution{Outcome: ident.Committed}, nil
+}
+
+// endHoldEarly ends a hold whose call is open, as a person can at a sink of 0.4.0. This sink refuses the person.
+func (r *rig) endHoldEarly(t *testing.T, attempt string) {
+	t.Helper()
+	operator := localtest.Connect(t, r.cluster.File)
+	_, err := operator.SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
+		Permit: attempt, Outcome: "committed", Note: "no helper runs",
+	})
+	if !errors.Is(err, reason.Invalid) {
+		t.Fatalf("settling the hold before its call gave %v", err)
+	}
+	g := operator.Guard(service)
+	open := must.Get(g.VoidableAttempts(t.Context()))
+	at := slices.IndexFunc(open, func(a guard.Attempt) bool { return a.ID == attempt })
+	if at < 0 {
+		t.Fatal("the hold is not open any more")
+	}
+	must.Do(t, g.ResolveNow(t.Context(), findsEnded{}, open[at]))
+}
+
 func holdIsSettledFirst(t *testing.T, r *rig, orders string) {
 	a, later := r.agent(t, r.version), filepath.Join(t.TempDir(), "later")
 	a.call("", fmt.Sprintf(`{"leaveAfter":%q,%s`, later, orders[1:]), "")
 	first := a.awaitHold("")
-	must.Get(localtest.Connect(t, r.cluster.File).SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
-		Permit: first, Outcome: "committed", Note: "no helper runs",
-	}))
+	r.endHoldEarly(t, first)
 	a.awaitHold(first)
 	helper := r.leaveHelper(t, later)
 	a.settleCall()

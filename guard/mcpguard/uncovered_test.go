@@ -29,7 +29,7 @@ func TestNoHelperOutlivesAnAcknowledgement(t *testing.T) {
 	forEach(t, cluster, "a start's supervisor is killed", setups, startLosesItsSupervisor)
 	forEach(t, cluster, "a revoke meets a start", setups, revokeMeetsAStart)
 	forEach(t, cluster, "a shared process fails a fenced call", setups, func(t *testing.T, r *rig) {
-		r.failAfterFence(t).Revoke()
+		r.failAfterFence(t, "").Revoke()
 	})
 }
 

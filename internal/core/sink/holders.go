@@ -1,10 +1,13 @@
 package sink
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // aliveFor is how long a holder counts as alive after its last check. A guard checks
@@ -62,3 +65,30 @@ func (r *role) checkFreesKey(op *Op) Status {
 	}
 	return 0
 }
+
+// checkEndsHold refuses a person's settlement of a hold while its carrier has a call open, under any root.
+// That no helper runs says nothing of one that the call has yet to start, and a fenced root gets no other hold.
+// A call is admitted before its hold has to cover it, and never opens again, so the log need not check this.
+func (r *role) checkEndsHold(op *Op) Status {
+	if op.Kind != Settle || op.Outcome == ident.Abandoned || len(op.SettledBy) == 0 {
+		return 0
+	}
+	open := r.permits.find(op.Carrier, op.Key)
+	if open == nil || open.attempt != op.Attempt || !open.isHold() {
+		return 0
+	}
+	hasCall := func(root []byte) bool {
+		return slices.ContainsFunc(r.permits.byRoot.of(viewRoot(root)), func(p *permit) bool {
+			return p.carrier == op.Carrier && !p.hasNoEffects() && !p.isHold()
+		})
+	}
+	switch {
+	case !hasCall([]byte(op.Carrier.Birth)) && !slices.ContainsFunc(r.rootsOf(op.Carrier).granted, hasCall):
+		return 0
+	case r.stream.Version() < topology.FifthVersion:
+		return holderAlive // An older node would take a status that it does not know for a success.
+	}
+	return callIsOpen
+}
+
+func (p *permit) isHold() bool { return externalref.IsHold(codec.View(p.admit().VoidScope)) }

@@ -51,6 +51,8 @@ const (
 	suspended
 	// forbidden is from version 4.
 	forbidden
+	// callIsOpen is from version 5.
+	callIsOpen
 )
 
 // Result answers one operation.
@@ -138,6 +140,8 @@ var refusals = map[Status]error{
 		"be settled as failed; let the holder finish, or stop it and try again after %v", aliveFor),
 	jobMovedOn: reason.Invalid.Errorf("this attempt's job runs again under another key, so freeing this one could " +
 		"make it act twice; settle it as unknown, and then amend that to failed"),
+	callIsOpen: reason.Invalid.Errorf("this permit also stands for helper processes that an open call of its " +
+		"carrier may yet start; settle that call first, or wait for its end"),
 	notUnknown: reason.NotFound.Errorf("this carrier has no effect with this key whose outcome is unknown; " +
 		"only such an effect can be amended, so check the ledger"),
 }

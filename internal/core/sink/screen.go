@@ -1,6 +1,8 @@
 package sink
 
 import (
+	"cmp"
+
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/share"
 	"github.com/rootfence/rootfence/internal/core/ledger"
@@ -51,7 +53,7 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 		return inArchive
 	}
 	if !op.createsEffect() {
-		return r.checkFreesKey(op)
+		return cmp.Or(r.checkFreesKey(op), r.checkEndsHold(op))
 	}
 	s := r.rootsOf(op.Carrier)
 	refusal := r.admit(op, w, s, at)

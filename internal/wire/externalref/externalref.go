@@ -41,6 +41,12 @@ const task = `{"task":`
 // It has the form of a task with no id, so that nodes of an earlier release let no declared time end it either.
 const HelpersLeft = "helper processes may still run" + privateMark + task + `""}`
 
+// HelperScope begins the void scope of a hold: a permit that is open while a stdio server's helpers run, or may come.
+const HelperScope = "mcp/helpers"
+
+// IsHold reports such a void scope.
+func IsHold(voidScope string) bool { return strings.HasPrefix(voidScope, HelperScope) }
+
 // OutlastsRequest reports a job, a task or helpers. Each works on after the request that began it has finished.
 func OutlastsRequest(ref string) bool {
 	return strings.HasPrefix(ref, Job) || strings.HasPrefix(Private(ref), task)

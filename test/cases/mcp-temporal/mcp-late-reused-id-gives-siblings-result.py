@@ -1,7 +1,7 @@
 """A task's handle never gives a sibling's result.
 
 A server gives a finished task's id to a sibling's task. The first carrier, whose scope forbids that tool, asks about its own task
-while the sibling's answer is on its way. --control lets that answer arrive first.
+while the sibling's answer is on its way. Both tasks have one createdAt. --control lets that answer arrive first.
 """
 
 import concurrent.futures
@@ -24,7 +24,7 @@ def answer(method, params):
     if method != "tools/call":
         return task
     name = params["name"]
-    at = "2026-01-01T00:00:0%dZ" % (name == "payroll")
+    at = "2026-01-01T00:00:00Z"
     result = {"content": [{"type": "text", "text": "the result of " + name}]}
     task = {"taskId": "1", "status": "completed", "createdAt": at, "lastUpdatedAt": at, "ttlMs": 86400000, "result": result}
     open(os.path.join(sys.argv[1], name), "w").close()

@@ -39,6 +39,8 @@ func (p *Process) NoteServer(answerer int) {
 		}
 		chain = slices.Insert(chain, 0, id)
 	}
+	// The first process has the parent 0. A chain that ends sooner has met one that is gone.
+	p.outside = answerer != 0 && slices.Contains(chain, "0")
 }
 
 // nameOf returns the name in /proc of the process that has this id here, or "".

@@ -30,5 +30,8 @@ func (p *Process) Unseen() string {
 		children, _ := childrenOf(below[0])
 		below = append(below, children...)
 	}
+	if p.outside {
+		return "its answers come from a process that the command has not started"
+	}
 	return ""
 }

@@ -68,6 +68,8 @@ type Process struct {
 	lifelineInfo os.FileInfo
 	supervisor   string
 	own          []string
+	// outside means that the server is known to be none of the supervisor's descendants.
+	outside bool
 
 	mu    sync.Mutex
 	calls int

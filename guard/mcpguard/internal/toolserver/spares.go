@@ -96,7 +96,8 @@ func (t *rootProcesses) handOver(p *rootProcess, client Client, fenced func() co
 // spare is the one for a call that is a task, or may become one.
 type spare struct {
 	attempt string
-	// isTask is closed once the call has become one, and released once the call's own permit has seen to the helpers.
+	// isTask is closed once the call has become one, or stays open as one does.
+	// released is closed once the call's own permit has seen to the helpers.
 	isTask, released chan struct{}
 	// ended is closed once it is settled.
 	ended chan struct{}
@@ -110,7 +111,8 @@ func (t *rootProcesses) needsSpare(request Request) bool {
 // spareBefore opens one for a call that may become a task, since a fence may come before the answer.
 // It may return nil.
 func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Request) (*spare, error) {
-	mayBeTask := request.TakesTask || request.Method == "tools/call" && t.server.Offer().hasTasks()
+	// A server may give a task although neither side has spoken of any. Only a root's own process can be killed then.
+	mayBeTask := p.shared || request.TakesTask || request.Method == "tools/call" && t.server.Offer().hasTasks()
 	if !mayBeTask || !t.needsSpare(request) {
 		return nil, nil
 	}
@@ -126,9 +128,12 @@ func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Reque
 func (t *rootProcesses) afterCall(
 	s *spare, p *rootProcess, client Client, request Request, reply Reply, err error,
 ) (Reply, error) {
-	if reply.Result().AnnouncedTask().Text("taskId") == "" {
+	task := reply.Result().AnnouncedTask().Text("taskId")
+	if task == "" {
 		reply, err = t.coverCall(p, client, request, reply, err)
-		if s != nil {
+		if s != nil && reply.MayLeaveHelpers {
+			close(s.isTask) // It has got no hold, and a person may settle it.
+		} else if s != nil {
 			t.releaseSpare(p.life, s.attempt)
 		}
 		return reply, err
@@ -137,8 +142,15 @@ func (t *rootProcesses) afterCall(
 		return reply, err
 	}
 	if s == nil {
-		// Neither side had spoken of tasks. If the sink refuses, the task's own permit is all that there is for now.
-		s, _ = t.openSpare(p, client, request.Attempt)
+		// Neither side had spoken of tasks. With no spare it is a call in doubt, whose process does not wait for it.
+		var refusal error
+		if s, refusal = t.openSpare(p, client, request.Attempt); refusal != nil {
+			t.releaseSpare(p.life, s.attempt)
+			t.mu.Lock()
+			delete(p.tasks, task)
+			t.mu.Unlock()
+			return t.coverCall(p, client, request, reply, err)
+		}
 	}
 	close(s.isTask)
 	return reply, err
