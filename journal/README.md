@@ -313,7 +313,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [The ledger had committed `helper processes` of a server that never had one](mcp-threads-pass-for-helpers.md)
 - [A helper that a timed-out MCP call started had no hold](mcp-timed-out-call-leaves-helper-uncovered.md)
 - [A list of tools without a token was refused after observe mode](mcp-tools-list-refused-after-observe.md)
-- [The helper of a task that nobody asked for acts after the acknowledgement](mcp-unasked-task-leaves-helper-uncovered.md)
+- [The helper of a task that nobody asked for acted after the acknowledgement](mcp-unasked-task-leaves-helper-uncovered.md)
 - [Another task with the same id could settle a permit](mcp-undated-task-settled-by-another.md)
 - [Helpers that the gateway did not wait for](mcp-unseen-helpers.md)
 - [A moved archive was called sound before it had the last packs](move-called-sound-too-early.md)
@@ -507,7 +507,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A new workflow got the carrier of a finished one with the same id](temporal-reused-id-gets-old-carrier.md)
 - [A rolling deployment of Go workers left a run that could not be replayed](temporal-rolling-workers-wedge-run.md)
 - [One silent shard delayed the cancellation of every workflow](temporal-silent-shard-stalls-sweeper.md)
-- [A local activity still waits out its pause at its third long suspension](temporal-third-suspension-waits.md)
+- [A local activity waited out its pause at its third long suspension](temporal-third-suspension-waits.md)
 - [A timer won against an activity that had finished before it](temporal-timer-beats-finished-activity.md)
 - [A TypeScript child started with what its arguments held later](temporal-ts-child-gets-later-arguments.md)
 - [A TypeScript worker never ran the activities of a later plugin](temporal-ts-plugin-activities-never-run.md)

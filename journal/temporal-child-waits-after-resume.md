@@ -6,7 +6,7 @@ Found by reading the interceptors. It costs time, and no answer is wrong. A loca
 
 **Fix.** From the fifth on, a pause is a *watch*: an activity of the fence's own, on the workflow's task queue, whose timeout is the pause's length.
 The server retries it every 10 s at most, and it succeeds at the resume. If no worker runs it, it times out as the timer would have fired.
-A run's calls share one watch. At most three watches end a call's pauses early, so that another root's `SUSPENDED` cannot fill the history.
+A run's calls share one watch. At most three watches [that had nothing to wait for](temporal-third-suspension-waits.md) end a call's pauses early, so that another root's `SUSPENDED` cannot fill the history.
 What release 0.4.0 ran keeps its timers.
 
 | other way | against |

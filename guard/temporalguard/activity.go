@@ -98,6 +98,9 @@ func (a *activityRunner) ExecuteActivity(ctx context.Context, in *interceptor.Ex
 		if errors.Is(err, reason.Revoked) || errors.Is(err, reason.TooLarge) {
 			return nil, nil
 		}
+		if info := activity.GetInfo(ctx); err == nil && info.ActivityType.Name == watchType && info.Attempt > 1 {
+			return true, nil // It has had to wait.
+		}
 		return nil, endRetries(err)
 	}
 	c := &carrier{token: text, name: l.Activity}

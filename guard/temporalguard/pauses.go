@@ -20,7 +20,8 @@ const (
 	watchType = "rootfenceAwaitResume"
 	// shortPauses is how many pauses in a row are timers.
 	shortPauses = 4
-	// maxAnswers bounds the watches that may end a call's pauses early. Another root's SUSPENDED would end them all.
+	// maxAnswers bounds the watches that may end a call's pauses early although they had nothing to wait for.
+	// Another root's SUSPENDED would end them all.
 	maxAnswers = 3
 
 	waitSummary = "waiting for rootfence resume"
@@ -50,7 +51,10 @@ func (w *watches) pausesFor(l lineage) func(workflow.Context) error {
 			return err
 		}
 		if wasAnswered(ctx, watch) {
-			pauses, answers = 0, answers+1 // A service may learn of the resume a little later.
+			pauses = 0 // A service may learn of the resume a little later.
+			if waited := false; watch.Get(ctx, &waited) != nil || !waited {
+				answers++
+			}
 		}
 		return nil
 	}
@@ -89,4 +93,4 @@ func registerWatch(ctx workflow.Context) {
 		activity.RegisterOptions{Name: watchType, DisableAlreadyRegisteredCheck: true})
 }
 
-func rootfenceAwaitResume(context.Context) error { return nil }
+func rootfenceAwaitResume(context.Context) (waited bool, _ error) { return false, nil }

@@ -49,7 +49,11 @@ export function activityInterceptor(
         .then(async (token) =>
           !lineage.child && (attempt > 1 || lineage.wait) ? (await successor(token)).token : token,
         );
-      if (lineage.wait || activityType === watchType) return awaitResume(carriers, spawned, lineage.wait);
+      if (lineage.wait || activityType === watchType) {
+        await awaitResume(carriers, spawned, lineage.wait);
+        // A watch says that it has had to wait.
+        return activityType === watchType && attempt > 1 ? true : undefined;
+      }
       try {
         const token = await spawned.catch((error) => {
           // The root is live, and an activity that takes no token needs no place in its manifest.

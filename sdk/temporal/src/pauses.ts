@@ -6,11 +6,15 @@ import { type Lineage, pauseMs, waitSummary, watchType } from "./lineage.js";
 
 /** How many pauses in a row are timers. */
 const shortPauses = 4;
-/** Bounds the watches that may end a call's pauses early. Another root's SUSPENDED would end them all. */
+/**
+ * Bounds the watches that may end a call's pauses early although they had nothing to wait for. Another root's SUSPENDED
+ * would end them all.
+ */
 const maxAnswers = 3;
 
 interface Watch {
   end?: "answered" | "timed out";
+  waited?: boolean;
 }
 
 /** A run's calls share one watch, since Temporal limits its pending activities. */
@@ -32,7 +36,7 @@ export class Watches {
       const watch = this.#join(lineage, pauseMs(pauses));
       await condition(() => watch.end !== undefined);
       // A service may learn of the resume a little later.
-      if (watch.end === "answered") [pauses, answers] = [0, answers + 1];
+      if (watch.end === "answered") [pauses, answers] = [0, watch.waited ? answers : answers + 1];
     };
   }
 
@@ -55,6 +59,7 @@ export class Watches {
     void CancellationScope.nonCancellable(() => scheduleActivity(watchType, args, options))
       .catch((error) => error)
       .then((end) => {
+        watch.waited = end === true;
         watch.end = end instanceof ActivityFailure && end.retryState === "TIMEOUT" ? "timed out" : "answered";
       });
     this.#last = watch;

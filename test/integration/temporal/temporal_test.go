@@ -206,6 +206,16 @@ func longSuspension(r *rig) {
 	r.wantResults(brood, "ada", "bob", "cyd")
 	r.wantResults(local, fresh)
 	r.wantResults(midway, fresh)
+	// Its only activities are watches. One that has had to wait says so, and is then not counted.
+	events := r.history("long local", "").Events
+	for _, e := range events {
+		if watch := e.GetActivityTaskCompletedEventAttributes(); watch != nil {
+			attempt := events[watch.StartedEventId-1].GetActivityTaskStartedEventAttributes().GetAttempt()
+			if said := watch.GetResult().String(); strings.Contains(said, "true") != (attempt > 1) {
+				r.Fatalf("at attempt %d, the watch said %q", attempt, said)
+			}
+		}
+	}
 }
 
 func suspendedMidway(r *rig) {
