@@ -83,6 +83,7 @@ type Result struct {
 	// Kind is what sort of answer it is. It counts only if Act returns no error. See AnswerKind.
 	Kind Kind
 	// Status is the answer's HTTP status or JSON-RPC error code, which the owner may have declared final.
+	// 0 is no status. If your client reports a lost answer so, return an error.
 	Status int
 	// Remark is kept in place of Body if the attempt is not processed, for Remarks. It is in no export or archive.
 	Remark []byte

@@ -7,5 +7,6 @@
 **Fix.** It reports that in the background, and the panic goes on. It costs nothing.
 
 Python's `KeyboardInterrupt` stays as it is. It comes from outside the act, which may be waiting for a thread or a child that still sends.
+Its `CancelledError` [does not](python-async-habits.md).
 
 **Test.** `TestTheDeclaredTimeRunsAfterAPanic` in guard/httpguard.

@@ -54,7 +54,8 @@ class ClassifyTest(unittest.TestCase):
     def test_a_status_alone_gives_the_kind(self) -> None:
         statuses = [0, 201, 404, 429, 500]
         outcomes = [settlement_of(Result(status=status), False, None)["outcome"] for status in statuses]
-        self.assertEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open"])
+        self.assertEqual(outcomes, ["open", "committed", "refused", "not_processed", "open"])
+        self.assertEqual(settlement_of(Result(), False, None)["outcome"], "committed")
 
     def test_an_answer_outlasts_a_withdrawn_declaration(self) -> None:
         def sink(method: str, request: dict[str, Any]) -> dict[str, Any]:

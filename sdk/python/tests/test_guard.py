@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import queue
 import threading
 import unittest
@@ -51,6 +52,10 @@ class Script:
             return Result("ok", "ref")
         if answer == "oversized":
             return Result(bytes((66 << 10) + 1), "a\nb")
+        if answer == "status 0":
+            return Result(status=0)
+        if answer == "cancelled":
+            raise asyncio.CancelledError
         if answer == "coroutine":
             coroutine = asyncio.sleep(0)
             coroutine.close()
@@ -86,6 +91,12 @@ class GuardTest(unittest.TestCase):
 
     def test_an_async_act_is_not_taken_for_done(self) -> None:
         self.play([*ADMITTED, ["act a1", "coroutine"]], LOST)
+
+    def test_the_status_0_is_no_answer(self) -> None:
+        self.play([*ADMITTED, ["act a1", "status 0"], ["settle p1 open", "open"]], "open")
+
+    def test_a_cancelled_act_reports_that_it_has_stopped(self) -> None:
+        self.play([*ADMITTED, ["act a1", "cancelled"], ["settle p1 open", "open"]], LOST)
 
     def test_close_says_that_permits_may_stay_open(self) -> None:
         def down(*_: object) -> Any:
@@ -179,6 +190,18 @@ class TestVoidable(unittest.TestCase):
         own = ["mail committed", "mail failed", "mail unknown"]
         self.assertEqual(self.settled_by(lambda scope: scope == "mail", 4), own)
         self.assertEqual(self.settled_by(lambda scope: scope[0] == "m", 4), own)
+
+    def test_an_answer_that_has_not_come_claims_no_scope(self) -> None:
+        async def is_ours(_: str) -> bool:
+            return False
+
+        slip: Any = is_ours
+        with self.assertRaisesRegex(TypeError, "not async"):
+            self.settled_by(slip, 0)
+        with contextlib.closing(asyncio.new_event_loop()) as loop:
+            later: Any = loop.create_future()
+            own = ["mail committed", "mail failed", "mail unknown"]
+            self.assertEqual(self.settled_by(lambda scope: scope == "mail" or later, 4), own)
 
     def test_the_default_is_true_only_at_a_guard_that_has_a_resolver(self) -> None:
         sent: list[bool] = []

@@ -312,8 +312,8 @@ function slipIn(result: Result): TypeError | undefined {
   );
 }
 
-function observeResult({ kind, status = 0 }: Result = {}): Observation {
-  return { kind: kind ?? (status ? kindOfStatus(status) : "done"), status };
+function observeResult({ kind, status }: Result = {}): Observation {
+  return { kind: kind ?? (status === undefined ? "done" : kindOfStatus(status)), status: status ?? 0 };
 }
 
 function failure(reason: string, what: string, cause: unknown): RootfenceError {

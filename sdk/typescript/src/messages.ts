@@ -66,7 +66,7 @@ export interface Result {
   body?: Uint8Array | string;
   /** The upstream's own name for the effect: at most 1,024 bytes of plain text. */
   externalRef?: string;
-  /** The HTTP status or JSON-RPC error code of an answer that was read to its end. */
+  /** The HTTP status or JSON-RPC error code of an answer that was read to its end. 0 says that no answer came. */
   status?: number;
   /** By default, that of the status, and "done" if there is no status. */
   kind?: AnswerKind;

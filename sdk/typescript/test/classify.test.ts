@@ -52,7 +52,8 @@ test("an answer outlasts a withdrawn declaration", async () => {
 test("a status alone gives the kind", async () => {
   const results = [0, 201, 404, 429, 500].map((status) => settlementOf({ status }, false, null));
   const outcomes = (await Promise.all(results)).map(({ outcome }) => outcome);
-  assert.deepEqual(outcomes, ["committed", "committed", "refused", "not_processed", "open"]);
+  assert.deepEqual(outcomes, ["open", "committed", "refused", "not_processed", "open"]);
+  assert.equal((await settlementOf({ body: "" }, false, null)).outcome, "committed");
 });
 
 test("an answer's own JSON, or a status that was read wrongly, leaves the permit open", async () => {

@@ -30,6 +30,7 @@ async function play(steps: string[][], want: string, patienceMs = 60_000) {
   const act: Act = (attempt) => {
     const next = answer("act", attempt.id);
     if (next === "done") return { body: "ok", externalRef: "ref" };
+    if (next === "status 0") return { body: "", status: 0 };
     if (next === "oversized") return { body: new Uint8Array((66 << 10) + 1), externalRef: "a\nb" };
     throw { "not done": new NotDone(), "result lost": new ResultLost() }[next] ?? new Error(next);
   };
@@ -40,6 +41,16 @@ async function play(steps: string[][], want: string, patienceMs = 60_000) {
 }
 
 for (const v of scripts) test(v.name, () => play(v.steps, v.want));
+
+test("the status 0 is no answer", () =>
+  play(
+    [
+      ["admit 1", "checked"],
+      ["act a1", "status 0"],
+      ["settle p1 open", "open"],
+    ],
+    "open",
+  ));
 
 test("what outlasts patience goes on in the background", async () => {
   const steps = (...lines: string[]) => lines.map((line) => line.split(": "));

@@ -5,9 +5,11 @@ that no fence has arrived. It settles only what it knows for certain, and otherw
 revoke waits for a resolver. It never reports "this did nothing" about a call that may have done something.
 """
 
+import asyncio
 import contextlib
 import dataclasses
 import hashlib
+import inspect
 import secrets
 import threading
 from collections.abc import Callable
@@ -19,6 +21,7 @@ from ._errors import Error, is_transient, retry
 from ._messages import (
     Attempt,
     Json,
+    NoStatus,
     Receipt,
     Resolution,
     Result,
@@ -132,8 +135,8 @@ class Guard:
         `resolves` says whether all attempts with a void scope pass the place where `resolve` voids them. Without it
         an attempt may be another upstream's, so the outcomes "failed" and "unknown" decide nothing.
         """
-        if resolves is not None and not callable(resolves):
-            raise TypeError('resolves must be a function, such as lambda scope: scope == "mail"')
+        if resolves is not None and (not callable(resolves) or inspect.iscoroutinefunction(resolves)):
+            raise TypeError('resolves must be a function that is not async, such as lambda scope: scope == "mail"')
         self._has_resolver = True
         Resolver(self._sink, self._service, resolve, resolves).run(stop)
 
@@ -204,7 +207,7 @@ class Guard:
         try:
             with self._pulse.during(admitted["permit"]):
                 result = act(attempt)
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:  # An act is not async, so that came from its own loop.
             raised = error
         stays_open = f"the upstream gave no certain answer, so attempt {attempt.id} stays open"
         if not _is_understood(result):
@@ -283,7 +286,7 @@ def _slip_in(result: Result) -> TypeError | None:
     )
 
 
-def _observe(result: Result | None, raised: Exception | None) -> tuple[str, int]:
+def _observe(result: Result | None, raised: BaseException | None) -> tuple[str, int]:
     """Return the kind and the status of what an act returned or raised."""
     if isinstance(raised, NotDone):
         return "not_sent", 0
@@ -294,7 +297,7 @@ def _observe(result: Result | None, raised: Exception | None) -> tuple[str, int]
     if result is None:
         return "done", 0
     status = int(result.status)
-    return result.kind or (kind_of_status(status) if status else "done"), status
+    return result.kind or ("done" if isinstance(result.status, NoStatus) else kind_of_status(status)), status
 
 
 def _failure(reason: str, what: str, cause: BaseException) -> Error:

@@ -59,6 +59,13 @@ class Attempt:
     """For a resolver: alive, silent or stopped. Only a holder that has stopped is known to send no more."""
 
 
+class NoStatus(int):
+    """The status of a result that gives none. A plain 0 is what some HTTP clients report when no answer came."""
+
+
+_NO_STATUS = NoStatus()
+
+
 @dataclass(frozen=True)
 class Result:
     """What the upstream answered. The receipt keeps it. A field over its limit is logged and left out."""
@@ -67,8 +74,8 @@ class Result:
     """At most 66 KiB."""
     external_ref: str = ""
     """The upstream's own name for the effect: at most 1,024 bytes of plain text."""
-    status: int = 0
-    """The HTTP status or JSON-RPC error code of an answer that was read to its end."""
+    status: int = _NO_STATUS
+    """The HTTP status or JSON-RPC error code of an answer that was read to its end. 0 says that no answer came."""
     kind: AnswerKind | None = None
     """By default, that of the status, and done if there is no status."""
 

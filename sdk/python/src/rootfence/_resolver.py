@@ -1,6 +1,7 @@
 """Settles the permits whose holder has fallen silent, and those that a revoke waits for."""
 
 import base64
+import inspect
 import re
 import threading
 import time
@@ -89,7 +90,8 @@ class Resolver:
 
     def _takes(self, permit: Json) -> bool:
         try:
-            return self._resolves is None or bool(self._resolves(permit.get("voidScope", "")))
+            answer = self._resolves is None or self._resolves(permit.get("voidScope", ""))
+            return bool(answer) and not inspect.isawaitable(answer)  # An awaitable is true whatever it will say.
         except Exception:
             return False  # A scope that it cannot read is another's.
 
