@@ -233,6 +233,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
 - [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
 - [A restore forgot which keys had used a live root](issuer-lost-in-restore.md)
+- [A queued job was committed if its answer was XML, a list, or trimmed](job-in-other-format-is-committed.md)
 - [The query of a job's URL reached the export and the archive](job-query-in-export.md)
 - [A job that said "Succeeded" held its revoke, since "succeeded" was set](job-status-in-another-case.md)
 - [A job whose status was still null or absent was `committed`](job-with-no-status-yet.md)
@@ -366,6 +367,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A proxy did not mask secrets that its peers knew](proxy-misses-peers-secrets.md)
 - [A proxy on a node with no replica of its service answered 503 for good](proxy-with-no-replica-never-serves.md)
 - [Prune could delete a row whose permit was open](prune-trusts-one-nodes-map.md)
+- [Two habits of asyncio misled the Python guard](python-async-habits.md)
 - [A forked Python worker could never call the cluster](python-fork-keeps-map-lock.md)
 - [A range came with the whole object's checksum](range-keeps-whole-checksum.md)
 - [A read of the cluster "may have taken effect"](read-may-have-taken-effect.md)
@@ -456,6 +458,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Python and TypeScript dropped the URLs that they were given](sdk-ignores-given-url.md)
 - [Python and TypeScript lost a service whose nodes were replaced](sdk-loses-replaced-nodes.md)
 - [Refreshing the map delayed revokes at the operator port](sdk-refresh-stalls-revokes.md)
+- [An act that reported the status 0 was committed](sdk-status-0-is-committed.md)
 - [A guard's second `Close` said that all was settled](second-close-says-all-is-settled.md)
 - [A node that crashes while another is down waits for it](second-crash-waits-for-a-person.md)
 - [A service's other resolver voided pgguard's attempts](second-resolver-voids-transactions.md)

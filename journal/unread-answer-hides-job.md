@@ -13,7 +13,7 @@ The same mistake was in four more places. S3's errors inside a 200 and its stale
 completion, which has broken off, was `committed`. A success whose upload was cut short ended as `unknown` although it named a job.
 Polls lacked the request's version header, so a versioned API could answer 404.
 
-**Cost.** With a job's URL made of fields, each write's answer is scanned. One that begins like a JSON object and is none, or has another encoding than gzip or deflate, waits for a person.
+**Cost.** With a job's URL made of fields, each write's answer is scanned. One that is no JSON object, or has another encoding than gzip or deflate, cannot be followed. [Missing fields no longer mean "no job"](job-in-other-format-is-committed.md).
 
 **Tests.** In guard/httpguard: `TestAnAnswerThatTheAgentCannotHaveStillShowsItsJob`, `TestAnUploadThatIsCutShortMayStillStartAJob`,
 `TestFieldsAreFoundMissingOrUnknown` and `TestS3sAnswers`.

@@ -2,7 +2,6 @@ package httpguard
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -17,10 +16,10 @@ type fields map[string]string
 // maxField bounds a name or a value that is kept, in bytes. A longer one is passed over.
 const maxField = 4 << 10
 
-var errNotJSON = errors.New("it begins like a JSON object, and is none in UTF-8")
+var errNotJSON = errors.New("it is no JSON object in UTF-8")
 
 // readFields reads a body of any length in constant memory, and stops once it has all the names.
-// A body that is plainly no object has no fields. After an error, it may have some that were not returned.
+// An empty body has no fields. After an error, as for XML or a list, it may have some that were not returned.
 func readFields(body io.Reader, encoding string, names []string) (fields, error) {
 	s := fieldScanner{names: names, found: fields{}, in: bufio.NewReader(body)}
 	if _, err := s.in.Peek(1); errors.Is(err, io.EOF) {
@@ -33,19 +32,15 @@ func readFields(body io.Reader, encoding string, names []string) (fields, error)
 		}
 		s.in = bufio.NewReader(content)
 	}
-	switch start, _ := s.in.Peek(len("\ufeff")); {
-	case string(start) == "\ufeff":
+	if start, _ := s.in.Peek(len("\ufeff")); string(start) == "\ufeff" {
 		_, _ = s.in.Discard(len(start)) // It is in the buffer.
-	case slices.ContainsFunc([]string{"\xff\xfe", "\xfe\xff", "\x00{"}, func(wide string) bool {
-		return bytes.HasPrefix(start, []byte(wide))
-	}):
-		return s.found, errNotJSON
 	}
-	if first := s.next(); first == '{' {
-		s.object("")
-	} else if errors.Is(s.err, io.EOF) {
-		s.err = nil
+	first := s.next()
+	if errors.Is(s.err, io.EOF) {
+		return s.found, nil
 	}
+	s.expect(first == '{')
+	s.object("")
 	return s.found, s.err
 }
 

@@ -44,11 +44,15 @@ var (
 	jobTemplate = regexp.MustCompile(`^(\{[^{}\s]+\}|/[^{}\s#]*(\{[^{}\s]+\}[^{}\s#]*)+)$`)
 )
 
+// unfollowedSuccess is the reference of a success whose job, if it started one, cannot be followed.
+// Release 0.4.0 takes it for a job with a bad path, and leaves it open.
+var unfollowedSuccess = externalref.WithPrivate(externalref.UnfollowedJob, doneMark)
+
 // job is work that the upstream does after its answer.
 type job struct {
 	// path leads to its status, below the upstream's base URL. It may have a query.
 	path string
-	// presumed says that only the answer's fields suggest a job, and it may describe something else that has an id.
+	// presumed says that neither a 202 nor a header shows a job, so the answer's id may be that of something else.
 	presumed bool
 	// done says that the answer was a success, which is all there is to it if its call starts no job.
 	done bool
@@ -83,7 +87,7 @@ func jobOf(ref string) (j job, ok bool) {
 		private, presumed = strings.CutSuffix(private, oldPresumedMark)
 	}
 	private, done := strings.CutSuffix(private, doneMark)
-	return job{path: public + private, presumed: presumed, done: done}, ok && ref != externalref.UnfollowedJob
+	return job{path: public + private, presumed: presumed, done: done}, ok && !externalref.IsUnfollowed(ref)
 }
 
 func checkJobs(jobs *apiv1.Jobs) error {
@@ -157,6 +161,13 @@ func (j job) advice() string {
 	return ""
 }
 
+// mayHideJob is false for a write's success only if a header would name its job, or it has a final status.
+// Missing fields prove nothing, since the agent may have chosen the answer's format and its fields.
+// No question can tell a plain resource from a job that is not listed yet, so none is asked.
+func (r *rules) mayHideJob(seen fields) bool {
+	return strings.Contains(r.jobs.Url, "{") && r.outcomeOf(seen) == ident.Open
+}
+
 // startsNoJob reports a call of which the owner has said that.
 func (r *rules) startsNoJob(call string) bool { return callpattern.Find(r.jobs.Never, call) != "" }
 
@@ -170,16 +181,15 @@ func (r *rules) startedNoJob(attempt guard.Attempt) bool {
 func (r *rules) followFound(
 	ctx context.Context, found finding, attempt guard.Attempt, header http.Header,
 ) (ident.Outcome, error) {
-	seen, unread := readFields(strings.NewReader(found.Body), "", r.jobFields())
+	seen, _ := readFields(strings.NewReader(found.Body), "", r.jobFields())
 	path, missing := r.pathIn(seen, r.upstream.URL)
 	method, _, _ := strings.Cut(attempt.Operation, " ")
-	certain := found.Status == http.StatusAccepted || attempt.ExternalRef == externalref.UnfollowedJob
-	presumed := strings.Contains(r.jobs.Url, "{") && (missing == nil || unread != nil) &&
-		!guard.IsReadMethod(method) && !r.startedNoJob(attempt)
+	certain := found.Status == http.StatusAccepted || externalref.IsUnfollowed(attempt.ExternalRef)
+	presumed := r.mayHideJob(seen) && !guard.IsReadMethod(method) && !r.startedNoJob(attempt)
 	switch final := r.outcomeOf(seen); {
 	case certain && final != ident.Open:
 		return final, nil
-	case !certain && !presumed, final != ident.Open:
+	case !certain && !presumed:
 		return ident.Committed, nil
 	case missing != nil:
 		return ident.Open, fmt.Errorf("the resolver's answer shows a job that cannot be followed: %w", missing)

@@ -55,6 +55,8 @@ func TestAnAnswerThatTheAgentCannotHaveStillShowsItsJob(t *testing.T) {
 			fmt.Fprint(w, `{"space": "`+space+`", `+job)
 		case "/v1/named-by-the-credential":
 			fmt.Fprint(w, `{"id": "`+space+`", "state": "queued"}`)
+		case "/v1/xml":
+			fmt.Fprint(w, `<task><id>7</id><state>queued</state></task>`)
 		case "/v1/huge":
 			fmt.Fprint(w, padding(9<<20)+job)
 		case "/v1/gzip", "/v1/br":
@@ -90,8 +92,10 @@ func TestAnAnswerThatTheAgentCannotHaveStillShowsItsJob(t *testing.T) {
 		})
 	}
 	t.Run("an answer that cannot be read stays open", func(t *testing.T) {
-		if len(start(t, "br").OpenPermits()) != 1 {
-			t.Error("it has no open permit")
+		for _, path := range []string{"br", "xml"} {
+			if len(start(t, path).OpenPermits()) != 1 {
+				t.Errorf("%s has no open permit", path)
+			}
 		}
 	})
 	t.Run("the revoke drops the answer", func(t *testing.T) {
@@ -188,6 +192,43 @@ func TestOnlyItsOwnerCanTellAPlainResourceFromAJob(t *testing.T) {
 		for _, root := range others {
 			root.RevokeAndBeHeldUp()
 		}
+	}
+}
+
+// An agent chooses the answer's format and its fields, so an answer that shows no job proves nothing.
+func TestAWriteWhoseAnswerShowsNoJobWaitsForItsOwnersWord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(echo), false)
+	settings := followingJobs("/jobs/{id}")
+	r.set(t, settings)
+	plain, other := r.root(t), r.root(t)
+	write := func(root *guardtest.Root, line, want string) request {
+		t.Helper()
+		q := request{line: line, token: root.Token, key: line}
+		if a := q.sendUntilTaken(t.Context(), r.proxies[0]); a.outcome() != want {
+			t.Fatalf("%s got %v", line, a)
+		}
+		return q
+	}
+	var last request
+	for _, answer := range []string{"status=204", `body={"state":"queued"}`, `body=[{"id":7}]`, "body=OK"} {
+		last = write(plain, "POST /orders?"+answer, "open")
+	}
+	write(other, "POST /runs?body=OK", "open")
+	write(other, "POST /orders?status=202&body=OK", "open")
+	write(other, `POST /runs?body={"state":"done"}`, "committed")
+
+	settings.Jobs.Never = []string{"POST /orders"}
+	r.set(t, settings)
+	localtest.Eventually(t, func() error {
+		if a := last.sendOnce(t.Context(), r.proxies[0]); a.outcome() != "committed" || a.body != "OK" {
+			return fmt.Errorf("the retry got %v", a)
+		}
+		return nil
+	})
+	r.checkLedger(t, plain, "committed", "committed", "committed", "committed")
+	if other.RevokeAndBeHeldUp(); len(other.OpenPermits()) != 2 {
+		t.Errorf("the calls that may have started jobs have the permits %v", other.OpenPermits())
 	}
 }
 
@@ -412,8 +453,13 @@ func TestAnAnswerThatTheResolverFindsStillStartsItsJob(t *testing.T) {
 			t.Errorf("the retry got %v", a)
 		}
 	}
-	r.checkLedger(t, lose("/jobs/{id}", http.StatusCreated, "made"), "committed")
-	root := lose("Location", http.StatusAccepted, `{"state": "running"}`)
+	root := lose("/jobs/{id}", http.StatusCreated, "made")
+	isHeld(root)
+	plain := followingJobs("/jobs/{id}")
+	plain.Jobs.Never = []string{"POST /runs"}
+	r.set(t, plain)
+	r.checkLedger(t, root, "committed")
+	root = lose("Location", http.StatusAccepted, `{"state": "running"}`)
 	isHeld(root)
 	says(http.StatusAccepted, `{"state": "done"}`)
 	r.checkLedger(t, root, "committed")

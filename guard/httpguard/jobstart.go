@@ -58,7 +58,7 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 		return result
 	}
 	certain := result.Kind == guard.Started || x.hasJobHeader()
-	if !certain && (result.Kind != guard.Done || x.call.effect.Read || !x.mayDescribeJob()) {
+	if !certain && (result.Kind != guard.Done || x.call.effect.Read || !x.mayHideJob(x.seen.fields)) {
 		return result
 	}
 	var open []guard.Attempt
@@ -87,8 +87,11 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 		err = limits.Text("the URL of its status", result.ExternalRef, limits.ExternalRef)
 	}
 	if err != nil {
-		x.log.Warn("a job cannot be followed, so its permit stays open", "attempt", x.attempt, "err", err)
-		result.ExternalRef = externalref.UnfollowedJob
+		x.log.Warn("a job cannot be followed, so its permit stays open"+started.advice(),
+			"attempt", x.attempt, "err", err)
+		if result.ExternalRef = externalref.UnfollowedJob; started.done {
+			result.ExternalRef = unfollowedSuccess
+		}
 		return result
 	}
 	x.recentJobs.Put(x.nameOfJob(attempt.Carrier, started.path), started)
@@ -101,17 +104,6 @@ func (x *exchange) hasJobHeader() bool {
 	movesRequest := status == http.StatusTemporaryRedirect || status == http.StatusPermanentRedirect ||
 		x.call.effect.Read && status/100 == 3
 	return len(x.seen.jobHeader) > 0 && (!movesRequest || !strings.EqualFold(x.jobs.Url, "Location"))
-}
-
-// mayDescribeJob is false only for an answer that is seen to have a final status, or to lack a job's fields.
-// Meilisearch describes one, with 200, when it queues a deletion of tasks.
-// No question can tell a plain resource from a job that is not listed yet, so none is asked.
-func (x *exchange) mayDescribeJob() bool {
-	if !strings.Contains(x.jobs.Url, "{") || x.outcomeOf(x.seen.fields) != ident.Open {
-		return false
-	}
-	_, missing := x.namedPath()
-	return missing == nil || x.seen.unread != nil
 }
 
 // isPoll reports a read that asked for the status of a job whose open permit holds the same revoke. named is the path

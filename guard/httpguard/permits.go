@@ -144,10 +144,11 @@ func (r *rules) decide(
 	if to.fingerprint != "" && to.fingerprint != r.fingerprint {
 		return guard.Resolution{}, errEditedSince
 	}
-	if started, isJob := jobOf(attempt.ExternalRef); isJob && r.jobs != nil {
-		if started.done && r.startedNoJob(attempt) {
-			return guard.Resolution{Outcome: ident.Committed}, nil
-		}
+	started, isJob := jobOf(attempt.ExternalRef)
+	if r.jobs != nil && (isJob && started.done || attempt.ExternalRef == unfollowedSuccess) && r.startedNoJob(attempt) {
+		return guard.Resolution{Outcome: ident.Committed}, nil
+	}
+	if isJob && r.jobs != nil {
 		outcome, err := r.followJob(ctx, started, to.tenant.Clone())
 		return guard.Resolution{Outcome: outcome}, err
 	}

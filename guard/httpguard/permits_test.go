@@ -192,7 +192,7 @@ func TestWhatStartsAJob(t *testing.T) {
 		{template, `POST /?body={"id":7,"state":"done"}`, "committed", "", "committed"},
 		{template, `POST /?body={"id":7}`, "open", "done", "committed"},
 		{template, `POST /?body={"id":7,"state":null}`, "open", "done", "committed"},
-		{template, `POST /?body={"state":"queued"}`, "committed", "", "committed"},
+		{template, `POST /orders?body={"state":"queued"}`, "committed", "", "committed"},
 		{template, `GET /?body={"id":7,"state":"queued"}`, "committed", "", "committed"},
 		{template, `POST /orders?body={"id":8}`, "committed", "", "committed"},
 		{template, `POST /orders?body={"id":"ada@example.com"}`, "committed", "", "committed"},

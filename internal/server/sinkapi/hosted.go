@@ -289,7 +289,7 @@ func (h *hosted) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (
 		return nil, err
 	}
 	page.Permits = slices.DeleteFunc(page.Permits, func(p *apiv1.Permit) bool {
-		if strings.HasPrefix(p.ExternalRef, externalref.Job) && p.ExternalRef != externalref.UnfollowedJob {
+		if strings.HasPrefix(p.ExternalRef, externalref.Job) && !externalref.IsUnfollowed(p.ExternalRef) {
 			return false
 		}
 		id, err := permitid.Parse(p.Permit, m.Proto.ClusterId)

@@ -34,6 +34,9 @@ const Job = Started + ": "
 // UnfollowedJob is the reference of a permit whose answer started a job, or may have, that cannot be followed.
 const UnfollowedJob = Job + "not followed"
 
+// IsUnfollowed reports that reference, with any private part.
+func IsUnfollowed(ref string) bool { return Public(ref) == UnfollowedJob }
+
 // task begins the private part of the reference of a permit whose answer gave an MCP task.
 const task = `{"task":`
 
