@@ -27,8 +27,8 @@ const (
 	markTimeout = 2 * time.Second
 	// unmarked ends the scope of an attempt for which no mark could be written. It can be voided, and cannot commit.
 	unmarked = " old"
-	// pinned ends that of an attempt whose mark was late, as in a pooler's queue. A copy may have the last mark,
-	// so the attempt commits or is voided only in that very run.
+	// pinned ends that of an attempt whose mark was late behind a pooler, whose queue may just be long.
+	// A copy may have the last mark, so the attempt commits or is voided only in that very run.
 	pinned = " run"
 )
 
@@ -124,7 +124,7 @@ func (db *DB) nextScope() string {
 }
 
 // renewMark returns pinned or unmarked if it wrote none.
-// It needs the caller's pool, which may be full, only if a reserved connection fails or reaches another run.
+// It needs the caller's pool, which may be full, only if a reserved connection fails, is late, or reaches another run.
 func (db *DB) renewMark() (suffix string) {
 	last := db.scope.Load()
 	ctx, cancel := context.WithTimeout(context.Background(), markTimeout)
@@ -135,7 +135,7 @@ func (db *DB) renewMark() (suffix string) {
 		return ""
 	case err == nil:
 		db.reserved.Reset()
-	case ctx.Err() != nil:
+	case ctx.Err() != nil && db.session.pooled:
 		return pinned
 	}
 	ctx, cancel = context.WithTimeout(context.Background(), finishTimeout)
@@ -143,7 +143,7 @@ func (db *DB) renewMark() (suffix string) {
 	switch err := db.learnScope(ctx); {
 	case err == nil:
 		return ""
-	case ctx.Err() != nil:
+	case ctx.Err() != nil && db.session.pooled:
 		return pinned
 	}
 	return unmarked

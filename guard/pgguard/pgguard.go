@@ -67,8 +67,7 @@ type DB struct {
 	// scope is that of the server that was last seen.
 	scope   atomic.Pointer[markedScope]
 	marking singleflight.Group
-	// limitsIdleTime says that each effect begins with limitIdleTime.
-	limitsIdleTime bool
+	session session
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -87,7 +86,7 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, service str
 		return nil, err
 	}
 	var err error
-	if db.limitsIdleTime, err = needsIdleLimit(ctx, pool); err != nil {
+	if db.session, err = readSession(ctx, pool); err != nil {
 		return nil, fmt.Errorf("asking for the session's id: %w", err)
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))

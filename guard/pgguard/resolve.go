@@ -30,7 +30,8 @@ COMMIT`
 
 var errAdmittedElsewhere = errors.New("has no row here, and was admitted for another database")
 
-const readAttempt = "SELECT committed, external_ref, result FROM rootfence.attempts_v1 WHERE id = $1"
+const readAttempt = `SELECT committed, pg_catalog.encode(external_ref, 'hex'), pg_catalog.encode(result, 'hex')
+	FROM rootfence.attempts_v1 WHERE id = $1`
 
 // Resolve finds the attempt's transaction, or makes sure that it can never commit.
 // Only the attempt's own server can void it, so after a failover it tries each host that the pool names.
@@ -87,7 +88,7 @@ func (db *DB) decide(ctx context.Context, conn *pgxpool.Conn, id, scope string) 
 		return guard.Resolution{}, fmt.Errorf("voiding attempt %s: %w", id, err)
 	}
 	var committed bool
-	var externalRef, body []byte
+	var externalRef, body hexText
 	err := conn.QueryRow(ctx, readAttempt, id).Scan(&committed, &externalRef, &body)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
@@ -100,6 +101,6 @@ func (db *DB) decide(ctx context.Context, conn *pgxpool.Conn, id, scope string) 
 	case !committed:
 		return guard.Resolution{Outcome: ident.Failed}, nil
 	}
-	result := guard.Result{ExternalRef: string(externalRef), Body: body}
+	result := guard.Result{ExternalRef: string(externalRef), Body: []byte(body)}
 	return guard.Resolution{Outcome: ident.Committed, Result: result}, nil
 }

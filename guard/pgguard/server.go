@@ -77,10 +77,6 @@ func requireRowOf(scope string) string {
 	return "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1 / (" + hasRowOf(scope) + ")::int; COMMIT;"
 }
 
-// limitIdleTime has the server end the transaction of a process that has stopped.
-// Behind a pooler such transactions can hold every connection to the server, and then no resolver gets through.
-const limitIdleTime = ";SET LOCAL idle_in_transaction_session_timeout = '5s'"
-
 var (
 	errOtherServer = errors.New("the database has failed over since the attempt was admitted, so it was rolled back")
 	errUnmarked    = errors.New("the database did not answer as the attempt was admitted, so it was not begun")
@@ -115,17 +111,6 @@ func (db *DB) learnScope(ctx context.Context) error {
 		db.scope.Store(marked)
 	}
 	return err
-}
-
-// needsIdleLimit reports whether a pooler, such as PgBouncer, stands before the server, and the role has no
-// limit of its own. A pooler gives clients ids of its own.
-func needsIdleLimit(ctx context.Context, pool *pgxpool.Pool) (needs bool, err error) {
-	err = pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		return conn.QueryRow(ctx, `SELECT pg_catalog.pg_backend_pid() <> $1::bigint
-			AND pg_catalog.current_setting('idle_in_transaction_session_timeout') = '0'`,
-			conn.Conn().PgConn().PID()).Scan(&needs)
-	})
-	return needs, err
 }
 
 // scopeOf returns the one database in which the attempt may commit, and so the one in which it can be voided.

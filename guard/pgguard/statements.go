@@ -45,9 +45,16 @@ func endsTransaction(sql string, backslashes bool) bool {
 
 func isEnding(first []string) bool {
 	has := func(at int, keyword string) bool { return at < len(first) && is(first[at], keyword) }
-	return has(0, "COMMIT") || has(0, "END") || has(0, "ABORT") ||
-		has(0, "ROLLBACK") && !has(1, "TO") && !has(2, "TO") || has(0, "PREPARE") && has(1, "TRANSACTION")
+	verb := has(0, "COMMIT") || has(0, "END") || has(0, "ABORT") || has(0, "ROLLBACK") && !has(2, "TO")
+	// With another second token it is ROLLBACK TO, or not SQL: pgx also takes a statement's name, such as end-session.
+	rest := len(first) == 1 || has(1, "WORK") || has(1, "TRANSACTION") || has(1, "AND") || has(1, "PREPARED")
+	return verb && rest || has(0, "PREPARE") && has(1, "TRANSACTION")
 }
+
+// setsUp matches the statements that take no snapshot and are used to set a transaction up.
+var setsUp = regexp.MustCompile(`^(?i:SET|RESET|SHOW|BEGIN|START)\b`)
+
+func mayPrecedeSetTransaction(sql string) bool { return setsUp.MatchString(skipSpace(sql)) }
 
 func is(token, keyword string) bool { return strings.EqualFold(token, keyword) }
 

@@ -19,19 +19,15 @@ import (
 // context, so that an agent that hangs up leaves no permit open.
 const finishTimeout = 10 * time.Second
 
-// recordAndCommit must travel as one message. Deferred constraints go first,
-// because they can wait for the locks of another process that is stopped.
-// Outside the attempt's timeline the column committed is null, which the table refuses.
-const recordAndCommit = `SET CONSTRAINTS ALL IMMEDIATE;` + durably + `
-INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES
-	(%s, %s, CASE WHEN %s = ` + currentTimeline + ` THEN true END, %s, %s);
-COMMIT`
-
 // SQLSTATEs.
 const (
 	divisionByZero   = "22012"
 	notNullViolation = "23502"
+	noSuchSavepoint  = "3B001"
 	lockNotAvailable = "55P03"
+
+	classRollback     = "40"
+	classIntervention = "57"
 )
 
 // The protocol's statuses of a session.
@@ -87,7 +83,7 @@ func (db *DB) transact(
 	}
 	// After recordAndCommit, tx.Commit only has to retire the handle and return its connection.
 	options.CommitQuery = ";"
-	if db.limitsIdleTime {
+	if db.session.limitsIdleTime {
 		options.BeginQuery = cmp.Or(options.BeginQuery, beginQuery(options)) + "\n" + limitIdleTime
 	}
 	if check := requireRowOf(attempt.VoidScope); check != "" {
@@ -102,7 +98,7 @@ func (db *DB) transact(
 	}
 	defer finish(ctx, tx.Rollback) //nolint:errcheck // pgx closes the connection if this fails, which rolls back too.
 
-	result, err = work(ctx, lentTx{Tx: tx, spare: db.reserved})
+	result, err = work(ctx, lentTx{Tx: tx, spare: db.reserved, needsSavepoint: new(db.session.limitsIdleTime)})
 	switch status := tx.Conn().PgConn().TxStatus(); {
 	case status == idle:
 		return result, nil, guard.ResultLost(errors.Join(errEndedByWork, err))
@@ -110,9 +106,7 @@ func (db *DB) transact(
 		return result, nil, guard.NotDone(cmp.Or(err, errSwallowed))
 	}
 	return result, finish(ctx, func(ctx context.Context) error {
-		err := commitDurably(ctx, tx.Conn().PgConn(), fmt.Sprintf(recordAndCommit,
-			textLiteral(attempt.ID), textLiteral(db.service), textLiteral(timelineOf(attempt.VoidScope)),
-			bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body)))
+		err := db.commit(ctx, tx.Conn().PgConn(), attempt, result)
 		if err == nil {
 			_ = tx.Commit(ctx)
 		}
