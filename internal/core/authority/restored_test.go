@@ -118,14 +118,24 @@ func TestARestoreHasEachReportOnASignalOnce(t *testing.T) {
 	}
 	g.want(report("a", "signal-missed"), "")
 	g.want(report("a", "signal-missed"), "")
+	has := func(want ...string) {
+		t.Helper()
+		var got []string
+		for _, event := range g.shardOf(near).machine.audit.List(&pb.ListAudit{Action: "signal-missed"}).Events {
+			got = append(got, event.Detail)
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("the log has %v, and should have %v", got, want)
+		}
+	}
+	has("a")
 	g.certify("run")
+	g.pass(5 * time.Second) // The report reaches the archive.
 	g.replace(near)
+	has("a")
 	g.want(report("a", "signal-missed"), "")
 	g.want(report("b", "signal-missed"), "")
-	got := g.shardOf(near).machine.audit.List(&pb.ListAudit{Action: "signal-missed"}).Events
-	if len(got) != 2 || got[0].Detail != "a" || got[1].Detail != "b" {
-		t.Fatalf("the log has %v", got)
-	}
+	has("a", "b")
 }
 
 func TestARestoreHasTheAuditLogFromBeforeTheArchive(t *testing.T) {
