@@ -45,6 +45,7 @@ func TestRollbackScripts(t *testing.T) {
 		{"an idle group is cleared", three, idleGroupIsCleared},
 		{"an idle group runs on old disks for a minute", three, idleGroupRunsOnOldDisks},
 		{"a group changes without a note while another is down", three, changesWhileAnotherIsDown},
+		{"an idle group on old disks finds a loss", three, idleGroupOnOldDisksFindsALoss},
 	})
 	fourth := func(s script) plan {
 		p := shortlyArchived(s)
@@ -415,6 +416,20 @@ func idleGroupRunsOnOldDisks(w *world) {
 	old := w.restartAll(nodes(6, 7), nil)
 	w.archive(root)
 	w.onOldDisks(nodes(6, 7), old, func() { w.sleep(time.Minute) })
+	w.sleep(3 * time.Second)
+}
+
+// A repair would take new batches, which the newest disks lack.
+func idleGroupOnOldDisksFindsALoss(w *world) {
+	root := w.rootIn(0)
+	w.sleep(time.Second)
+	old := w.restartAll(nodes(6, 7), nil)
+	w.archive(root)
+	w.onOldDisks(nodes(6, 7), old, func() {
+		first := w.layout.Shards[1].Name + "/stream/00000000/00000000001"
+		w.objects.set("generation-1/"+first, nil, false)
+		w.sleep(time.Minute)
+	})
 	w.sleep(3 * time.Second)
 }
 
