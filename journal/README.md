@@ -160,7 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [After a node had caught up under a memory limit, the cluster refused all effects](catch-up-holds-memory.md)
 - [A replica never catches up if too much log passes during each snapshot](catch-up-never-ends.md)
 - [After an accepted loss, `archive check` exited 3 for good](check-fails-for-good-after-accepted-loss.md)
-- [Without a retired key, `archive check` never finds the archive sound](check-never-sound-without-retired-key.md)
+- [Without a retired key, `archive check` never found the archive sound](check-never-sound-without-retired-key.md)
 - [The independent check called a restore's abandoned permits violations](checker-blames-abandoned-rows.md)
 - [A cleanly restarted member waits for a move's target](clean-stop-during-move-waits.md)
 - [A client said `KEY_REUSED` of a revoke that had cut its root](client-says-key-reused-after-cut.md)
@@ -406,6 +406,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A restart put the note of a move into a backup at the archive's old place](restart-notes-backup-at-old-place.md)
 - [A restore said that a whole ledger lacked rows](restore-calls-whole-ledger-missing.md)
 - [A restore dropped allow lists, providers and undelivered events](restore-drops-restrictions-and-events.md)
+- [A restore dropped the audit log's events about the cluster's setup](restore-drops-setup-events.md)
 - [A restore dropped the audit log's reports on providers' signals](restore-drops-signal-reports.md)
 - [A restore changed upstream keys, so a repeat paid twice](restore-forgets-header-lists.md)
 - [A restore from the place that the archive had left lacked all later history](restore-from-former-place.md)

@@ -3,9 +3,14 @@ package cli_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestARestoreSaysWhetherItTookTheArchiveOver(t *testing.T) {
@@ -28,6 +33,42 @@ func TestARestoreSaysWhetherItTookTheArchiveOver(t *testing.T) {
 	restore(1, "refused", "archive", "from which the cluster has moved")
 	restore(0, "rehearsal", "copy", "moved was NOT taken over")
 	restore(0, "next", "moved/", "moved was taken over. Old nodes stop only if it is still their archive")
+}
+
+func TestARestoreDuringAMoveStopsTheNodesThatHaveMoved(t *testing.T) {
+	s := startSite(t, payments())
+	s.describeNext(paymentsOnly)
+	s.awaitPoint()
+	s.Must(s.Cluster.Stop())
+	s.Must(os.CopyFS(filepath.Join(s.d.dir, "second"), os.DirFS(s.archive)))
+	s.exits(0, "archive set second --dir "+s.spec.Dir)
+	// One node moves, and the others are yet to be started.
+	serve := func() (ended chan string) {
+		ended = make(chan string, 1)
+		settings := config.SettingsPath(s.spec.Dir, s.Nodes("authority")[0])
+		node := exec.CommandContext(t.Context(), s.d.binary, "serve", "--config", settings)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() {
+			said, _ := node.CombinedOutput()
+			ended <- string(said)
+		})
+		return ended
+	}
+	isStopped := func(ended chan string) {
+		t.Helper()
+		s.Until("the node has stopped", func() bool { return len(ended) > 0 })
+		if said := <-ended; !strings.Contains(said, "has taken this one's place") {
+			t.Fatalf("the node ended with %s", said)
+		}
+	}
+	moved := serve()
+	s.Until("the node has moved", func() bool {
+		return len(moved) > 0 || len(must.Get(filepath.Glob(s.d.dir+"/second/generation-1/_moves/*-*.json"))) > 0
+	})
+	s.exits(0, initNext+"next")
+	isStopped(moved)
+	isStopped(serve())
 }
 
 func TestARestoreRefusesThePlaceThatTheArchiveHasLeft(t *testing.T) {

@@ -56,7 +56,7 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	for _, s := range c.Services {
 		k.groups.Setups[s.Name] = s.Setup()
 	}
-	k.survey(m)
+	k.survey(ctx, m)
 	select {
 	case err := <-k.stopped:
 		return nil, err
@@ -74,12 +74,13 @@ func together(n int, do func(i int)) {
 }
 
 // survey stops the node if the store says in time that the archive is not its own.
-func (k *Keeper) survey(m *topology.Map) {
+func (k *Keeper) survey(ctx context.Context, m *topology.Map) {
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
 		if k.checkSuccessor() == nil {
 			k.checkOwner(m)
+			k.checkOldPlace(k.oldPlace(ctx), m)
 		}
 	}()
 	select {
@@ -101,13 +102,20 @@ func (k *Keeper) checkOwner(m *topology.Map) {
 
 // checkSuccessor stops the node if a restore has taken its cluster's place, and returns why.
 func (k *Keeper) checkSuccessor() (replaced error) {
-	next := folder{k.folder.store, k.folder.generation + 1}
-	if r, err := next.record(); err == nil && r.From != nil && k.node.Keys.Trust.Of(r.From.Cluster) != nil {
-		replaced = fmt.Errorf("the archive has been restored as the cluster %s, which has taken this one's place; "+
-			"use that cluster, and never start this node again", r.Cluster)
+	if replaced = k.successorIn(k.folder.store); replaced != nil {
 		k.stop(replaced)
 	}
 	return replaced
+}
+
+// successorIn returns an error only if the store shows a restore of the node's cluster.
+func (k *Keeper) successorIn(store archive.Store) error {
+	next := folder{store, k.folder.generation + 1}
+	if r, err := next.record(); err == nil && r.From != nil && k.node.Keys.Trust.Of(r.From.Cluster) != nil {
+		return fmt.Errorf("the archive has been restored as the cluster %s, which has taken this one's place; "+
+			"use that cluster, and never start this node again", r.Cluster)
+	}
+	return nil
 }
 
 func (k *Keeper) stop(cause error) {
@@ -148,6 +156,11 @@ func (k *Keeper) Run(ctx context.Context, current func() *topology.Map, log *slo
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { pause.Every(ctx, watchInterval, func() { _ = k.checkSuccessor() }) })
+	watching.Go(func() {
+		for old := k.oldPlace(ctx); ctx.Err() == nil && !k.checkOldPlace(old, current()); {
+			pause.For(ctx, watchInterval)
+		}
+	})
 	watching.Go(func() { k.uploadMaps(ctx, current) })
 	k.followMove(ctx, current, log)
 	k.leaveOldPlace(ctx, log)

@@ -1,5 +1,5 @@
-"""An archive is being moved, and one node has yet to be restarted. The cluster is restored from the old place.
-The restore must refuse, or the old nodes must stop. With --control the archive is not moved."""
+"""An archive is moved while its old place is not mounted, so that gets no note. The cluster is restored from there.
+The restore must refuse, or the old nodes must stop. With --control the old place stays mounted."""
 
 from site_lab import *
 
@@ -9,12 +9,20 @@ def scene(control):
         first, second = folder + "/first", folder + "/second"
         with Site([{"name": "payments", "handler": "payments", "partitions": 1}], archive={"location": first}) as s:
             job, trust = s.carrier("run", ["payments"]), s.out + "/trust.json"
+            if not until(lambda: s.cli("archive", "check", first, "--trust", trust)[0] == 0, 60):
+                raise Broken("the archive is not sound")
+            subprocess.run(["cp", "-r", first, second])
+            s.must("archive", "set", second, "--dir", s.out)
             if not control:
-                subprocess.run(["cp", "-r", first, second])
-                s.must("archive", "set", second, "--dir", s.out)
-                for name in s.names()[:-1]:
-                    s.install(name, ["node.json", "keys.json"])
-                    s.restart(name)
+                os.rename(first, first + ".away")
+            for name in s.names():
+                s.install(name, ["node.json", "keys.json"])
+                s.restart(name)
+            if not until(lambda: s.cli("archive", "check", second, "--trust", trust)[0] == 0, 90):
+                raise Broken("the move does not end")
+            until(lambda: os.path.exists(first + "/generation-1/_moves/left.json"), 60 if control else 5)
+            if not control:
+                os.rename(first + ".away", first)
             description = s.dir + "/description.json"
             code, text = s.cli("init", description, "--out", s.dir + "/new", "--restore-from", first, "--trust", trust)
             if code != 0:
