@@ -10,8 +10,8 @@ It takes them while it waits for the archive too, as the control group did. `sta
 **Cost.** A shard has one more command. A signal that must be refused gets a 503 while that shard has no leader. One that is repeated across the rise to version 5, or days later, may be reported twice.
 Each authority node of a cluster with a provider makes one more read every 2 s.
 
-**Open.** The control group's other events are still lost: those about API keys, secrets, nodes, versions, services, webhooks and providers, and the reports from before version 5.
-Each is made by the entry that makes its change, so it cannot move to a shard. A copy that followed it would lag behind "known until", and a restore point is written whole every few seconds, so it cannot carry a log.
-That leaves a stream for the control group, which was not built. test/cases/archive/restore-drops-setup-events.py shows it.
+The control group's other events [were mended later](restore-drops-setup-events.md).
 
 **Tests.** `TestARestoreKeepsTheReportsOnSignals` and `TestARestoreHasEachReportOnASignalOnce`.
+The second at first restored a shard before the report had reached the archive, and then reported it again. So it passed even with no check for repeats. It now looks at the log after each step,
+and fails if the report is not logged, if repeats are, or if the events or the table of signals are not in the stream.

@@ -2,13 +2,13 @@
 
 **Found by** a tester of the operator's tools, who took the store away after `use`. Retire passed, and no restore worked without the old keys.
 
-**Cause.** A group reports [its sweep](leaked-key-ends-restores.md) once that is in its log. A restore has it only when it is uploaded, and a later restore point names it.
+**Cause.** A group reported [its sweep](leaked-key-ends-restores.md) once that was in its log. A restore has it only when it is uploaded, and a later restore point names it.
 
-**Fix.** Retire is also refused while a group's uploads fail or lag, or the restore points fail, are old or lack a group's recent history.
+**An attempt that fell short.** Retire was also refused while uploads or restore points failed or lagged. It could still pass in the seconds before the next point.
 
-**Cost.** Keys cannot be retired while the store is down.
+**Fix.** Each group says from which batch on only its new key has signed. The control group's leader says which batches the newest point needs, if it has read that point back and the new key has signed it.
+A group needs an older key until the two agree. Below cluster version 5 no group logs its key, so retire passed with no sweep at all. With an archive, it is now refused there.
 
-**Open.** Retire can still pass in the seconds before the next point, or before a store that hangs is 10 s behind. test/cases/operator/retire-passes-before-the-store-has-it.py shows it.
-Nothing is lost: the restore works with the old public keys. To close it, the newest point's health must say whether its own positions need an older key. That was not tried, for lack of time to test it.
+**Cost.** Retire waits for one more restore point. Keys cannot be retired while the store is down, or before an upgrade is finished.
 
-**Test.** `TestASigningKeyIsNotRetiredWhileARestoreMayNeedIt`.
+**Tests.** `TestARestoreNeedsNoOldKeyAsSoonAsRetireHasPassed`, `TestOnlyAWholePointOfTheLeadersKeySaysWhichBatchesItNeeds`, `TestASigningKeyIsNotRetiredBeforeTheGroupsLogTheirKeys` and `TestASigningKeyIsNotRetiredWhileARestoreMayNeedIt`.

@@ -1656,7 +1656,7 @@ type ArchiveHealth struct {
 	Restorable bool `protobuf:"varint,5,opt,name=restorable,proto3" json:"restorable,omitempty"`
 	// Most members have restarted, and the store has not yet shown that their disks are current. Only cuts go on.
 	Suspect bool `protobuf:"varint,15,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	// A restore still needs batches that another key than the leader's may have signed. A sweep is replacing them.
+	// A restore from the newest point may need another key than the leader's. A sweep and a later point will end that.
 	NeedsOlderKey bool `protobuf:"varint,16,opt,name=needs_older_key,json=needsOlderKey,proto3" json:"needs_older_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -112,7 +112,8 @@ func newArchiveCheckCommand() *cobra.Command {
 		Short: "Check a whole archive offline",
 		Long: `Read a whole archive, and check it with nothing but the cluster's public keys: that no batch is
 missing or changed, that every certificate verifies, and that each archived ledger is the one that its
-certificate signs. It needs no running cluster, and changes nothing.
+certificate signs. It needs no running cluster, and changes nothing. What a retired key has signed is
+counted apart if the file lacks that key, and is a problem only if it is damaged or a restore needs it.
 
 It exits 0 if all is well, 3 if it lists problems, and 1 if it could not check.`,
 		Example: "  rootfence archive check /mnt/fence --trust trust.json",
@@ -155,6 +156,10 @@ func writeArchiveReport(w io.Writer, r *generations.Report) error {
 	}
 	if r.GivenUp > 0 {
 		say(w, "given up:      %d objects, whose loss was accepted", r.GivenUp)
+	}
+	if r.Retired > 0 {
+		say(w, "retired:       %d objects, %d of them certificates, are whole and need keys that the trust file lacks",
+			r.Retired, r.RetiredCertificates)
 	}
 	if r.ProblemCount == 0 {
 		say(w, "The archive is sound, and has the cluster's history until %s.", timeText(r.KnownUntilMs))

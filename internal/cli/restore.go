@@ -135,6 +135,11 @@ func writeGaps(w io.Writer, s *generations.Source) {
 	if s.MovedFrom != "" {
 		say(w, "Keep %s. The archive was moved from there, and that place may have what this one lacks.", s.MovedFrom)
 	}
+	if len(s.LostEvents) > 0 {
+		say(w, "")
+		say(w, "The archive has lost events about the cluster's setup, and the new audit log says where:")
+		writeList(w, s.LostEvents[:min(len(s.LostEvents), shownMissing)])
+	}
 	if len(s.Missing) > 0 {
 		say(w, "")
 		say(w, "The archive lacks %d objects. Until they are put back, the certificates and exports that need them",

@@ -121,6 +121,37 @@ func TestTheAuditLogGoesOnAfterALossThatWasAccepted(t *testing.T) {
 	}
 }
 
+func TestARestoreHasTheEventsAboutTheClustersSetup(t *testing.T) {
+	s := startSite(t, payments())
+	s.describeNext(paymentsOnly)
+	s.exits(0, "key create ada --role auditor")
+	s.awaitPoint()
+	for _, pack := range s.objects("control/packs") {
+		s.Must(os.Remove(pack)) // The leader must upload it again.
+	}
+	for _, next := range []string{"bob", "cyd"} {
+		s.awaitPoint()
+		before := s.exits(0, "audit --action create-key --json", `"ada"`)
+		s.lose()
+		s.restore(s.Cluster.File.TrustFile)
+		if after := s.exits(0, "audit --action create-key --json"); !strings.HasPrefix(after, before) {
+			t.Fatalf("the log was\n%s\nand is\n%s", before, after)
+		}
+		s.exits(0, "key create "+next+" --role auditor")
+	}
+
+	s.awaitPoint()
+	s.lose()
+	check := "archive check archive --trust " + s.Cluster.File.TrustFile
+	s.exits(0, check)
+	for _, pack := range s.objects("control/packs") {
+		s.Must(os.Remove(pack))
+	}
+	s.exits(3, check, "control/packs")
+	s.restore(s.Cluster.File.TrustFile)
+	s.exits(0, "audit", "the archive has lost")
+}
+
 func TestALossIsAcceptedAlsoWithABackupOfTheArchive(t *testing.T) {
 	spec := payments()
 	spec.ArchiveAfter = 100 * time.Millisecond

@@ -97,6 +97,49 @@ func TestARestoreNeedsNoKeyThatHasBeenRetired(t *testing.T) {
 	s.exports("late", 3, 2)
 }
 
+func TestARestoreNeedsNoOldKeyAsSoonAsRetireHasPassed(t *testing.T) {
+	s := startSite(t, payments())
+	s.describeNext(paymentsOnly)
+	s.pay("live", "payments", 1)
+	s.awaitPoint()
+	for _, step := range []string{"add", "use"} {
+		s.rotateSigning(step)
+		s.restart()
+	}
+	s.rotateSigning("retire")
+	s.lose()
+	s.exits(0, "init next.json --restore-from archive --out next --trust "+s.without("authority-1", "payments-1"))
+}
+
+func TestACheckWithoutTheRetiredKeysFindsDecayAndNothingElse(t *testing.T) {
+	spec := payments()
+	spec.ArchiveAfter = time.Second
+	s := startSite(t, spec)
+	s.pay("live", "payments", 2)
+	s.pay("ended", "payments", 2)
+	s.exits(0, "revoke ended --reason finished --yes")
+	s.d.await("of which 1 with their whole ledger", "archive", "check", "archive", "--trust", "trust.json")
+	for _, step := range []string{"add", "use"} {
+		s.rotateSigning(step)
+		s.restart()
+	}
+	s.rotateSigning("retire")
+	s.lose()
+
+	check := "archive check archive --trust " + s.without("authority-1", "payments-1")
+	s.exits(0, check, "The archive is sound", "certificates:  0,", "1 of them certificates")
+	s.exits(0, "archive check archive --trust "+s.Cluster.File.TrustFile, "certificates:  1, of which 1")
+	for _, part := range []string{"_points", "payments.0/stream"} {
+		oldest := s.objects(part)[0]
+		sound := must.Get(os.ReadFile(oldest))
+		decayed := bytes.Clone(sound)
+		decayed[len(decayed)-1] ^= 1
+		s.Must(os.WriteFile(oldest, decayed, 0o600))
+		s.exits(3, check, "1 problems", strings.TrimPrefix(oldest, s.archive+"/"))
+		s.Must(os.WriteFile(oldest, sound, 0o600))
+	}
+}
+
 func TestAClaimThatIsLostOrDamagedIsJudgedByTheRestorePoints(t *testing.T) {
 	s := startSite(t, payments())
 	s.describeNext(paymentsOnly)

@@ -43,7 +43,7 @@ the rotation is refused, for replays too, so retire once those carriers have end
 certificates keep their bytes. It is refused until the cluster has stored their signatures, and a
 restore from the archive no longer needs the old keys.`,
 	checkRetire: func(plan *config.Plan, health *apiv1.Health) error {
-		return cmp.Or(checkSignaturesStored(plan, health), checkArchiveSwept(health))
+		return cmp.Or(checkSignaturesStored(plan, health), checkKeysLogged(health), checkArchiveSwept(health))
 	},
 	then: map[config.Step]string{
 		config.StepAdd:    "Give verifiers the new trust.json. Then run `rootfence rotate signing use`.",
@@ -175,9 +175,22 @@ func checkSignaturesStored(plan *config.Plan, health *apiv1.Health) error {
 	return nil
 }
 
+func hasArchive(health *apiv1.Health) bool {
+	return slices.ContainsFunc(health.Nodes, func(n *apiv1.NodeHealth) bool { return n.Status.GetArchives() })
+}
+
+// checkKeysLogged refuses a version whose groups cannot say which keys a restore needs.
+func checkKeysLogged(health *apiv1.Health) error {
+	if !hasArchive(health) {
+		return nil
+	}
+	return topology.Version(health.ClusterVersion).Require(
+		topology.FifthVersion, "rotate signing retire with an archive")
+}
+
 // checkArchiveSwept keeps a rotation from ending while a restore would have to believe a key that may have leaked.
 func checkArchiveSwept(health *apiv1.Health) error {
-	if !slices.ContainsFunc(health.Nodes, func(n *apiv1.NodeHealth) bool { return n.Status.GetArchives() }) {
+	if !hasArchive(health) {
 		return nil
 	}
 	maxAgeMs := uint64(archive.MaxLoss.Milliseconds())
@@ -188,7 +201,6 @@ func checkArchiveSwept(health *apiv1.Health) error {
 				"so check `rootfence status` and run this again in a minute", g.Name)
 		}
 	}
-	// A sweep counts from when it is in its group's log, and a restore has it only with a later point.
 	if p := health.RestorePoint; p.GetNumber() == 0 || p.Failure != "" || p.AgeMs > maxAgeMs || len(p.Stale) > 0 {
 		return errors.New("the archive's restore points are not keeping up, so a restore may still need the older " +
 			"keys; check `rootfence status` and run this again in a minute")

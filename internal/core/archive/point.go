@@ -56,6 +56,10 @@ type Point struct {
 	Store Store
 	// Unlisted has the ids of the keys that it lists, and that Points.Exact has kept out of Keys.
 	Unlisted []string
+	// Listed is Keys with those.
+	Listed *certificate.Trust
+	// keyID is that of the key which has signed it.
+	keyID string
 }
 
 // Open reads a point, which must be signed by a key that the pinned ones lead to.
@@ -95,6 +99,7 @@ func (ps Points) Open(number uint64, pinned *certificate.Trust) (*Point, error) 
 	p.Keys = WithKeys(followed, listed.Keys...)
 	// A file of this generation has all the keys of the earlier ones, but for those that were removed.
 	p.Keys.Earlier = believed.Earlier
+	p.Listed, p.keyID = p.Keys, signed.KeyId
 	if exact {
 		for _, key := range p.Keys.Keys[len(believed.Keys):] {
 			p.Unlisted = append(p.Unlisted, key.ID)

@@ -78,6 +78,7 @@ type pointMaker struct {
 	// held has the changes that wait, until holdUntil, for a rollback to be ruled out.
 	held      []func()
 	holdUntil replica.Instant
+	copied    copiedEvents
 }
 
 func (m *pointMaker) Request(request proto.Message, reply replica.Reply) {
@@ -111,7 +112,19 @@ func (m *pointMaker) gauges() *pb.Gauges {
 			}
 		}
 	}
-	return &pb.Gauges{RestorePoint: h}
+	return &pb.Gauges{RestorePoint: h, PointFrom: m.pointFrom()}
+}
+
+// pointFrom returns the first batch of each group that the newest point needs, if no older key has signed the point.
+func (m *pointMaker) pointFrom() map[uint32]uint64 {
+	if !m.whole || m.last.keyID != m.config.Signers[certificate.Authority].KeyID {
+		return nil
+	}
+	from := map[uint32]uint64{}
+	for _, at := range m.last.Positions {
+		from[at.Group] = at.Last.GetWholeFrom()
+	}
+	return from
 }
 
 func (m *pointMaker) Step() replica.Instant {
@@ -287,7 +300,13 @@ func (m *pointMaker) assemble(d *draft, state *pb.ControlState) error {
 			m.end(err)
 			return
 		}
-		m.write(p)
+		m.copyEvents(p, func(err error) {
+			if err != nil {
+				m.end(err)
+				return
+			}
+			m.write(p)
+		})
 	})
 	return nil
 }

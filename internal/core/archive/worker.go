@@ -296,6 +296,7 @@ func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
 		a.Failure, a.FailingMs = errNoArchive.Error(), uint64(time.Hour.Milliseconds())
 	} else {
 		a.NeedsOlderKey = w.unloggedKey() != "" || s.needsOlderKey()
+		g.SignedFrom = s.state.SignedFrom
 	}
 	g.Archive = a
 	return g

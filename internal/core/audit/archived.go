@@ -25,6 +25,15 @@ const (
 // Tables returns those that a group's stream must mirror, for a restore to have the log.
 func (l *Log) Tables() []archive.Table { return []archive.Table{l.events, agreedCounts{l.counts}} }
 
+// RestoreControl fills the control group's first store with the log of the generation before.
+func RestoreControl(db store.DB, from *archive.Point) error {
+	l := Open(db)
+	if err := from.EachControlEvent(l.Append); err != nil || l.IsEmpty() {
+		return err
+	}
+	return archive.Save(db, l.Checkpoint())
+}
+
 // agreedCounts leaves out the indexes' records that depend on when a replica checkpoints.
 type agreedCounts struct{ *store.Table[[]byte] }
 

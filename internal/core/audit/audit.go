@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
@@ -92,7 +93,7 @@ func (l *Log) skipLostBlocks(block uint64) {
 }
 
 // Lost is the action of an event that stands for missing ones.
-const Lost = "lost"
+const Lost = archive.LostEvents
 
 func lostEvent() *apiv1.AuditEvent {
 	return &apiv1.AuditEvent{Actor: "restore", Action: Lost, Detail: "the archive did not have this event"}

@@ -56,9 +56,11 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	}
 	health.Problems = slices.Concat(health.Problems, reportedProblems(health.Nodes), secretsProblems(m, health.Nodes),
 		archiveProblems(health.Nodes))
+	ofControl := gauges[slices.Index(m.Groups, m.Group(topology.Control))]
 	for i, g := range c.groups {
 		if g.Kind != topology.KindControl {
 			setGauges(g, gauges[i])
+			noteOlderKey(g, gauges[i], ofControl)
 		} else if slices.ContainsFunc(health.Nodes, archives) && m.ClusterVersion() >= topology.FourthVersion {
 			health.RestorePoint = gauges[i].GetRestorePoint()
 			health.Problems = append(health.Problems, restoreProblems(health.RestorePoint)...)
@@ -66,6 +68,13 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 		health.Problems = slices.Concat(health.Problems, c.groupProblems(g), gaugeProblems(g))
 	}
 	return health, nil
+}
+
+// noteOlderKey goes by the newest restore point. A group's sweep ends in its log, seconds before a point has it.
+func noteOlderKey(g *apiv1.GroupHealth, own, ofControl *pb.Gauges) {
+	if g.Archive != nil && ofControl.GetPointFrom()[g.Id] < own.GetSignedFrom() {
+		g.Archive.NeedsOlderKey = true
+	}
 }
 
 func archives(n *apiv1.NodeHealth) bool { return n.Status.GetArchives() }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
@@ -48,6 +49,10 @@ type Report struct {
 	Advice string `json:"advice,omitempty"`
 	// UnlistedKeys has the ids of those that the point lists and the trust file lacks. Nothing that they signed counts.
 	UnlistedKeys []string `json:"unlistedKeys,omitempty"`
+	// Retired counts the objects that are whole, that one of those has signed, and that no restore needs to verify.
+	// RetiredCertificates of them are certificates.
+	Retired             uint64 `json:"retired,omitzero"`
+	RetiredCertificates uint64 `json:"retiredCertificates,omitzero"`
 	// Problems has the first few of ProblemCount.
 	Problems     []string `json:"problems"`
 	ProblemCount int      `json:"problemCount"`
@@ -67,6 +72,8 @@ type checker struct {
 	// lostGenerations has the errors of earlier ones that are missing, and givenUp the objects not to look for.
 	lostGenerations map[string]error
 	givenUp         map[string]bool
+	// listed has the keys that each cluster's point lists, by the cluster. See retired.go.
+	listed map[string][]certificate.TrustedKey
 }
 
 func newChecker(ctx context.Context, store archive.Store, trust *certificate.Trust, followKeys bool) *checker {
@@ -74,6 +81,7 @@ func newChecker(ctx context.Context, store archive.Store, trust *certificate.Tru
 		ctx: ctx, store: store, trust: trust, followKeys: followKeys, report: Report{Problems: []string{}},
 		groups: map[uint32]*topology.Group{}, items: newInventory(),
 		lostGenerations: map[string]error{}, givenUp: map[string]bool{},
+		listed: map[string][]certificate.TrustedKey{},
 	}
 }
 
@@ -130,6 +138,7 @@ func (c *checker) readStreams(newest uint32) {
 	}
 	if p := points[newest]; p != nil {
 		c.note(folder{c.store, newest}.checkMove(p))
+		c.note(p.EachControlEvent(func(*apiv1.AuditEvent) {}))
 		c.report.UnlistedKeys = p.Unlisted
 	}
 	for _, p := range points {
@@ -247,6 +256,9 @@ func (c *checker) checkGeneration(p *archive.Point) {
 	for _, g := range p.Layout.Groups {
 		c.groups[uint32(g.ID)] = g
 	}
+	if len(p.Unlisted) > 0 {
+		c.listed[p.Map.ClusterId] = p.Listed.Keys
+	}
 	each(c, p.Positions, func(at *pb.GroupPosition) error { return c.checkStream(p, at) })
 	points := folder{c.store, p.Map.Generation}.pointsByFile(c.followKeys)
 	for first := uint64(1); first < p.Number; first += pointsAtOnce {
@@ -256,6 +268,10 @@ func (c *checker) checkGeneration(p *archive.Point) {
 		}
 		each(c, numbers, func(number uint64) error {
 			_, err := points.Open(number, p.Keys)
+			if errors.Is(err, archive.ErrDamaged) && len(p.Unlisted) > 0 {
+				_, err = points.Open(number, p.Listed)
+				err = c.count(&c.report.Retired, err)
+			}
 			return unlessMissing(err)
 		})
 	}
@@ -278,7 +294,12 @@ func (c *checker) checkStream(p *archive.Point, at *pb.GroupPosition) error {
 	var sequence uint64
 	for number := uint64(1); number <= max(newest, past.Last) && c.ctx.Err() == nil; number++ {
 		batch, err := past.Open(number)
-		if err == nil && number > past.Last {
+		if errors.Is(err, archive.ErrDamaged) && len(p.Unlisted) > 0 && number < at.Last.GetWholeFrom() {
+			sequence = 0
+			if err = c.checkRetiredBatch(past, number, p.Listed); err == nil {
+				continue
+			}
+		} else if err == nil && number > past.Last {
 			err = batch.CheckContent()
 		} else if err == nil {
 			err = c.checkBatch(batch, g, &sequence)
@@ -335,25 +356,43 @@ func (c *checker) checkEpoch(key itemKey) error {
 		return err
 	}
 	d := epoch.Detail
-	var verified *certificate.Certificate
-	for revision := range authority.NewestRevision(d) + 1 {
-		issued, _, err := authority.Certifier{}.Render(d, revision)
-		if err == nil {
-			verified, err = certificate.Verify([]byte(issued.Envelope), c.trust)
-		}
-		if err != nil {
-			return err
-		}
+	verified, err := verifyRevisions(d, c.trust)
+	retired := err != nil && len(c.listed) > 0
+	if retired {
+		verified, err = verifyRevisions(d, c.withListed(c.trust))
+	}
+	if err != nil {
+		return err
 	}
 	if !verified.Final || verified.Root != key.root.Name() || verified.Epoch != key.root.Epoch() {
 		return errors.New("the archive has no final certificate of this epoch where it should be")
 	}
+	if retired {
+		_, _ = c.count(&c.report.Retired, nil), c.count(&c.report.RetiredCertificates, nil)
+		return c.checkLedger(key.root, d, verified, new(uint64))
+	}
 	_ = c.count(&c.report.Certificates, nil)
-	return c.checkLedger(key.root, d, verified)
+	return c.checkLedger(key.root, d, verified, &c.report.Ledgers)
+}
+
+// verifyRevisions returns the newest.
+func verifyRevisions(d *pb.RootDetail, trust *certificate.Trust) (verified *certificate.Certificate, _ error) {
+	for revision := range authority.NewestRevision(d) + 1 {
+		issued, _, err := authority.Certifier{}.Render(d, revision)
+		if err == nil {
+			verified, err = certificate.Verify([]byte(issued.Envelope), trust)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return verified, nil
 }
 
 // checkLedger holds an epoch's rows against its certificate, once every partition has packed them.
-func (c *checker) checkLedger(root ident.Root, d *pb.RootDetail, verified *certificate.Certificate) error {
+func (c *checker) checkLedger(
+	root ident.Root, d *pb.RootDetail, verified *certificate.Certificate, total *uint64,
+) error {
 	keyOf := func(partition uint32) rowsKey { return rowsKey{d.Generation, c.groups[partition].Name, root} }
 	c.mu.Lock()
 	waiting := d.Loss != nil || slices.ContainsFunc(d.Partitions, func(partition uint32) bool {
@@ -381,7 +420,7 @@ func (c *checker) checkLedger(root ident.Root, d *pb.RootDetail, verified *certi
 	if err == nil {
 		_, err = rows.Finish()
 	}
-	return c.count(&c.report.Ledgers, err)
+	return c.count(total, err)
 }
 
 // eachPackedRow visits a root's rows at one partition, and forgets where they are.

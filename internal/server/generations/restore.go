@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -45,6 +46,8 @@ type Source struct {
 	Gaps *apiv1.Restored
 	// Missing has the objects that the point names and the store lacks. No group needs them to start.
 	Missing []string
+	// LostEvents has those with events about the cluster's setup, which the new generation begins without.
+	LostEvents []string
 	// MovedFrom is the archive's place before this one, if that may have what this one lacks.
 	MovedFrom string
 	// MovedTo is the place for which the cluster had left this one.
@@ -180,6 +183,9 @@ func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*S
 	if s.Missing, err = items.missing(s.Point); err != nil {
 		return nil, err
 	}
+	if s.LostEvents, err = s.GiveUpLostEvents(); err != nil {
+		return nil, err
+	}
 	if s.formerPlaces, err = f.formerPlaces(); err != nil {
 		return nil, err
 	}
@@ -290,6 +296,8 @@ func Seeds(ctx context.Context, c *config.Node) (func(*topology.Group, store.DB)
 	}
 	return func(g *topology.Group, db store.DB) error {
 		switch past := point.Past(g.ID, origin.RestoredMs); {
+		case g.Kind == topology.KindControl:
+			return audit.RestoreControl(db, point)
 		case past == nil:
 			return nil
 		case g.Kind == topology.KindSink:
@@ -330,7 +338,7 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		}
 		origin := &pb.Origin{RestoredMs: time.Now().UnixMilli(), Point: &pb.RestorePoint{
 			Number: source.Number, TimeMs: source.TimeMs, Map: source.Map, Positions: source.Positions,
-			Webhooks: source.KeptWebhooks(),
+			Webhooks: source.KeptWebhooks(), ControlEvents: source.ControlEvents,
 		}}
 		from = originOf(origin)
 		plan, err = config.Succeed(d, config.Predecessor{

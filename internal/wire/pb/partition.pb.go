@@ -499,8 +499,10 @@ func (*GetGauges) Descriptor() ([]byte, []int) {
 
 type Gauges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the control group, which has nothing else.
+	// Of the control group.
 	RestorePoint *apiv1.RestorePointHealth `protobuf:"bytes,200,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	// By group, the first batch that the newest point needs. Empty unless that is whole, and has the leader's key.
+	PointFrom map[uint32]uint64 `protobuf:"bytes,201,rep,name=point_from,json=pointFrom,proto3" json:"point_from,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Of a partition.
 	ViewCurrent    bool   `protobuf:"varint,1,opt,name=view_current,json=viewCurrent,proto3" json:"view_current,omitempty"`
 	ViewAgeMs      uint64 `protobuf:"varint,2,opt,name=view_age_ms,json=viewAgeMs,proto3" json:"view_age_ms,omitempty"`
@@ -518,8 +520,10 @@ type Gauges struct {
 	WebhooksRevision uint64               `protobuf:"varint,120,opt,name=webhooks_revision,json=webhooksRevision,proto3" json:"webhooks_revision,omitempty"`
 	Undelivered      map[uint64]uint64    `protobuf:"bytes,121,rep,name=undelivered,proto3" json:"undelivered,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Archive          *apiv1.ArchiveHealth `protobuf:"bytes,55,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in StreamState.
+	SignedFrom    uint64 `protobuf:"varint,56,opt,name=signed_from,json=signedFrom,proto3" json:"signed_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gauges) Reset() {
@@ -555,6 +559,13 @@ func (*Gauges) Descriptor() ([]byte, []int) {
 func (x *Gauges) GetRestorePoint() *apiv1.RestorePointHealth {
 	if x != nil {
 		return x.RestorePoint
+	}
+	return nil
+}
+
+func (x *Gauges) GetPointFrom() map[uint32]uint64 {
+	if x != nil {
+		return x.PointFrom
 	}
 	return nil
 }
@@ -657,6 +668,13 @@ func (x *Gauges) GetArchive() *apiv1.ArchiveHealth {
 	return nil
 }
 
+func (x *Gauges) GetSignedFrom() uint64 {
+	if x != nil {
+		return x.SignedFrom
+	}
+	return 0
+}
+
 var File_rootfence_internal_v1_partition_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
@@ -694,9 +712,11 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"PermitPage\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\v\n" +
-	"\tGetGauges\"\xf2\x05\n" +
+	"\tGetGauges\"\x9f\a\n" +
 	"\x06Gauges\x12F\n" +
-	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\x12!\n" +
+	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\x12L\n" +
+	"\n" +
+	"point_from\x18\xc9\x01 \x03(\v2,.rootfence.internal.v1.Gauges.PointFromEntryR\tpointFrom\x12!\n" +
 	"\fview_current\x18\x01 \x01(\bR\vviewCurrent\x12\x1e\n" +
 	"\vview_age_ms\x18\x02 \x01(\x04R\tviewAgeMs\x12!\n" +
 	"\fopen_permits\x18\x03 \x01(\x04R\vopenPermits\x12'\n" +
@@ -712,7 +732,12 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnown\x12+\n" +
 	"\x11webhooks_revision\x18x \x01(\x04R\x10webhooksRevision\x12P\n" +
 	"\vundelivered\x18y \x03(\v2..rootfence.internal.v1.Gauges.UndeliveredEntryR\vundelivered\x125\n" +
-	"\aarchive\x187 \x01(\v2\x1b.rootfence.v1.ArchiveHealthR\aarchive\x1a>\n" +
+	"\aarchive\x187 \x01(\v2\x1b.rootfence.v1.ArchiveHealthR\aarchive\x12\x1f\n" +
+	"\vsigned_from\x188 \x01(\x04R\n" +
+	"signedFrom\x1a<\n" +
+	"\x0ePointFromEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10UndeliveredEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
@@ -729,7 +754,7 @@ func file_rootfence_internal_v1_partition_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_partition_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*Ops)(nil),                      // 0: rootfence.internal.v1.Ops
 	(*Results)(nil),                  // 1: rootfence.internal.v1.Results
@@ -740,21 +765,23 @@ var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*PermitPage)(nil),               // 6: rootfence.internal.v1.PermitPage
 	(*GetGauges)(nil),                // 7: rootfence.internal.v1.GetGauges
 	(*Gauges)(nil),                   // 8: rootfence.internal.v1.Gauges
-	nil,                              // 9: rootfence.internal.v1.Gauges.UndeliveredEntry
-	(*commonv1.Permit)(nil),          // 10: rootfence.v1.Permit
-	(*apiv1.RestorePointHealth)(nil), // 11: rootfence.v1.RestorePointHealth
-	(*apiv1.ArchiveHealth)(nil),      // 12: rootfence.v1.ArchiveHealth
+	nil,                              // 9: rootfence.internal.v1.Gauges.PointFromEntry
+	nil,                              // 10: rootfence.internal.v1.Gauges.UndeliveredEntry
+	(*commonv1.Permit)(nil),          // 11: rootfence.v1.Permit
+	(*apiv1.RestorePointHealth)(nil), // 12: rootfence.v1.RestorePointHealth
+	(*apiv1.ArchiveHealth)(nil),      // 13: rootfence.v1.ArchiveHealth
 }
 var file_rootfence_internal_v1_partition_proto_depIdxs = []int32{
-	10, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
-	11, // 1: rootfence.internal.v1.Gauges.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	9,  // 2: rootfence.internal.v1.Gauges.undelivered:type_name -> rootfence.internal.v1.Gauges.UndeliveredEntry
-	12, // 3: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
+	12, // 1: rootfence.internal.v1.Gauges.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	9,  // 2: rootfence.internal.v1.Gauges.point_from:type_name -> rootfence.internal.v1.Gauges.PointFromEntry
+	10, // 3: rootfence.internal.v1.Gauges.undelivered:type_name -> rootfence.internal.v1.Gauges.UndeliveredEntry
+	13, // 4: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_partition_proto_init() }
@@ -768,7 +795,7 @@ func file_rootfence_internal_v1_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_partition_proto_rawDesc), len(file_rootfence_internal_v1_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

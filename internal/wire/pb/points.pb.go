@@ -106,7 +106,9 @@ type RestorePoint struct {
 	// ControlState.version. A control group that has a lower one was rolled back.
 	ControlVersion uint64 `protobuf:"varint,11,opt,name=control_version,json=controlVersion,proto3" json:"control_version,omitempty"`
 	// From version 5: the names of the API keys that are revoked.
-	RevokedKeys   []string `protobuf:"bytes,40,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
+	RevokedKeys []string `protobuf:"bytes,40,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
+	// From version 5: the control group's audit log, as AuditPages in its packs. In an Origin, an empty one was lost.
+	ControlEvents []*Location `protobuf:"bytes,41,rep,name=control_events,json=controlEvents,proto3" json:"control_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *RestorePoint) GetControlVersion() uint64 {
 func (x *RestorePoint) GetRevokedKeys() []string {
 	if x != nil {
 		return x.RevokedKeys
+	}
+	return nil
+}
+
+func (x *RestorePoint) GetControlEvents() []*Location {
+	if x != nil {
+		return x.ControlEvents
 	}
 	return nil
 }
@@ -682,7 +691,7 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\vSignedPoint\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xbd\x04\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x85\x05\n" +
 	"\fRestorePoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12*\n" +
@@ -697,7 +706,8 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\tproviders\x18\n" +
 	" \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12'\n" +
 	"\x0fcontrol_version\x18\v \x01(\x04R\x0econtrolVersion\x12!\n" +
-	"\frevoked_keys\x18( \x03(\tR\vrevokedKeys\"|\n" +
+	"\frevoked_keys\x18( \x03(\tR\vrevokedKeys\x12F\n" +
+	"\x0econtrol_events\x18) \x03(\v2\x1f.rootfence.internal.v1.LocationR\rcontrolEvents\"|\n" +
 	"\tKeyChange\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +
@@ -763,8 +773,9 @@ var file_rootfence_internal_v1_points_proto_goTypes = []any{
 	(*apiv1.ClusterMap)(nil),    // 10: rootfence.v1.ClusterMap
 	(*apiv1.Webhook)(nil),       // 11: rootfence.v1.Webhook
 	(*apiv1.Provider)(nil),      // 12: rootfence.v1.Provider
-	(*BatchInfo)(nil),           // 13: rootfence.internal.v1.BatchInfo
-	(*apiv1.ProxySettings)(nil), // 14: rootfence.v1.ProxySettings
+	(*Location)(nil),            // 13: rootfence.internal.v1.Location
+	(*BatchInfo)(nil),           // 14: rootfence.internal.v1.BatchInfo
+	(*apiv1.ProxySettings)(nil), // 15: rootfence.v1.ProxySettings
 }
 var file_rootfence_internal_v1_points_proto_depIdxs = []int32{
 	10, // 0: rootfence.internal.v1.RestorePoint.map:type_name -> rootfence.v1.ClusterMap
@@ -774,16 +785,17 @@ var file_rootfence_internal_v1_points_proto_depIdxs = []int32{
 	4,  // 4: rootfence.internal.v1.RestorePoint.changes:type_name -> rootfence.internal.v1.ServiceSetup
 	11, // 5: rootfence.internal.v1.RestorePoint.webhooks:type_name -> rootfence.v1.Webhook
 	12, // 6: rootfence.internal.v1.RestorePoint.providers:type_name -> rootfence.v1.Provider
-	13, // 7: rootfence.internal.v1.GroupPosition.last:type_name -> rootfence.internal.v1.BatchInfo
-	14, // 8: rootfence.internal.v1.ServiceSetup.settings:type_name -> rootfence.v1.ProxySettings
-	9,  // 9: rootfence.internal.v1.Position.keys:type_name -> rootfence.internal.v1.Position.KeysEntry
-	4,  // 10: rootfence.internal.v1.Position.setup:type_name -> rootfence.internal.v1.ServiceSetup
-	1,  // 11: rootfence.internal.v1.Origin.point:type_name -> rootfence.internal.v1.RestorePoint
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 7: rootfence.internal.v1.RestorePoint.control_events:type_name -> rootfence.internal.v1.Location
+	14, // 8: rootfence.internal.v1.GroupPosition.last:type_name -> rootfence.internal.v1.BatchInfo
+	15, // 9: rootfence.internal.v1.ServiceSetup.settings:type_name -> rootfence.v1.ProxySettings
+	9,  // 10: rootfence.internal.v1.Position.keys:type_name -> rootfence.internal.v1.Position.KeysEntry
+	4,  // 11: rootfence.internal.v1.Position.setup:type_name -> rootfence.internal.v1.ServiceSetup
+	1,  // 12: rootfence.internal.v1.Origin.point:type_name -> rootfence.internal.v1.RestorePoint
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_points_proto_init() }
