@@ -119,14 +119,15 @@ func (w *Worker) learnPacks(then func()) {
 	})
 }
 
+// canProbe reports that the group has uploaded the first batch that a restore reads, and knows of no loss.
+func (w *Worker) canProbe() bool {
+	s := w.host.Stream.state
+	return w.host.Leader.Version() >= topology.FourthVersion && w.auditor.lacks == nil &&
+		s.WholeFrom != 0 && w.uploaded >= s.RestoreFrom
+}
+
 func (w *Worker) auditStore() {
-	a, s, period := &w.auditor, w.host.Stream.state, w.config.period()
-	if w.host.Leader.Version() < topology.FourthVersion || a.lacks != nil ||
-		s.WholeFrom == 0 || w.uploaded < s.RestoreFrom {
-		w.end(&w.audit, min(period, firstPointPause), nil)
-		return
-	}
-	if a.learnFrom != nil && a.passed && s.Sealed > w.sealedBefore {
+	if a := &w.auditor; w.canProbe() && a.learnFrom != nil && a.passed && w.host.Stream.state.Sealed > w.sealedBefore {
 		w.learnPacks(w.probeStore)
 	} else {
 		w.probeStore()
@@ -135,6 +136,10 @@ func (w *Worker) auditStore() {
 
 func (w *Worker) probeStore() {
 	a, period := &w.auditor, w.config.period()
+	if !w.canProbe() { // A sweep may have ended during learnPacks.
+		w.end(&w.audit, min(period, firstPointPause), nil)
+		return
+	}
 	p, doubts, again := w.nextProbe(), a.doubts, a.failed != nil
 	folder := w.folder
 	var err error
