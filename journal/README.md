@@ -140,6 +140,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Nodes with users of their own could not share a directory](archive-directory-users.md)
 - [With the store down, a token was called stopped while its call could land](archived-token-called-stopped.md)
 - [An atomic service ran twice at once for one partition](atomic-apply-overlaps.md)
+- [A leader could panic when a sweep ended during its look at the store](audit-after-a-sweep-panics.md)
 - [After an accepted loss, `audit` failed for good](audit-fails-after-accepted-loss.md)
 - [A restored audit log lacked its first events, and an incident crashed the shard](audit-gap-crashes-restore.md)
 - [The test of a node that is behind failed on a crowded machine](backlog-test-fails-when-a-probe-is-late.md)

@@ -228,7 +228,7 @@ func TestAMoveThatIsCorrectedStillFetchesFromWhereTheNodesWrote(t *testing.T) {
 		}
 	}
 	s.d.await("is sound", "archive", "check", "right", "--trust", "trust.json")
-	s.Must(os.RemoveAll(s.archive))
+	s.Must(os.Rename(s.archive, in("away"))) // At once, since the nodes may be writing their note there.
 	s.exports("gone", 0, 2)
 }
 
