@@ -203,6 +203,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [On a far link, a snapshot's chunks shrank to their least](far-link-snapshots-crawl.md)
 - [A witness that was vouched past kept a farewell, and let an old disk join](farewell-outlives-a-vouch.md)
 - [A new `--final-status` did not end a read that had got that status](final-status-leaves-reads-open.md)
+- [A search for a root that had finished found none of its incidents](finished-root-hides-its-incident.md)
 - [`--finished-within` ended the job of a call in `--job-never`](finished-within-ends-found-job-of-job-never.md)
 - [`--finished-within` ended a running job whose 202 was lost](finished-within-ends-job-with-lost-answer.md)
 - [The declared time ended a job that was seen to run](finished-within-ends-running-job.md)
@@ -231,7 +232,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A huge message ended its stream before earlier calls were answered](huge-message-drops-earlier-answers.md)
 - [A node never stopped while the archive's directory hung](hung-directory-blocks-stop.md)
 - [An idle group repairs a loss in the store only once every group answers](idle-group-waits-to-repair.md)
+- [Showing an incident after an accepted loss killed the authority's nodes](incident-of-lost-block-panics.md)
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
+- [A list of incidents until a time counted later cuts](incidents-until-counts-later-cuts.md)
 - [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
 - [A restore forgot which keys had used a live root](issuer-lost-in-restore.md)
 - [A queued job was committed if its answer was XML, a list, or trimmed](job-in-other-format-is-committed.md)
@@ -388,6 +391,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Following a 303 could give `KEY_REUSED`](redirect-key-reused.md)
 - [A 307's location was written to the archive](redirect-query-in-archive.md)
 - [Two tests of a refusal failed on a crowded machine](refusals-in-tests-turn-unknown.md)
+- [A refused `permit abandon` had abandoned a permit](refused-abandon-abandons.md)
 - [A refused `service add` used up the service's name](refused-service-add-burns-name.md)
 - [An `Unblock` got `NOT_FOUND`, and lifted a new block at one shard](refused-unblock-lifts-block.md)
 - [A leaked key that was removed from the trust file was believed again](removed-key-comes-back.md)

@@ -119,6 +119,9 @@ func TestTheAuditLogGoesOnAfterALossThatWasAccepted(t *testing.T) {
 	for _, filter := range []string{"", "--action revoke", "--since 1h"} {
 		s.exits(0, "audit "+filter, "afterwards", "the archive has lost 1000 events")
 	}
+	again := must.Get(s.Client.ListIncidents(s.Ctx, &apiv1.ListIncidentsRequest{Contains: "again"})).Incidents[0]
+	s.exits(1, "incident show "+again.Id, "the archive has lost a part of the audit log")
+	s.exits(0, "incident list", "afterwards")
 }
 
 func TestARestoreHasTheEventsAboutTheClustersSetup(t *testing.T) {

@@ -15,6 +15,8 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // The index of cuts, from which incidents are put together. It is kept and stored along with the index by terms,
@@ -87,34 +89,61 @@ func (l *Log) storeRuns(block uint64, full bool) {
 // ReadCuts answers with the matching runs of the next blocks, going back in the log.
 func (l *Log) ReadCuts(from *archive.Worker, request *pb.ListCuts, reply replica.Answer[*pb.CutRuns]) {
 	page := l.listCuts(request)
-	if !slices.ContainsFunc(page.Runs, func(run *pb.CutRun) bool { return len(run.Places) > 0 }) {
+	if !hasPlaces(page) {
 		reply(page, nil)
 		return
 	}
 	l.Read(from, &pb.ListAudit{After: page.Next * pageSize}, func(block *pb.AuditPage, err error) {
+		if err == nil {
+			err = completeRuns(page, request, block.Events)
+		}
 		if err != nil {
 			reply(nil, err)
 			return
 		}
-		addEpochs(page, block.Events)
 		reply(page, nil)
 	})
 }
 
-// addEpochs replaces the places of a page's runs with the epochs that were cut there.
-func addEpochs(page *pb.CutRuns, block []*apiv1.AuditEvent) {
+var errLostCut = reason.NotFound.Errorf("the archive has lost a part of the audit log that the answer needs; " +
+	"`rootfence audit` shows what is left")
+
+// completeRuns replaces the places of a page's runs with what the request asks of the cuts there.
+func completeRuns(page *pb.CutRuns, request *pb.ListCuts, block []*apiv1.AuditEvent) error {
 	for _, run := range page.Runs {
+		if len(run.Places) > 0 {
+			run.Cuts, run.LastMs = 0, run.FirstMs
+		}
 		for _, place := range run.Places {
-			target := block[place].Target
-			slash := strings.LastIndexByte(target, '/')
-			epoch, _ := strconv.ParseUint(target[slash+1:], 10, 32) // The shard wrote it.
-			run.Epochs = append(run.Epochs, &apiv1.RootEpoch{Root: target[:slash], Epoch: uint32(epoch)})
+			if int(place) >= len(block) || block[place].Action != Revoke {
+				return errLostCut
+			}
+			cut := block[place]
+			if isTooLate(request, cut.TimeMs) {
+				continue
+			}
+			run.Cuts, run.LastMs = run.Cuts+1, max(run.LastMs, cut.TimeMs)
+			if request.Epochs {
+				slash := strings.LastIndexByte(cut.Target, '/')
+				epoch, _ := strconv.ParseUint(cut.Target[slash+1:], 10, 32) // The shard wrote it.
+				run.Epochs = append(run.Epochs, &apiv1.RootEpoch{Root: cut.Target[:slash], Epoch: uint32(epoch)})
+			}
 		}
 		run.Places = nil
 	}
+	return nil
 }
 
-// listCuts gives the runs their places if epochs are asked for. The page then has the runs of one block, its Next.
+func isTooLate(request *pb.ListCuts, timeMs int64) bool {
+	return request.UntilMs != 0 && timeMs >= request.UntilMs
+}
+
+func hasPlaces(page *pb.CutRuns) bool {
+	return slices.ContainsFunc(page.Runs, func(run *pb.CutRun) bool { return len(run.Places) > 0 })
+}
+
+// listCuts gives a run its places if epochs are asked for, or if it ends too late. The page then ends with that run's
+// block, which is its Next.
 func (l *Log) listCuts(request *pb.ListCuts) *pb.CutRuns {
 	defer l.counts.Trim()
 	page := &pb.CutRuns{Next: uint64(len(l.newest))}
@@ -137,11 +166,11 @@ func (l *Log) listCuts(request *pb.ListCuts) *pb.CutRuns {
 			}
 			out := proto.CloneOf(run)
 			out.Cuts, page.Runs = uint32(len(run.Places)), append(page.Runs, out)
-			if !request.Epochs {
+			if !request.Epochs && !isTooLate(request, run.LastMs) {
 				out.Places = nil
 			}
 		}
-		if request.Epochs && len(page.Runs) > 0 {
+		if hasPlaces(page) {
 			break
 		}
 	}
@@ -149,7 +178,8 @@ func (l *Log) listCuts(request *pb.ListCuts) *pb.CutRuns {
 }
 
 func selects(request *pb.ListCuts, run *pb.CutRun) bool {
-	return run.LastMs >= request.SinceMs && (request.UntilMs == 0 || run.FirstMs < request.UntilMs) &&
+	return run.LastMs >= request.SinceMs && !isTooLate(request, run.FirstMs) &&
+		(!request.ByKeys || !revocation.IsUnattended(run.Actor)) &&
 		Mentions(run.Actor, run.Reason, request.Contains) &&
 		(request.Tag == "" || request.Tag == Tag(run.Actor, run.Reason))
 }

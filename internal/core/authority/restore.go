@@ -213,7 +213,7 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 		CertificateFormat: certificateFormat,
 	})
 	if version >= topology.FifthVersion {
-		record.Unattended = revocation.Unattended(&apiv1.Revocation{RevokedBy: record.Cut.Actor})
+		record.Unattended = revocation.IsUnattended(record.Cut.Actor)
 		m.save(root, record)
 		announce(m.outbox, root, record, 0, from.RestoredMs)
 	}

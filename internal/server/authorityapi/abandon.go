@@ -87,7 +87,7 @@ func (a *Server) AbandonPermits(
 	}
 	if err := abandon(true); err != nil {
 		return nil, reason.OutcomeUnknown.Errorf("not every permit is known to be abandoned (%v); "+
-			"send the same request again", err)
+			"send the same request again, with permits in place of any attempts' ids", err)
 	}
 	return &apiv1.AbandonPermitsResponse{Receipts: receipts}, nil
 }
@@ -119,7 +119,11 @@ func (a *Server) findPermits(ctx context.Context, names []string) ([]namedPermit
 			return nil, reason.NotFound.Errorf("no open permit is known as %s; "+
 				"it may have been settled, so list the open permits or look in the ledger; nothing was changed", name)
 		}
-		permits[i] = namedPermit{ID: id, partition: partitions[i], open: open[name] != ""}
+		permits[i] = namedPermit{ID: id, partition: partitions[i]}
+		// A guard's permit has two spellings, and people's lists have only one.
+		for _, id.Listed = range []bool{false, true} {
+			permits[i].open = permits[i].open || open[id.String()] != ""
+		}
 	}
 	return permits, nil
 }

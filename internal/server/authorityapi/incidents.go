@@ -149,6 +149,9 @@ func (a *Server) incidentsOfRoot(
 		if state.Root == r.Contains && state.Epoch > 1 {
 			epochs = append(epochs, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch - 1})
 		}
+		if state, err = a.cutByKey(ctx, state); err != nil {
+			return nil, err
+		}
 		id := incidentOf(state)
 		if id == "" || audit.Mentions(state.RevokedBy, state.Reason, r.Contains) {
 			continue
@@ -163,6 +166,31 @@ func (a *Server) incidentsOfRoot(
 	}
 	slices.SortFunc(found, newestFirst)
 	return slices.CompactFunc(found, func(a, b *apiv1.Incident) bool { return a.Id == b.Id }), nil
+}
+
+// cutByKey returns the state, unless the epoch had finished or expired when a key revoked it. Only the audit log has
+// that revoke, so it returns what that says: the key, its reason, and a time in its incident.
+func (a *Server) cutByKey(ctx context.Context, state *apiv1.Revocation) (*apiv1.Revocation, error) {
+	if !revocation.Unattended(state) {
+		return state, nil
+	}
+	ended, _ := time.Parse(time.RFC3339, state.RevokedAt) // Without it, the whole log is read.
+	isThis := func(e *apiv1.RootEpoch) bool { return e.Root == state.Root && e.Epoch == state.Epoch }
+	for before, more := uint64(0), true; more; more = before != 0 {
+		request := &pb.ListCuts{Before: before, SinceMs: ended.UnixMilli() - audit.PauseMs, Epochs: true, ByKeys: true}
+		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(a.shardOf(state.Root)))
+		if err != nil {
+			return nil, err
+		}
+		for _, run := range page.Runs {
+			if !revocation.IsUnattended(run.Actor) && slices.ContainsFunc(run.Epochs, isThis) {
+				at := revocation.Time(run.FirstMs)
+				return &apiv1.Revocation{RevokedBy: run.Actor, Reason: run.Reason, RevokedAt: at}, nil
+			}
+		}
+		before = page.Next
+	}
+	return state, nil
 }
 
 // incidentOf returns an id of the incident that cut the epoch, or "" if none did.

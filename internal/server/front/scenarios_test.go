@@ -152,6 +152,18 @@ func abandoning(u *user) {
 	equal(u, "forced and acknowledged", [2]bool{forced.Forced, forced.Acknowledged}, [2]bool{true, false})
 }
 
+// A guard's permit has one spelling for its holder, and another in people's lists.
+func wrongPermitBesideAGuards(u *user) {
+	token := u.child(u.create("root", "a", "custom").Token, "c", "custom").Token
+	permit := u.admit(token, "k", "h"+ident.GuardMark).ok(u).Permit
+	wrong := got(permitid.Parse(permit, got(u.admin.GetMap(u.ctx, &apiv1.GetMapRequest{})).ok(u).Map.ClusterId)).ok(u)
+	wrong.Key = []byte("mistyped")
+	request := &apiv1.AbandonPermitsRequest{Permits: []string{permit, wrong.String()}, Note: "why"}
+	got(u.authority.AbandonPermits(u.ctx, request)).fails(u, reason.NotFound, "nothing was abandoned")
+	settled := got(u.custom.Settle(u.ctx, &apiv1.SettleRequest{Permit: permit, Outcome: "committed"})).ok(u)
+	equal(u, "the outcome", settled.Receipt.Outcome, "committed")
+}
+
 func requestIDs(u *user) {
 	a := u.create("a", "x", "tickets").Root
 	b := u.create("b", "x", "tickets").Root

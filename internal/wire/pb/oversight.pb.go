@@ -87,7 +87,9 @@ type ListCuts struct {
 	// Only the runs whose actor and reason have this audit.Tag.
 	Tag string `protobuf:"bytes,5,opt,name=tag,proto3" json:"tag,omitempty"`
 	// With their epochs.
-	Epochs        bool `protobuf:"varint,6,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs bool `protobuf:"varint,6,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	// Not those of epochs that finished or expired. An earlier release ignores it.
+	ByKeys        bool `protobuf:"varint,7,opt,name=by_keys,json=byKeys,proto3" json:"by_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *ListCuts) GetTag() string {
 func (x *ListCuts) GetEpochs() bool {
 	if x != nil {
 		return x.Epochs
+	}
+	return false
+}
+
+func (x *ListCuts) GetByKeys() bool {
+	if x != nil {
+		return x.ByKeys
 	}
 	return false
 }
@@ -686,14 +695,15 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"%rootfence/internal/v1/oversight.proto\x12\x15rootfence.internal.v1\x1a\x19rootfence/v1/common.proto\";\n" +
 	"\vGetActivity\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
-	"\acarrier\x18\x02 \x01(\tR\acarrier\"\x9e\x01\n" +
+	"\acarrier\x18\x02 \x01(\tR\acarrier\"\xb7\x01\n" +
 	"\bListCuts\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12\x19\n" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x1a\n" +
 	"\bcontains\x18\x04 \x01(\tR\bcontains\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\tR\x03tag\x12\x16\n" +
-	"\x06epochs\x18\x06 \x01(\bR\x06epochs\"P\n" +
+	"\x06epochs\x18\x06 \x01(\bR\x06epochs\x12\x17\n" +
+	"\aby_keys\x18\a \x01(\bR\x06byKeys\"P\n" +
 	"\aCutRuns\x121\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.CutRunR\x04runs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\xc7\x01\n" +

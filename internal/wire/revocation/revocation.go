@@ -57,9 +57,10 @@ func Name[Epoch interface {
 const ByRestore = "restore"
 
 // Unattended reports that the epoch finished or expired.
-func Unattended(r *apiv1.Revocation) bool {
-	return r.GetRevokedBy() == ByItself || r.GetRevokedBy() == ByExpiry
-}
+func Unattended(r *apiv1.Revocation) bool { return IsUnattended(r.GetRevokedBy()) }
+
+// IsUnattended reports that a cut's actor is no key.
+func IsUnattended(actor string) bool { return actor == ByItself || actor == ByExpiry }
 
 // Describe says how far a revoke has come and what it has not stopped, as in
 // "fenced, with 3 calls that may still land".
