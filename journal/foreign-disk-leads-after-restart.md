@@ -19,8 +19,6 @@ That is to want the foreign one to lead too. The test now requires the doubt in 
 
 **Cost.** A group waits for a vouch if only a newly upgraded member could lead it. That takes a second fault, or two nodes upgraded at once.
 
-**Still open.** If all are unproven, one must lead. A leader that has checkpointed has no sample to send, and the others take its snapshot unseen: test/cases/disks/foreign-disk-leads-when-all-are-upgraded.py.
-Members checkpoint at different entries, so their stores cannot be compared. A digest of the sample in each answer would catch only those whose samples have one position, and was not built.
-To ask for a vouch here too would stop every group in each upgrade from version 1 or 2, which must be of all nodes at once.
+**Not covered.** If all are unproven, one must lead. They [compare digests first](foreign-disk-leads-when-all-are-upgraded.md), where they have entries left.
 
 **Tests.** `TestAnotherClustersLogWithOneEntryMoreDoesNotLead` and `TestAnotherClustersLogDoesNotLeadWhileItsEqualIsAway`.

@@ -14,7 +14,7 @@ A member with no sample may wait for the leader's next checkpoint, about 30 s.
 
 | case | why it stays |
 |---|---|
-| An unproven replica leads, after 3 s with no other leader, [if all are unproven](foreign-disk-leads-after-restart.md) | Somebody must lead. See test/cases/disks/foreign-disk-leads-when-all-are-upgraded.py |
+| An unproven replica leads, after 3 s with no other leader, [if all are unproven](foreign-disk-leads-after-restart.md) | Somebody must lead, and [their logs may have nothing to compare](foreign-disk-leads-when-all-are-upgraded.md) |
 | It has no sample, and the leader has not committed as far as its checkpoint | Waiting for the snapshot could stop the group |
 | Its sample is before its checkpoint, and the leader has another term there | A snapshot may have replaced that entry. The leader may by then count on earlier entries, and would send no snapshot |
 | It has never committed a command | There is nothing to compare |

@@ -7,6 +7,7 @@ import (
 
 // greeting is a poll or its answer. An answer has a report only once the poller's
 // run is adopted, so that nothing from its earlier runs can count after the report.
+// A poll has one only to say that it is unproven, and earlier releases pass over that.
 type greeting struct {
 	run, nonce, echo uint64
 	report           *report
@@ -28,19 +29,28 @@ type report struct {
 	clusterVersion topology.Version
 	// unproven says that it will compare a leader's log with its own (proof.go).
 	unproven bool
+	// digests are only for a poller that says it is unproven, since an earlier release would take them for a farewell.
+	digests []digest
 }
 
-// unprovenBit is sent as a part of the version, since a farewell may follow the report's end.
-const unprovenBit = 1 << 13
+// These are sent as a part of the version, since a farewell may follow the report's end.
+const (
+	unprovenBit = 1 << 13
+	digestsBit  = 1 << 14
+)
 
 func (g greeting) frame(kind frameKind, group topology.GroupID) []byte {
 	b := codec.AppendNumbers(newFrame(kind, group, 0), g.run, g.nonce, g.echo)
 	if a := g.report; a == nil {
 		b = codec.AppendNumbers(b, 0)
 	} else {
-		b = codec.AppendNumbers(b, uint64(max(a.clusterVersion, 1))|number(a.unproven)*unprovenBit)
+		bits := number(a.unproven)*unprovenBit | number(len(a.digests) > 0)*digestsBit
+		b = codec.AppendNumbers(b, uint64(max(a.clusterVersion, 1))|bits)
 		b = codec.AppendNumbers(b, a.term, a.last.term, a.last.index, a.matched, a.saved)
 		b = appendNodes(appendNodes(b, a.members), a.savedMembers)
+		if len(a.digests) > 0 {
+			b = appendDigests(b, a.digests)
+		}
 	}
 	if f := g.farewell; f != nil {
 		b = codec.AppendNumbers(b, f.run, f.term, f.last.term, f.last.index, f.mapVersion)
@@ -53,7 +63,7 @@ func readGreeting(r *codec.Reader) greeting {
 	g := greeting{run: r.Uvarint(), nonce: r.Uvarint(), echo: r.Uvarint()}
 	if version := r.Uvarint(); version != 0 {
 		g.report = &report{
-			clusterVersion: topology.Version(version &^ unprovenBit),
+			clusterVersion: topology.Version(version &^ (unprovenBit | digestsBit)),
 			unproven:       version&unprovenBit != 0,
 
 			term:         r.Uvarint(),
@@ -62,6 +72,9 @@ func readGreeting(r *codec.Reader) greeting {
 			saved:        r.Uvarint(),
 			members:      readNodes(r),
 			savedMembers: readNodes(r),
+		}
+		if version&digestsBit != 0 {
+			g.report.digests = readDigests(r)
 		}
 	}
 	if len(r.Rest) > 0 {

@@ -25,12 +25,15 @@ type proof struct {
 	// sample is the last committed command, and data its content. Without one, it is the last committed entry.
 	sample position
 	data   []byte
+	// digests are those of the last commands that the log had at the start (digests.go).
+	digests []digest
 	// needsStore says that the store may hold commands, and that no record of one is left. Only a snapshot will do,
 	// and sample is the checkpoint that it must reach.
 	needsStore bool
 	// joined is when the replica began to take part.
 	joined Instant
-	// alone says that it has committed entries which the others, a majority, all lack. It then never leads.
+	// alone says that it has committed entries which the others, a majority, all lack, or that it is contradicted.
+	// It then never leads.
 	alone bool
 	// unchecked says that a voter with a log would follow it and compare nothing. It then never leads either.
 	unchecked bool
@@ -50,6 +53,7 @@ func (e *ForeignError) Error() string {
 // beginProof is called when the log has been replayed.
 func (r *replica) beginProof(records []record) {
 	r.chooseSample(records)
+	r.proof.digests = lastDigests(records)
 	if r.proof.needsStore = r.proof.data == nil && r.saved.index > 1; r.proof.needsStore {
 		r.proof.sample = r.saved.position
 	}
@@ -61,7 +65,7 @@ func (r *replica) chooseSample(records []record) {
 	for _, rec := range slices.Backward(records) {
 		for _, e := range slices.Backward(rec.entries) {
 			at := positionOf(e)
-			if e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 && at.index <= r.commit && r.log.has(at) {
+			if isCommand(e) && at.index <= r.commit && r.log.has(at) {
 				r.proof.sample, r.proof.data = at, e.Data
 				return
 			}
@@ -103,6 +107,9 @@ func (r *replica) weighAnswers(best position) (withheld bool) {
 	if r.proof.alone {
 		r.logger.Error("this disk names no cluster, and has committed entries that no other member has; " +
 			"give the node its own data directory, or if this is that, vouch for it")
+	} else if r.proof.alone = r.isContradicted(); r.proof.alone {
+		r.logger.Error("this disk names no cluster, and another member has other entries in the same places; " +
+			"give each node its own data directory and restart this one, or if this is that, vouch for it")
 	}
 	return withheld
 }

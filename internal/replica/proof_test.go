@@ -240,3 +240,43 @@ func TestTheirOwnDisksAreClaimedWithNoSample(t *testing.T) {
 		})
 	}
 }
+
+// Each member has checkpointed, so a leader would have only a snapshot to send.
+func TestAnotherClustersLogDoesNotLeadWhenAllAreUpgradedAtOnce(t *testing.T) {
+	for _, victim := range []nodeID{A, B, C} {
+		for _, lags := range []bool{false, true} {
+			t.Run(fmt.Sprint(victim, lags), func(t *testing.T) {
+				other, w := worldBeforeUpgrade(t, 1, 6, 10*time.Second), worldBeforeUpgrade(t, 2, 5, pace)
+				if lags && victim != B {
+					w.mustWrite(1, A, A, B)
+					w.run(10*time.Second, A, B)
+				} else {
+					w.mustWrite(1, A, A, B, C)
+					w.run(10*time.Second, A, B, C)
+				}
+				w.trusting = victim
+				w.node(victim).disks = other.node(victim).clone()
+				for _, id := range w.everyone() {
+					w.crash(id)
+					w.node(id).disks = w.node(id).unclaimed()
+				}
+				w.heal(A, B, C)
+			})
+		}
+	}
+}
+
+// C has nothing left to compare, so nobody can tell which of A and B has this cluster's log.
+func TestNeitherOfTwoLogsThatDifferLeadsWithoutAMajority(t *testing.T) {
+	other, w := worldBeforeUpgrade(t, 1, 5, 10*time.Second), worldBeforeUpgrade(t, 2, 5, 10*time.Second)
+	w.trusting = A
+	w.restore(C, w.node(C).emptied())
+	w.restore(A, other.node(A).unclaimed())
+	w.restore(B, w.node(B).unclaimed())
+	w.restore(A, other.node(A).unclaimed())
+	w.expectDoubted(A)
+	w.expectDoubted(B)
+	w.restore(A, w.node(A).emptied())
+	w.restore(B, w.node(B).disks)
+	w.heal(A, B, C)
+}

@@ -43,6 +43,9 @@ func (rule *restartRule) poll(p *peer) {
 	r := rule.replica
 	p.needsPoll = false
 	g := greeting{run: rule.own, nonce: p.nonce, echo: p.echo, farewell: rule.farewell}
+	if r.proof.pending {
+		g.report = &report{unproven: true}
+	}
 	r.node.send(p.id, LaneRaft, g.frame(framePoll, r.id))
 }
 
@@ -64,6 +67,9 @@ func (rule *restartRule) onPoll(from topology.NodeID, g greeting) {
 	if g.run == p.run {
 		p.keep(g.farewell)
 		answer.report, answer.farewell = r.reportTo(from), r.farewellOf(p)
+		if g.report != nil && g.report.unproven {
+			answer.report.digests = r.proof.digests
+		}
 	}
 	r.node.send(from, LaneRaft, answer.frame(frameAnswer, r.id))
 }
