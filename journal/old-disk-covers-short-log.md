@@ -17,10 +17,27 @@ It cannot be told from a batch that was never confirmed, and no member has it un
 | attempt | why it failed |
 |---|---|
 | Wait whenever the answers lack any entry that the log had | One damaged disk and one other restart then stop a group that has lost nothing, until a person empties that disk. Four of the simulator's tests stalled so, and 3 of 3,000 histories of `TestRandomFaults` |
-| Answer only once a majority has synced a record that names the entry as committed, by committing an empty entry after it | Every effect and fence takes two rounds: 46 frames for ten appends, where 26 are allowed. Three tests of the replica failed, and one of the simulator's scripts. It was unfinished too: a leader that hands over, or is new, still applied entries without the second round |
+| Answer only once a majority has synced a record that names the entry as committed, by committing another entry after it | It works, but changes what three tests of the replica require. See below |
 
-The second could be finished, at that price, so a fix is left to try. A cheaper half is for the leader to write its commit index into `last-batch` before it answers.
-That was not built: it does nothing if the short log is a follower's, and every answer would wait for the leader's own disk.
+**Why one round cannot do.** Let A lead, B follow, and C lack the entry. B's log loses it, and A starts without it.
+Either A confirmed it and is on a disk from just before, or A crashed before its own sync, and confirmed nothing. A leader sends before it syncs, so all three disks are the same in both histories.
+To stop is to stop for one damaged disk and one crash, and to go on is this bug. B can tell them apart only if it writes down something that A sent after its sync, before A answers.
+So a leader must sync before it sends, and then one slow disk delays everybody, or there must be a second round. To wait for all three members would stop a group that has one down.
+For the same reason it is not enough for the leader to write its commit index into `last-batch`. That would only make the script pass, whose short log is the leader's.
+
+**The second round, finished.** A leader applied a command only once an entry that it had proposed after that command's commit was committed too. An idle one proposed an empty entry.
+Each Role began after such an entry, which covers a new leader and a handover. Reads see only what is applied. A majority is enough, so one member may be down.
+Followers of 0.4.0 take empty entries, but a leader of 0.4.0 would answer after one round. The script's group stopped. So did a test's, with either log short, and also if only the next leader's read had shown the entry.
+
+| test | with the second round |
+|---|---|
+| `TestAForgottenAcknowledgementAmongFive` | Fails under any such rule. It needs an answer while only two of five members can talk |
+| `TestAStartHoldsNothingOfTheLogThatTheStoreHas` | 13 records and entries, where 10 are allowed |
+| `TestABusyLeaderSendsTwoFramesForEachAppendAndTheSpareCatchesUp` | 82 frames, or 46 in an earlier form, where 26 are allowed |
+| `TestSnapshotScriptsWithAnArchive` | The empty entries outgrew `minSnapshotHold`, so a member needed two snapshots. It passed with twice that room |
+
+The rest of the simulator and of the replica's tests passed. The rule was not kept, since the first three tests would have had to be rewritten or loosened, and every effect and fence would wait for two syncs in turn.
+It saves no data: no member has the batch, so the group only stops. And it sees nothing if a loss of power has also taken the end of `last-batch`.
 
 **Tests.** `TestADiskFromBeforeTheUpgradeCoversNoLoss` and `TestAnOldDiskDoesNotHideWhatAShortLogHadCommitted`.
 
