@@ -43,7 +43,7 @@ func (f *Fence) successor(ctx context.Context, workflow, name, carrier string) (
 	}
 }
 
-// didNothing reports whether the carrier and all its descendants are certified as rejected.
+// didNothing reports whether the final certificate of the carrier's first root shows it as idle.
 func (f *Fence) didNothing(ctx context.Context, carrier token.Token) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -54,21 +54,30 @@ func (f *Fence) didNothing(ctx context.Context, carrier token.Token) (bool, erro
 	} else if !found.Final {
 		return false, errNotFinal
 	}
+	return certifiedIdle(found.Envelope, carrier.Carrier.String())
+}
+
+// certifiedIdle reports whether the carrier and all its descendants are rejected, and were held by no other root.
+// A certificate says nothing of what a shared carrier did or spawned under another.
+func certifiedIdle(certificate, carrier string) (bool, error) {
 	var envelope struct{ Payload []byte }
 	var statement struct {
 		Predicate struct {
-			Carriers []struct{ ID, Parent, Bucket string }
+			Carriers []struct {
+				ID, Parent, Bucket string
+				Shared             bool
+			}
 		}
 	}
-	err = errors.Join(json.Unmarshal([]byte(found.Envelope), &envelope), json.Unmarshal(envelope.Payload, &statement))
+	err := errors.Join(json.Unmarshal([]byte(certificate), &envelope), json.Unmarshal(envelope.Payload, &statement))
 	if err != nil {
 		return false, fmt.Errorf("reading a certificate: %w", err)
 	}
 	// A parent comes before its children.
 	family := map[string]bool{}
 	for _, c := range statement.Predicate.Carriers {
-		if c.ID == carrier.Carrier.String() || family[c.Parent] {
-			if family[c.ID] = true; c.Bucket != "rejected" {
+		if c.ID == carrier || family[c.Parent] {
+			if family[c.ID] = true; c.Bucket != "rejected" || c.Shared {
 				return false, nil
 			}
 		}

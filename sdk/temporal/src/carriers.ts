@@ -110,21 +110,29 @@ export class Carriers {
     }
   }
 
-  /** Reports whether the carrier and all its descendants are certified as rejected. */
+  /** Reports whether the final certificate of the carrier's first root shows it as idle. */
   async #didNothing(token: string): Promise<boolean> {
     const { root, epoch, carrier } = parseToken(token);
     const { envelope, final } = await this.#client.getCertificate({ root, epoch });
     if (!final) throw new RootfenceError("UNAVAILABLE", "its certificate is not final yet");
-    const { predicate } = JSON.parse(Buffer.from(JSON.parse(envelope).payload, "base64").toString());
-    // A parent comes before its children.
-    const family = new Set<string>();
-    for (const { id, parent, bucket } of predicate.carriers) {
-      if (id !== carrier && !family.has(parent)) continue;
-      if (bucket !== "rejected") return false;
-      family.add(id);
-    }
-    return family.size > 0;
+    return certifiedIdle(envelope, carrier);
   }
+}
+
+/**
+ * Reports whether the carrier and all its descendants are rejected, and were held by no other root.
+ * A certificate says nothing of what a shared carrier did or spawned under another.
+ */
+export function certifiedIdle(envelope: string, carrier: string): boolean {
+  const { predicate } = JSON.parse(Buffer.from(JSON.parse(envelope).payload, "base64").toString());
+  // A parent comes before its children.
+  const family = new Set<string>();
+  for (const { id, parent, bucket, shared } of predicate.carriers) {
+    if (id !== carrier && !family.has(parent)) continue;
+    if (bucket !== "rejected" || shared) return false;
+    family.add(id);
+  }
+  return family.size > 0;
 }
 
 /** Returns the first of the reasons that an error, or one of its causes, has. */
