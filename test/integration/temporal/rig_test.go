@@ -65,10 +65,19 @@ type rig struct {
 	// program is the worker's command, and env its environment.
 	program, env []string
 	queue        string
+	// failures says how each failed scenario ended, by its name.
+	failures *sync.Map
 }
 
 func start(t *testing.T, program ...string) *rig {
-	r := &rig{Fleet: fleet.Start(t, local.Spec{Services: fleet.StandIns("tickets")}), program: program, queue: "main"}
+	r := &rig{program: program, queue: "main", failures: new(sync.Map)}
+	// This comes after the processes' long logs, so that the end of the output names the scenarios.
+	t.Cleanup(func() {
+		for name, how := range r.failures.Range {
+			t.Logf("the scenario %q %s", name, how)
+		}
+	})
+	r.Fleet = fleet.Start(t, local.Spec{Services: fleet.StandIns("tickets")})
 	address := r.startServer()
 	key, err := r.Client.Cluster(client.Options{}).CreateKey(r.Ctx,
 		&apiv1.CreateKeyRequest{Name: "workers", Roles: []string{"auditor"}})

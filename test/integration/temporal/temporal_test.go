@@ -51,12 +51,27 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 		"cancelled while held": cancelledWhileHeld, "running activity": runningActivity,
 		"continuing parent": continuingParent, "ended token": endedToken, "long suspension": longSuspension,
 	} {
-		running.Go(func() { r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) })
+		running.Go(func() { r.runScenario(name, scenario) })
 	}
 	running.Wait()
-	r.Run("outage", func(t *testing.T) { closeInAnOutage(r.in(t)) })
-	r.Run("load", func(t *testing.T) { load(r.in(t)) })
-	r.Run("replay", func(t *testing.T) { r.in(t).replayAll(language) })
+	r.runScenario("outage", closeInAnOutage)
+	r.runScenario("load", load)
+	r.runScenario("replay", func(r *rig) { r.replayAll(language) })
+}
+
+// runScenario runs a subtest, and notes if it fails. All share one deadline, so one that waits fails the later ones.
+func (r *rig) runScenario(name string, scenario func(*rig)) {
+	began, wasLate := time.Now(), r.Ctx.Err() != nil
+	if r.Run(name, func(t *testing.T) { scenario(r.in(t)) }) {
+		return
+	}
+	how := "failed"
+	if wasLate {
+		how = "began after the deadline"
+	} else if r.Ctx.Err() != nil {
+		how = "was still running at the deadline"
+	}
+	r.failures.Store(name, fmt.Sprintf("%s (%s)", how, time.Since(began).Round(time.Second)))
 }
 
 // wantTree revokes a root, and compares its certificate with lines of "PARENTS/NAME EFFECTS". An activity's name is
