@@ -509,17 +509,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A closing workflow lost signals while the authority was out of reach](temporal-closing-run-drops-signals.md)
 - [A revoked parent that continued as new ended its rebound child](temporal-continuing-parent-ends-rebound-child.md)
 - [A header that was copied from a history worked for any workflow](temporal-copied-header.md)
+- [A revoked Temporal parent's `defer cancel()` cancels its rebound child](temporal-deferred-cancel-ends-rebound-child.md)
 - [Workflows retried a token that would never work again](temporal-ended-token-retries-for-ever.md)
 - [A Go workflow that started children from coroutines was stuck](temporal-go-child-start-panics.md)
 - [In Go, a codec that is keyed by the activity could not read its result](temporal-keyed-codec.md)
 - [A local activity took another's carrier after a crash](temporal-local-activity-repeats-after-kill.md)
 - [A Go workflow whose converter takes no text was stuck](temporal-mark-needs-a-string-converter.md)
 - [An application's own failure of the type SUSPENDED was run again for ever](temporal-own-suspended-error-loops.md)
+- [The sweeper cancels a rebound Temporal activity, through its workflow](temporal-rebound-activity-is-cancelled.md)
 - [The sweeper cancelled a rebound child, through its parent](temporal-rebound-child-is-cancelled.md)
 - [A rebound workflow's running activity stopped with the first root](temporal-rebound-workflows-running-activity.md)
 - [A new workflow got the carrier of a finished one with the same id](temporal-reused-id-gets-old-carrier.md)
 - [A rolling deployment of Go workers left a run that could not be replayed](temporal-rolling-workers-wedge-run.md)
 - [One silent shard delayed the cancellation of every workflow](temporal-silent-shard-stalls-sweeper.md)
+- [A Temporal activity that paid under a root it was rebound to paid again](temporal-successor-pays-twice.md)
 - [A local activity waited out its pause at its third long suspension](temporal-third-suspension-waits.md)
 - [A timer won against an activity that had finished before it](temporal-timer-beats-finished-activity.md)
 - [A TypeScript child started with what its arguments held later](temporal-ts-child-gets-later-arguments.md)
