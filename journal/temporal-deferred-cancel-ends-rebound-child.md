@@ -8,11 +8,14 @@ is certified `rebound`. If the sweeper comes first, the child goes on. No effect
 **Cause.** `childTap` holds a cancellation back only once the sweeper has cancelled the parent. `spareChildren` asks whether
 the parent is revoked only after its deferred calls have run.
 
-**Fixes that were weighed.** Neither was written or run.
+**Attempts.** The first was only weighed. The second is a fix left to finish.
 
 - Hold it back once an activity has failed with `REVOKED`. That does not prove the parent revoked: a live, rebound parent
   gets the same from a half-done activity, and would lose its own cancellations.
-- Ask the cluster before each cancellation of a child. That looks right, but it adds a step to histories, so it needs a
-  version mark, an answer for outages, and replay tests in both languages.
+- Ask the cluster before each cancellation of a child. A Go prototype, which runs `rootfenceIsRevoked` from
+  `RequestCancelChildWorkflow`, made the script pass. It was not kept: by reading, a live parent that cancels an `ABANDON`
+  child and returns would close before the answer, and lose the cancellation. It also needs the same in TypeScript.
+
+With the child started in a disconnected context, the script passes.
 
 **Test.** `test/cases/mcp-temporal/temporal-deferred-cancel-ends-rebound-child.py`. It races with the sweeper.

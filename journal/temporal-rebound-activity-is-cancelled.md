@@ -7,8 +7,9 @@ says `rebound`, but the activity's context is cancelled and its effect never hap
 
 **Cause.** The sweeper cancels the workflow, and Temporal passes that to its activities. Only children are shielded.
 
-**A fix that was weighed.** It was not written or run. Activities could be shielded as children are, with the workflow kept
-open until they end. But the sweeper judges only workflows, so nothing would then cancel the activities that were not
+**Attempt.** A Go prototype dropped the sweeper's cancellation in `activityTap`, as `childTap` does. The script still showed
+the bug, and why was not traced. The workflow would also have to stay open until its activities end.
+But the sweeper judges only workflows, so nothing would then cancel the activities that were not
 rebound. It needs a check of each activity's own carrier, a version mark, and retries that need no live workflow.
 
 **Test.** `test/cases/mcp-temporal/temporal-rebound-activity-is-cancelled.py`.
