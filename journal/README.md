@@ -228,6 +228,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A header that was made varying during an upgrade changed keys](header-set-in-upgrade-pays-twice.md)
 - [Changing a header's setting changed what a key stood for](header-setting-breaks-replay.md)
 - [A healthy node spent its allowance of unchecked events on unsigned tokens](healthy-node-stores-unsigned-bounds.md)
+- [A service stayed held after `service set` had ended](hold-outlives-its-command.md)
 - [The hostile table failed on a crowded machine](hostile-table-on-a-crowded-machine.md)
 - [A gRPC message of over 32 MiB is refused with no reason](huge-grpc-message-has-no-reason.md)
 - [A huge message ended its stream before earlier calls were answered](huge-message-drops-earlier-answers.md)
@@ -351,6 +352,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A restore had no trace of an open permit](open-permit-vanishes.md)
 - [A request with one more header got another request's receipt](other-header-gets-first-receipt.md)
 - [A node of the authority panicked on a sink's disk](other-nodes-disk-panics.md)
+- [A redirected request that never ran was told `committed`](other-request-told-committed.md)
 - [A decoy in Content-Type took an override past the check](override-passes-the-check.md)
 - [After a swap of volumes was undone, the authority refused its own disk](own-disk-refused-after-swap.md)
 - [Page tokens named other issuers' roots](page-token-names-foreign-roots.md)

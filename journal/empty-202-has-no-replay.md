@@ -11,5 +11,6 @@ A stand-in for the empty body was not used: the ledger would keep it, and older 
 From cluster version 5 an empty answer does too, and so does one for which there was no room. The stored report is marked, since a checkpoint must not admit the sibling of an older answer on only some replicas.
 
 **Limit.** An empty result of the kind `started` that has no status is not known to be an answer. Nor is a proxy's 202 that is too long to keep. Their keys and siblings get `IN_PROGRESS` until the permit ends.
+test/cases/proxy/sibling-of-long-202-waits.py shows the second. No fix was tried: the flag that admits a sibling also replays an empty answer, which would be false here.
 
 **Tests.** `TestA202WithNoBodyIsReplayed` in client, `outside answers` in test/integration/sdksuite, and `TestAnAnswerWithNoBodyAdmitsTwins` in internal/core/sink.

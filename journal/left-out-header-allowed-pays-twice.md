@@ -19,7 +19,7 @@ So `service set` first stores a hold, waits until every proxy knows it, and then
 The change is made only if its own hold has lasted, and ends it.
 
 That costs one more change of the control state, which the audit log has as `hold-requests`, and needs cluster version 5. A request with any left-out header gets 503 meanwhile.
-If the node that serves the command dies in between, that lasts until the command is repeated or the service is changed.
+If the node that serves the command dies in between, [the hold expires](hold-outlives-its-command.md).
 
 **What is left.** Below cluster version 5, an edit of node.json is not noticed.
 

@@ -12,8 +12,7 @@ import (
 // have another upstream key, and its repeat would act twice. If it never counted, two tenants could share a key.
 // So such a header can be allowed only before the service's first request, which is held back meanwhile.
 
-var errHeld = reason.Unavailable.Errorf("the service's owner is allowing a header; try again. " +
-	"If this lasts, the owner must repeat `rootfence service set`")
+var errHeld = reason.Unavailable.Errorf("the service's owner is allowing a header; try again")
 
 // leavesOut reports a header that passes for none, and may yet be allowed.
 func (h *headerRules) leavesOut(name string) bool { return leftOut.has(name) && !h.isListed(name) }

@@ -185,6 +185,33 @@ func TestNoCopyOfARedirectedRequestGetsKeyReused(t *testing.T) {
 	}
 }
 
+func TestARedirectedRequestThatNeverRanGetsNoOthersReceipt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		if !strings.HasSuffix(q.URL.Path, "/") {
+			http.Redirect(w, q, q.URL.Path+"/", http.StatusTemporaryRedirect)
+		}
+	}), false)
+	token := r.root(t).Token
+	for name, c := range map[string]struct {
+		body    string
+		targets []string
+	}{
+		"another path": {"tea", []string{"/b", "/b/"}},
+		"another body": {"rum", []string{"/a", "/a/"}},
+		"direct":       {"tea", []string{"/b/"}},
+	} {
+		first := request{token: token, key: name, body: "tea"}
+		r.postUntilAnswered(t, first, "/a")
+		for _, target := range c.targets {
+			r.postUntilAnswered(t, request{token: token, key: name, body: c.body}, target)
+		}
+		if got := r.postUntilAnswered(t, first, "/a"); got.reason() != reason.KeyReused {
+			t.Errorf("%s: the retry got %v", name, got)
+		}
+	}
+}
+
 func TestAnAnswerWithAVeryLongLocationEndsItsPermit(t *testing.T) {
 	t.Parallel()
 	location := "/orders/1?state=" + strings.Repeat("x", 70<<10)

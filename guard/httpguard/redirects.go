@@ -204,12 +204,39 @@ func (x *exchange) answerOfCopy() (*apiv1.CommitResponse, error) {
 	return nil, nil //nolint:nilnil // It is another request.
 }
 
-// lastMove returns the latest that this request is known to have had, or nil.
+// lastMove returns the latest that this request is known to have had, if it leads to the key's taker, or nil.
 func (x *exchange) lastMove(taken *apiv1.Receipt) (_ *move, lost bool, _ error) {
 	noted, err := x.movesUnder(x.call.noteAbout(x.call.moveDigest()))
 	moves := slices.Concat(noted.moves, restore(taken.Result).moves, x.recentMoves())
-	if at := slices.IndexFunc(moves, x.call.wasGiven); at >= 0 {
-		return &moves[at], noted.lost, err
+	at := slices.IndexFunc(moves, x.call.wasGiven)
+	if at < 0 || err != nil {
+		return nil, noted.lost, err
 	}
-	return nil, noted.lost, err
+	if leads, err := x.leadsTo(taken, moves[at], moves); !leads {
+		return nil, noted.lost, err
+	}
+	return &moves[at], noted.lost, nil
+}
+
+// leadsTo follows a move through others, which may have no notes. It is also true if the way to the taker is lost.
+func (x *exchange) leadsTo(taken *apiv1.Receipt, next move, moves []move) (bool, error) {
+	digest := fmt.Sprintf("%x", taken.PayloadDigest)
+	way, unforeseen, err := x.trailToTaker(digest, taken.Operation)
+	if err != nil {
+		return false, err
+	}
+	method, path, _ := strings.Cut(taken.Operation, " ")
+	for range maxRedirects {
+		followers := x.followersAt(next.location)
+		if way.lost || slices.Contains(followers, digest) || slices.ContainsFunc(followers, way.passes) ||
+			unforeseen && nameOfPath(x.call.method, next.location) == nameOfPath(method, path) {
+			return true, nil
+		}
+		at := slices.IndexFunc(moves, func(m move) bool { return slices.Contains(followers, m.from) })
+		if at < 0 {
+			break
+		}
+		next = moves[at]
+	}
+	return false, nil
 }

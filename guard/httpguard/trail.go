@@ -40,17 +40,21 @@ func nameOfPath(method, target string) string {
 
 // noteTrail notes this attempt's move under the names of the request that will follow it.
 func (x *exchange) noteTrail(location string) error {
-	names := []string{nameOfPath(x.call.method, location)}
-	for _, spelled := range spellings(location) {
-		names = append(names, x.digestsAt(spelled)...)
-	}
-	for _, name := range names {
+	for _, name := range append([]string{nameOfPath(x.call.method, location)}, x.followersAt(location)...) {
 		err := x.guard.NoteRemark(x.relay.r.Context(), x.call.effect.Token, x.call.noteOfMoveTo(name), *x.remarked)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// followersAt returns the digests that this request would have at the usual spellings of a location.
+func (x *exchange) followersAt(location string) (digests []string) {
+	for _, spelled := range spellings(location) {
+		digests = append(digests, x.digestsAt(spelled)...)
+	}
+	return digests
 }
 
 // spellings returns a location as it is, and as clients write it that follow RFC 3986 or WHATWG.

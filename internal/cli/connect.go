@@ -123,6 +123,7 @@ func callNode[Request, Reply any](
 }
 
 // changeService is callCluster for a change that may have to wait out the lease of a silent node.
+// Allowing a header that was left out waits twice: for its hold, and for the change.
 func changeService[Request, Reply any](
 	ctx context.Context, f *clusterFlags, method clusterMethod[Request, Reply], request *Request,
 ) (*Reply, error) {
@@ -130,7 +131,7 @@ func changeService[Request, Reply any](
 	if err != nil {
 		return nil, err
 	}
-	return method(c.Cluster(client.Options{Timeout: callTimeout + control.KeyLease}), ctx, request)
+	return method(c.Cluster(client.Options{Timeout: callTimeout + 2*control.KeyLease}), ctx, request)
 }
 
 // call makes one call of the client, such as (*client.Client).CreateRoot.

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestAChangeNeedsItsOwnHold(t *testing.T) {
@@ -40,5 +43,42 @@ func TestAChangeNeedsItsOwnHold(t *testing.T) {
 	}
 	if _, _, err := Decide(withProxy(t, topology.FourthVersion), by(operatorKey, hold("a")), time.Time{}); err == nil {
 		t.Error("a cluster whose proxies may know no hold took one")
+	}
+}
+
+// countingLeader counts proposals, and applies none.
+type countingLeader struct {
+	replica.Leader
+	now       replica.Instant
+	suspect   bool
+	proposals int
+}
+
+func (l *countingLeader) Now() replica.Instant      { return l.now }
+func (l *countingLeader) WallTime() time.Time       { return time.Time{} }
+func (l *countingLeader) Suspect() bool             { return l.suspect }
+func (l *countingLeader) Propose([]byte, func(any)) { l.proposals++ }
+
+func TestAHoldThatItsCommandLeftExpires(t *testing.T) {
+	state, leader := withProxy(t, topology.FifthVersion), &countingLeader{}
+	state.Holds = []*pb.ServiceHold{{Service: "crm", Id: "a"}}
+	db := must.Get(store.NewMemory().Open("state"))
+	r := &role{machine: Open(state)(nil, db).(*machine), leader: leader, proposed: state}
+	for i, step := range []struct {
+		now     replica.Instant
+		suspect bool
+		held    string
+	}{
+		{0, false, "a"}, {holdLife - 1, false, "a"}, {holdLife, true, "a"},
+		{holdLife, false, "a"}, {2 * holdLife, false, ""}, {3 * holdLife, false, ""},
+	} {
+		leader.now, leader.suspect = step.now, step.suspect
+		wake := r.Step()
+		if FindHold(r.proposed, "crm") != step.held || step.held != "" && !step.suspect && wake > step.now+holdLife {
+			t.Fatalf("step %d left the holds %v until %v", i, r.proposed.Holds, wake)
+		}
+	}
+	if leader.proposals != 1 || r.proposed.Version != state.Version+1 {
+		t.Errorf("%d proposals led from version %d to %d", leader.proposals, state.Version, r.proposed.Version)
 	}
 }

@@ -24,6 +24,8 @@ type role struct {
 	// proposed is the state once all proposals are applied. Changes are decided against it.
 	proposed *pb.ControlState
 	watches  []watch
+	// holdEnds says when each hold expires, by its id.
+	holdEnds map[string]replica.Instant
 }
 
 type watch struct {
@@ -106,10 +108,10 @@ func (r *role) propose(entry *pb.ControlEntry, applied func()) {
 	r.leader.Propose(store.Encode(entry), func(any) { applied() })
 }
 
-// Step answers the watches that have news or have waited long enough.
+// Step ends old holds, and answers the watches that have news or have waited long enough.
 func (r *role) Step() replica.Instant {
 	now, version := r.leader.Now(), r.machine.state().Version
-	wake := now + time.Hour
+	wake := r.expireHolds(now)
 	var due []watch
 	held := r.watches[:0]
 	for _, w := range r.watches {

@@ -67,9 +67,11 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 
 // servedWhileSuspect has what cannot be false on old disks. A delivery is applied, and not answered.
 func servedWhileSuspect(request proto.Message) bool {
-	switch request.(type) {
-	case *pb.Deliver, *pb.GetGauges:
+	switch request := request.(type) {
+	case *pb.Deliver:
 		return true
+	case *pb.GetGauges:
+		return !request.Confirmed
 	}
 	return false
 }
@@ -107,7 +109,11 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.FindRows:
 		reply(r.findRows(request), nil)
 	case *pb.GetGauges:
-		reply(r.archivist.Measure(r.gauges()), nil)
+		if measure := func() { reply(r.archivist.Measure(r.gauges()), nil) }; request.Confirmed {
+			r.leader.Read(measure)
+		} else {
+			measure()
+		}
 	default:
 		reply(nil,
 			reason.Invalid.Errorf("partition %s does not serve %T; upgrade its nodes", r.names.Group.Name, request))

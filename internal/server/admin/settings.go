@@ -144,11 +144,13 @@ func (s *Server) checkLists(ctx context.Context, request *apiv1.SetServiceReques
 // A proxy looks for a hold after each admission, so a request either sees it or is counted.
 func (s *Server) holdUnused(ctx context.Context, hold *pb.ServiceHold, header string) error {
 	// A service that is in use is not held at all.
-	if err := s.checkUnused(ctx, hold.Service, header); err != nil {
+	if err := s.checkUnused(ctx, hold.Service, header, &pb.GetGauges{}); err != nil {
 		s.endHold(ctx, hold.Service, control.FindHold(s.config.Cache.State(), hold.Service))
 		return err
 	}
-	_, unconfirmed, err := s.commit(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_Hold{Hold: hold}})
+	// The proposal goes on if the caller hangs up, and endHold must know of it.
+	change := &pb.ChangeControl{Change: &pb.ChangeControl_Hold{Hold: hold}}
+	_, unconfirmed, err := s.commit(context.WithoutCancel(ctx), change)
 	if err != nil {
 		return err
 	}
@@ -156,10 +158,11 @@ func (s *Server) holdUnused(ctx context.Context, hold *pb.ServiceHold, header st
 		return reason.Unavailable.Errorf("nothing was set, since a node did not answer; try again, and wait %v",
 			control.KeyLease)
 	}
-	return s.checkUnused(ctx, hold.Service, header)
+	// A deposed leader would not have counted the latest requests.
+	return s.checkUnused(ctx, hold.Service, header, &pb.GetGauges{Confirmed: true})
 }
 
-// endHold ends one whose change was not made, even if the caller has gone. If it fails, the next change does that.
+// endHold ends one whose change was not made, even if the caller has gone. If it fails, the hold expires.
 func (s *Server) endHold(ctx context.Context, service, id string) {
 	if id != "" && control.FindHold(s.config.Cache.State(), service) == id {
 		ended := &pb.ChangeControl{Change: &pb.ChangeControl_Hold{Hold: &pb.ServiceHold{Service: service}}}
@@ -168,10 +171,10 @@ func (s *Server) endHold(ctx context.Context, service, id string) {
 }
 
 // checkUnused refuses to have a header change the upstream key of a request that may have been sent.
-func (s *Server) checkUnused(ctx context.Context, service, header string) error {
+func (s *Server) checkUnused(ctx context.Context, service, header string, question *pb.GetGauges) error {
 	m := s.config.Cache.Map()
 	for _, partition := range m.Partitions(service) {
-		gauges, err := control.Ask(ctx, s.config.Host, partition.ID, &pb.GetGauges{}, urgent(callTimeout))
+		gauges, err := control.Ask(ctx, s.config.Host, partition.ID, question, urgent(callTimeout))
 		if err != nil {
 			return reason.Unavailable.Errorf("nothing was set, since %s did not say whether it has had a request "+
 				"(%v); try again", partition.Name, err)

@@ -462,7 +462,9 @@ func (x *PermitPage) GetNext() uint64 {
 
 // Asks a shard's or partition's leader for its gauges. It is no linearizable read. Reply: Gauges.
 type GetGauges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has a partition answer only as its current leader, on disks that are not suspect. From version 5.
+	Confirmed     bool `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *GetGauges) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetGauges.ProtoReflect.Descriptor instead.
 func (*GetGauges) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetGauges) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type Gauges struct {
@@ -711,8 +720,9 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\n" +
 	"PermitPage\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\v\n" +
-	"\tGetGauges\"\x9f\a\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\")\n" +
+	"\tGetGauges\x12\x1c\n" +
+	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"\x9f\a\n" +
 	"\x06Gauges\x12F\n" +
 	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\x12L\n" +
 	"\n" +
