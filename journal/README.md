@@ -179,6 +179,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A deposed leader covered an unread segment](deposed-leader-covers-unread-segment.md)
 - [dev deleted the operator's new key](dev-forgets-new-operator-key.md)
 - [dev overwrote its only operator key](dev-loses-operator-key.md)
+- [A distrusted key came back into trust.json](distrusted-key-returns-to-trust-file.md)
 - [A group waited for a vouch in the upgrade, and status did not say so](doubted-disk-not-in-status.md)
 - [One down partition kept a whole shard out of the restore points](down-partition-stops-restore-points.md)
 - [The drill reported its own lateness as a broken promise](drill-blames-late-retries.md)
@@ -332,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [With both declarations, a read's error was its key's answer for good](no-effects-error-keeps-key.md)
 - [A crowded cluster did not recover from a peak](no-recovery-after-peak.md)
 - [Commands for nodes let mistakes through](node-commands-let-mistakes-through.md)
+- [A node that was removed elsewhere still got new keys](node-removed-elsewhere-stays-in-plan.md)
 - [`status` was healthy although a node had missed `archive set`](node-without-archive-is-healthy.md)
 - [With two OAuth proxies, no sink that was upgraded first became ready](oauth-upgrade-has-no-ready-first-node.md)
 - [An S3 client that signs for itself could not pass in observe mode](observe-breaks-s3-signature.md)
@@ -341,6 +343,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [In observe mode, clean answers in another charset were withheld](observe-withholds-clean-answers.md)
 - [A restore from 0.4.0's archive did not say that open calls are missing](old-archive-lacks-open-calls-unsaid.md)
 - [An old cluster that cannot reach the store runs on beside its restore](old-cluster-runs-on.md)
+- [An old copy of the directory undid a rotation](old-directory-undoes-rotation.md)
 - [An old disk spoke for a log that had lost its end](old-disk-covers-short-log.md)
 - [In a rolling upgrade, a 0.4.0 leader ended a job that was not listed yet](old-leader-ends-unlisted-job.md)
 - [A member that stayed on its backup overwrote the newest disks](old-leader-overwrites-newest-disks.md)
@@ -400,6 +403,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A leaked key that was removed from the trust file was believed again](removed-key-comes-back.md)
 - [A replaced sink passed requests without a token after `observe off`](removed-proxy-still-observes.md)
 - [A repeated 307 said `not_processed` of a key that had taken effect](repeated-307-says-not-processed.md)
+- [A repeated `service add` made another key under the same id](repeated-service-add-makes-other-key.md)
 - [Replacing a running sink stranded its proxied calls](replace-strands-proxied-calls.md)
 - [A node that was replaced during a move left its packs behind](replaced-node-skips-move.md)
 - [A node that had just started answered replays with STALE_VIEW](replay-at-a-starting-node.md)
@@ -424,6 +428,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [After a restore, a report hid that a rebound carrier's call might still land](restore-report-hides-open-call.md)
 - [A restore brought back a declaration that had been withdrawn](restore-revives-declaration.md)
 - [A restore took nothing over, and said that the old tokens were dead](restore-takes-nothing-over.md)
+- [`verify` called a restored root's final revoke pending](restored-bundle-called-pending.md)
 - [A restored certificate named a holder that the restore lacked](restored-certificate-names-lost-holder.md)
 - [`verify` called a restored cluster's own export forged](restored-export-fails-verify.md)
 - [After a restore, an `unknown` row cannot be amended](restored-unknown-cannot-be-amended.md)

@@ -56,6 +56,9 @@ If the store has lost generation.json, give the same location: the file is writt
 			if err != nil {
 				return err
 			}
+			if err := checkPlanIfUp(command.Context(), plan, dir); err != nil {
+				return errors.Join(err, done())
+			}
 			var before string
 			if plan.Description.Archive != nil {
 				before = plan.Description.Archive.Location

@@ -156,7 +156,8 @@ var errNoPlan = errors.New(
 	"this command needs the cluster's secrets; " +
 		"give --cluster the cluster.json in the directory that rootfence init or dev wrote")
 
-// editPlan runs edit on the plan beside the cluster file, once it is sure that the plan is this cluster's.
+// editPlan runs edit on the plan beside the cluster file, once it is sure that the plan is this cluster's,
+// and not an old copy.
 func (f *clusterFlags) editPlan(ctx context.Context, edit func(plan *config.Plan, dir string) error) error {
 	return f.editPlanOffline(func(plan *config.Plan, dir string) error {
 		c, err := f.connect(ctx)
@@ -168,8 +169,31 @@ func (f *clusterFlags) editPlan(ctx context.Context, edit func(plan *config.Plan
 				"%s is for cluster %s, but its nodes' addresses answer as %s; use that cluster's directory",
 				dir, ours, theirs)
 		}
+		health, err := f.health(ctx)
+		if err != nil {
+			return err
+		}
+		if err := plan.CheckCurrent(dir, health); err != nil {
+			return err
+		}
+		if err := plan.ForgetRemoved(dir, c.Map()); err != nil {
+			return err
+		}
 		return edit(plan, dir)
 	})
+}
+
+// checkPlanIfUp is editPlan's check of the keys, for a command that must also work while the cluster is down.
+func checkPlanIfUp(ctx context.Context, plan *config.Plan, dir string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	f := &clusterFlags{cluster: config.ClusterFilePath(dir)}
+	if c, err := f.connect(ctx); err == nil && c.Map().ClusterId == plan.Map.GetClusterId() {
+		if health, err := f.health(ctx); err == nil {
+			return plan.CheckCurrent(dir, health)
+		}
+	}
+	return nil
 }
 
 // editPlanOffline runs edit on the plan beside the cluster file, and asks no node.

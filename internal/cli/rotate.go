@@ -123,12 +123,6 @@ func (r rotation) step(
 	if err != nil {
 		return nil, err
 	}
-	for _, n := range health.Nodes {
-		if n.Status.GetSecretsRevision() > plan.Secrets.Revision {
-			return nil, fmt.Errorf("%s runs with newer secrets than %s has; "+
-				"use the directory in which the last rotation was made", n.Node.Name, dir)
-		}
-	}
 	if changed {
 		// A key that nobody uses yet can harm no node, so adding one never has to wait.
 		if late := behind(health, plan.Secrets.Revision); len(late) > 0 && step != config.StepAdd {

@@ -73,7 +73,8 @@ func TestVerifyCommand(t *testing.T) {
 			[]string{v + "quiescent.dsse.json", "--ledger", v + "quiescent.jsonl"}, 0, "match the signed digests: 6",
 		},
 		"pending ledger": {
-			[]string{v + "pending.dsse.json", "--ledger", v + "pending.jsonl"}, 3, "since the revoke is pending: 1",
+			[]string{v + "pending.dsse.json", "--ledger", v + "pending.jsonl"}, 3,
+			"since the certificate is provisional or incomplete: 1",
 		},
 		"wrong ledger": {
 			[]string{

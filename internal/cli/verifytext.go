@@ -80,7 +80,7 @@ func describeLedger(report certificate.LedgerReport) string {
 			certificate.UncheckedFields, report.PartlyChecked)
 	}
 	if report.Unsettled > 0 {
-		text += fmt.Sprintf("; not checked, since the revoke is pending: %d", report.Unsettled)
+		text += fmt.Sprintf("; not checked, since the certificate is provisional or incomplete: %d", report.Unsettled)
 	}
 	if report.OtherRoots > 0 {
 		text += fmt.Sprintf("; not checked, since they are other roots': %d", report.OtherRoots)

@@ -169,7 +169,7 @@ func (p *Plan) Save(dir string) error {
 	}
 	return errors.Join(
 		WriteJSON(filepath.Join(dir, planFile), p),
-		WriteJSON(filepath.Join(dir, trustFile), p.Trust()),
+		WriteJSON(filepath.Join(dir, trustFile), p.trustToSave(dir)),
 		writeFile(filepath.Join(dir, caFile), []byte(p.Secrets.authorityCertificates())),
 	)
 }
