@@ -124,6 +124,24 @@ func TestTheAuditLogGoesOnAfterALossThatWasAccepted(t *testing.T) {
 	s.exits(0, "incident list", "afterwards")
 }
 
+func TestIncidentsOutlastALossThatWasAccepted(t *testing.T) {
+	spec := payments()
+	spec.ArchiveAfter = 100 * time.Millisecond
+	s := startSite(t, spec)
+	s.Root("run", 1, "payments")
+	s.exits(0, "revoke run --reason earlier --yes")
+	s.awaitLeft("run")
+	must.Get(s.Client.Reauthorize(s.Ctx, &apiv1.ReauthorizeRequest{Root: "run", AfterEpoch: 1}))
+	s.Must(s.Cluster.Stop())
+	s.Must(os.RemoveAll(s.archive))
+	s.exits(0, "archive set archive --after 100ms --accept-loss --dir "+s.spec.Dir)
+	s.start()
+	s.exits(0, "revoke run --reason afterwards --yes")
+	s.exits(0, "incident list --contains run", "earlier", "afterwards")
+	earlier := must.Get(s.Client.ListIncidents(s.Ctx, &apiv1.ListIncidentsRequest{Contains: "earlier"})).Incidents[0]
+	s.exits(0, "incident show "+earlier.Id, "run")
+}
+
 func TestARestoreHasTheEventsAboutTheClustersSetup(t *testing.T) {
 	s := startSite(t, payments())
 	s.describeNext(paymentsOnly)

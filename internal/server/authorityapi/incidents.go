@@ -138,14 +138,16 @@ func (a *Server) incidentsOfRoot(
 	if carrier, err := ident.ParseCarrier(r.Contains); err == nil {
 		epochs = append(epochs, epochOf(carrier.Birth))
 	}
+	archiveAnswers := true
 	for i := 0; i < len(epochs) && i < newestEpochs && checkRoot(epochs[i].Root) == nil; i++ {
-		detail, err := a.read(ctx, &pb.Inspect{Root: epochs[i]})
+		states, err := a.await(ctx, a.shardOf(epochs[i].Root), epochs[i:i+1], 0)
 		if errors.Is(err, reason.NotFound) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		state := detail.Root.Revocation
+		archiveAnswers = archiveAnswers && a.completeStates(ctx, states) == nil
+		state := states[0]
 		if state.Root == r.Contains && state.Epoch > 1 {
 			epochs = append(epochs, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch - 1})
 		}
@@ -168,10 +170,10 @@ func (a *Server) incidentsOfRoot(
 	return slices.CompactFunc(found, func(a, b *apiv1.Incident) bool { return a.Id == b.Id }), nil
 }
 
-// cutByKey returns the state, unless the epoch had finished or expired when a key revoked it. Only the audit log has
-// that revoke, so it returns what that says: the key, its reason, and a time in its incident.
+// cutByKey returns the state, unless that is brief, or the epoch had finished or expired when a key revoked it.
+// Then it returns what the audit log says of that revoke: the key, its reason, and a time in its incident.
 func (a *Server) cutByKey(ctx context.Context, state *apiv1.Revocation) (*apiv1.Revocation, error) {
-	if !revocation.Unattended(state) {
+	if !state.Brief && !revocation.Unattended(state) {
 		return state, nil
 	}
 	ended, _ := time.Parse(time.RFC3339, state.RevokedAt) // Without it, the whole log is read.
@@ -237,7 +239,7 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 	})
 	states, err := a.look(ctx, rootsOf(epochs[:min(len(epochs), limits.RootsPerRevoke)]))
 	if err == nil && len(states) <= maxArchivedReads {
-		err = a.completeStates(ctx, states)
+		_ = a.completeStates(ctx, states) // The archive may have lost some. A state that stays brief says so.
 	}
 	if err != nil {
 		return nil, err
