@@ -237,6 +237,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [An idle group repairs a loss in the store only once every group answers](idle-group-waits-to-repair.md)
 - [Showing an incident after an accepted loss killed the authority's nodes](incident-of-lost-block-panics.md)
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
+- [After an accepted loss, an incident with a lost root could not be shown or searched](incidents-fail-after-accepted-loss.md)
 - [A list of incidents until a time counted later cuts](incidents-until-counts-later-cuts.md)
 - [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
 - [A restore forgot which keys had used a live root](issuer-lost-in-restore.md)

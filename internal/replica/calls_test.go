@@ -329,6 +329,21 @@ func TestALeaderThatStopsHandsOverThoughEveryOtherDiskIsSlow(t *testing.T) {
 	}
 }
 
+func TestALeaderThatStopsServesOnIfAllTheOthersStopToo(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	w.resumes(D)
+	w.node(B).Resign()
+	w.node(C).Resign()
+	w.run(time.Second, w.everyone()...)
+	w.node(A).Resign()
+	for range 40 {
+		value := w.submit(D)
+		if w.run(50*time.Millisecond, w.everyone()...); !w.confirmed(value) {
+			t.Fatalf("%s waits for a handover that nobody will take: %v", value, w.outcomes[value])
+		}
+	}
+}
+
 func TestAnIdleCallerSendsNothingToALeaderThatHasResignedAndStopped(t *testing.T) {
 	w := newWorld(t, 1, 4, A, B, C)
 	w.run(time.Second, w.everyone()...)

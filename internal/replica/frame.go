@@ -63,6 +63,8 @@ const (
 	healthOutran
 	// healthNearReserve is Leader.NearReserve. An earlier program neither sets nor reads it.
 	healthNearReserve
+	// healthResigned means that its node is stopping. An earlier program neither sets nor reads it.
+	healthResigned
 )
 
 func (e envelope) appendTo(b []byte) []byte {

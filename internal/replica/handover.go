@@ -34,7 +34,7 @@ type handover struct {
 	leavingSince Instant
 }
 
-// lastResort returns a voter that keeps up, for a leader that stops and has found none that is fit.
+// lastResort returns a voter that keeps up and stays, for a leader that stops and has found none that is fit.
 // Otherwise it would take requests until its node's last moment. A voter that may not lead declines.
 func (l *leadership) lastResort() topology.NodeID {
 	r := l.r
@@ -42,8 +42,11 @@ func (l *leadership) lastResort() topology.NodeID {
 		return 0
 	}
 	l.leavingSince = cmp.Or(l.leavingSince, r.now)
+	if r.now-l.leavingSince < patience {
+		return 0
+	}
 	for _, id := range r.members.voters {
-		if r.now-l.leavingSince >= patience && id != r.node.self && r.keepsUp(r.peer(id), r.raft.progressOf(id)) {
+		if id != r.node.self && r.peer(id).health&healthResigned == 0 && r.keepsUp(r.peer(id), r.raft.progressOf(id)) {
 			return id
 		}
 	}

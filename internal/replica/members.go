@@ -120,6 +120,9 @@ func (r *replica) health() (h health) {
 		r.proof.pending {
 		h |= healthUnfit
 	}
+	if r.node.resigned.Load() {
+		h |= healthResigned
+	}
 	if !r.restart.cleared {
 		h |= healthSuspect
 	}

@@ -1,4 +1,4 @@
-"""Every sink's syncs take 200 ms (by strace). Eight callers commit at one sink, while the others are stopped cleanly and
+"""Every sink's syncs take 350 ms (by strace). Eight callers commit at one sink, while the others are stopped cleanly and
 started in turn. A handover should end no call as OUTCOME_UNKNOWN. With --control the syncs take 20 ms."""
 
 import itertools
@@ -11,7 +11,7 @@ import time
 from nodes import Cluster, give_up
 
 shutil.which("strace") or give_up("there is no strace")
-delay = 20_000 if "--control" in sys.argv else 200_000
+delay = 20_000 if "--control" in sys.argv else 350_000
 slow = ["strace", "-D", "-qq", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=fdatasync"]
 slow += ["-e", f"inject=fdatasync:delay_exit={delay}"]
 
