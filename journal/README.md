@@ -169,6 +169,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Commands blamed a timeout when the archive lacked a root](commands-hide-missing-archive.md)
 - [Four commands left something out](commands-leave-things-unsaid.md)
 - [The console stopped the wrong agents, or said what was not so](console-untruths.md)
+- [The query of a job's URL from 0.3.0 reached the archive](control-log-archives-old-job-query.md)
 - [The control state could outgrow an entry](control-state-outgrows-an-entry.md)
 - [A copy of a redirected request got `KEY_REUSED`, though its effect had happened](copy-of-redirected-request-gets-422.md)
 - [A corrupt block in a blob file made a node panic at every start](corrupt-blob-rewrite-panics.md)
@@ -377,6 +378,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [After an upgrade or a key's rotation, a poll held the revoke](poll-after-upgrade-holds-revoke.md)
 - [A 404 ended a job that was still running](presumed-job-ends-on-404.md)
 - [The private part of a reference got into the ledger](private-reference-in-row.md)
+- [The audit log had the query of a provider's keys URL](provider-url-query-in-audit.md)
 - [An agent could push a valid OAuth token out of the mask](provoked-401s-unmask-a-token.md)
 - [A proxy did not mask secrets that its peers knew](proxy-misses-peers-secrets.md)
 - [A proxy on a node with no replica of its service answered 503 for good](proxy-with-no-replica-never-serves.md)
@@ -553,6 +555,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [An old disk lowered the floor of an unread segment](unread-segment-floor-falls.md)
 - [A passing error of a store lost the last confirmed effect](unread-store-loses-last-entry.md)
 - [A bad sector in the log keeps a node from starting](unreadable-log-stops-start.md)
+- [One unreadable page of the control group's log stopped all restore points](unreadable-page-stops-points.md)
 - [A key that was rotated under an earlier release is not masked after the upgrade](upgrade-forgets-former-secret.md)
 - [In a rolling upgrade, an old leader could not follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
 - [An upgraded node without room for a snapshot waits for a person](upgrade-needs-room-for-snapshot.md)

@@ -17,7 +17,7 @@ import (
 
 // The control group has no stream. From version 5, its leader copies each page of its audit log to a pack, and a
 // restore point names them all. The group keeps its events, so each new leader uploads them again, as does one that
-// finds a page lost.
+// cannot read a page back.
 
 // copiedEvents is what one leader has uploaded of the log.
 type copiedEvents struct {
@@ -28,6 +28,8 @@ type copiedEvents struct {
 	last       *pb.Location
 	lastEvents int
 	turn       int
+	// padding gives a page another name after each failed upload, since an object of that name may be unreadable.
+	padding uint8
 }
 
 func (c *copiedEvents) pages() []*pb.Location {
@@ -56,11 +58,8 @@ func (m *pointMaker) copyEvents(p *Point, done func(error)) {
 	at := pages[m.copied.turn%len(pages)]
 	var err error
 	m.start(uploadPoll, func() { _, err = folder.Read(at) }, func() {
-		if IsLoss(err) {
+		if err != nil {
 			m.copied = copiedEvents{}
-		} else if err != nil {
-			done(err)
-			return
 		}
 		m.copyNewEvents(p, done)
 	})
@@ -77,9 +76,11 @@ func (m *pointMaker) copyNewEvents(p *Point, done func(error)) {
 		}
 		pack := &Pack{}
 		at := pack.Add(store.Encode(&pb.AuditPage{Events: eventsWithoutSecrets(page.Events)}))
+		pack.data = append(pack.data, make([]byte, c.padding)...)
 		m.start(uploadPoll, func() { err = folder.upload(pack) }, func() {
 			switch {
 			case err != nil:
+				c.padding++
 				done(err)
 			case page.More:
 				c.full, c.fullEvents = append(c.full, at), c.fullEvents+uint64(len(page.Events))
@@ -94,7 +95,11 @@ func (m *pointMaker) copyNewEvents(p *Point, done func(error)) {
 	})
 }
 
-var urlInText = regexp.MustCompile(`\w+://\S*[^\s;)]`)
+var (
+	urlInText = regexp.MustCompile(`\w+://\S*[^\s;)]`)
+	// A job's URL is a path, which has no space. Release 0.3.0 logged it with its query.
+	jobURLInText = regexp.MustCompile(`job-url=\S*[^\s)]`)
+)
 
 // eventsWithoutSecrets hides what describeCluster does.
 func eventsWithoutSecrets(events []*apiv1.AuditEvent) (hidden []*apiv1.AuditEvent) {
@@ -103,6 +108,7 @@ func eventsWithoutSecrets(events []*apiv1.AuditEvent) (hidden []*apiv1.AuditEven
 		if issuer, keys, found := strings.Cut(event.Detail, ", keys: "); found && event.Action == "set-provider" {
 			event.Detail = issuer + ", keys: " + secreturl.Hide(keys)
 		} else if event.Action == "set-service" {
+			event.Detail = jobURLInText.ReplaceAllStringFunc(event.Detail, secreturl.HideQuery)
 			event.Detail = urlInText.ReplaceAllStringFunc(event.Detail, secreturl.Hide)
 		}
 		hidden = append(hidden, event)

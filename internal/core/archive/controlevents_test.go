@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -75,14 +76,64 @@ func TestAPointHasEachEventOfTheControlGroupOnce(t *testing.T) {
 	}
 }
 
+// badSectors cannot read some objects, even after they are written again.
+type badSectors struct {
+	objectsByName
+	bad map[string]bool
+}
+
+func (o badSectors) Get(name string, offset, length int64) ([]byte, error) {
+	if o.bad[name] {
+		return nil, errors.New("input/output error")
+	}
+	return o.objectsByName.Get(name, offset, length)
+}
+
+func TestPointsGoOnWithoutThePagesThatCannotBeRead(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		objects := badSectors{objectsByName{data: map[string][]byte{}}, map[string]bool{}}
+		log := &controlLog{}
+		for i := range 4 {
+			log.events = append(log.events, &apiv1.AuditEvent{Target: fmt.Sprint(i)})
+		}
+		m := &pointMaker{Role: log, leader: fifthLeader{}, jobs: jobs{config: &Config{Go: func(job func()) { job() }}}}
+		for round := range 4 {
+			if newLeader {
+				m.copied = copiedEvents{}
+			}
+			p := &Point{RestorePoint: &pb.RestorePoint{Map: &apiv1.ClusterMap{}}, Store: objects}
+			var failure error
+			for range len(objects.bad) + 1 {
+				for m.copyEvents(p, func(err error) { failure = err }); len(m.running) > 0; {
+					m.finishJobs()
+				}
+			}
+			got := 0
+			err := errors.Join(failure, p.EachControlEvent(func(*apiv1.AuditEvent) { got++ }))
+			if err != nil || got != len(log.events) {
+				t.Fatalf("new leader %t: point %d has %d events, and the error %v", newLeader, round, got, err)
+			}
+			for name := range objects.data {
+				objects.bad[name] = true
+			}
+		}
+	}
+}
+
 func TestTheControlGroupsEventsAreArchivedWithoutTheSecretsOfURLs(t *testing.T) {
 	events := []*apiv1.AuditEvent{
 		{Action: "set-provider", Detail: "issuer: https://idp.test/Tenant, keys: https://idp.test/keys?k=a Secret"},
 		{Action: "set-service", Detail: "upstream=https://u:Secret@a.test/v1 (before: job-url=https://a.test/Secret)"},
+		{Action: "set-service", Detail: "job-url=/t/{id}?k=Secret job-field=s (before: job-url=/{id}?k=Secret)"},
+		{Action: "set-service", Detail: "job-url=/t/{id}?k=Secret&to=https://a.test/;Secret (before: nothing)"},
+		{Action: "set-service", Detail: "job-url=/Secret/{id} job-field=a?b (before: job-url={links.self})"},
 	}
 	want := []string{
 		"issuer: https://idp.test/Tenant, keys: https://idp.test/keys?HIDDEN",
 		"upstream=https://HIDDEN@a.test/v1 (before: job-url=https://a.test/HIDDEN)",
+		"job-url=/t/{id}?HIDDEN job-field=s (before: job-url=/{id}?HIDDEN)",
+		"job-url=/t/{id}?HIDDEN (before: nothing)",
+		"job-url=/Secret/{id} job-field=a?b (before: job-url={links.self})",
 	}
 	for i, event := range eventsWithoutSecrets(events) {
 		if event.Detail != want[i] || !strings.Contains(events[i].Detail, "Secret") {

@@ -53,6 +53,18 @@ func TestWebhooksProvidersAndObservingAreSafeToRetry(t *testing.T) {
 	}
 }
 
+func TestAProvidersEventHasNoSecretOfItsURL(t *testing.T) {
+	const address = "https://a.example/keys?api_key=Secret"
+	change := setProvider(&apiv1.Provider{KeysUrl: address})
+	state, event, err := Decide(withProxy(t, topology.ThirdVersion), change, time.Time{})
+	if err != nil || event.Detail != "issuer: i, keys: https://a.example/keys?HIDDEN" {
+		t.Fatalf("got the event %v and the error %v", event, err)
+	}
+	if got := FindProvider(state, "corp").KeysUrl; got != address {
+		t.Errorf("the keys would be fetched from %s", got)
+	}
+}
+
 func TestBadWebhooksAndProvidersAreRefused(t *testing.T) {
 	for name, change := range map[string]*pb.ChangeControl{
 		"plain text":         setWebhook("http://a.example"),

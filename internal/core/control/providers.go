@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -68,7 +69,7 @@ func (d *draft) setProvider(p *apiv1.Provider) (*apiv1.AuditEvent, error) {
 	}
 	d.removeProvider(p.Name)
 	d.Providers = append(d.Providers, p)
-	detail := fmt.Sprintf("issuer: %s, keys: %s", p.Issuer, p.KeysUrl)
+	detail := fmt.Sprintf("issuer: %s, keys: %s", p.Issuer, secreturl.Hide(p.KeysUrl))
 	return &apiv1.AuditEvent{Action: "set-provider", Target: p.Name, Detail: detail},
 		limits.Count("providers", len(d.Providers), limits.Providers)
 }
