@@ -1,5 +1,6 @@
 """An archive is moved while its old place is not mounted, so that gets no note. The cluster is restored from there.
-The restore must refuse, or the old nodes must stop. With --control the old place stays mounted."""
+The restore must refuse, or the old nodes must stop.
+With --control the old place stays mounted, and the restore must refuse and name the new place."""
 
 from site_lab import *
 
@@ -25,8 +26,12 @@ def scene(control):
                 os.rename(first + ".away", first)
             description = s.dir + "/description.json"
             code, text = s.cli("init", description, "--out", s.dir + "/new", "--restore-from", first, "--trust", trust)
-            if code != 0:
+            if code == 1 and f"the archive was moved to {second}, and got later history there" in text:
                 return False, f"the restore refused: {text}"
+            if code != 0:
+                raise Broken(f"the restore failed for another reason, with the status {code}: {text}")
+            if control:
+                return True, "the restore was not refused, though the old place stayed mounted"
             until(lambda: all(p.poll() is not None for p in s.running.values()), 15)
             alive = sum(p.poll() is None for p in s.running.values())
             body = {"token": job["token"], "key": "k", "payload": b64(b'{"to":"a","cents":1}')}
