@@ -64,7 +64,7 @@ func (a *attempts) track(next http.Handler) http.Handler {
 			return
 		}
 		ended = finding{"committed", answer.status, w.Header().Get("Content-Type"), answer.body.String()}
-		if answer.status >= http.StatusMultipleChoices {
+		if answer.status > http.StatusSeeOther { // A handler that has acted may redirect with 301 to 303.
 			ended.Outcome = "refused"
 		}
 	})

@@ -44,9 +44,22 @@ var (
 	jobTemplate = regexp.MustCompile(`^(\{[^{}\s]+\}|/[^{}\s#]*(\{[^{}\s]+\}[^{}\s#]*)+)$`)
 )
 
-// unfollowedSuccess is the reference of a success whose job, if it started one, cannot be followed.
-// Release 0.4.0 takes it for a job with a bad path, and leaves it open.
-var unfollowedSuccess = externalref.WithPrivate(externalref.UnfollowedJob, doneMark)
+// unfollowed has the references of whole answers whose job, if they started one, cannot be followed. Each is filed
+// by the outcome that it has if its call starts no job. Release 0.4.0 takes them for jobs with bad paths.
+var unfollowed = map[ident.Outcome]string{
+	ident.Committed: externalref.WithPrivate(externalref.UnfollowedJob, doneMark),
+	ident.Unknown:   externalref.WithPrivate(externalref.UnfollowedJob, "#redirected"),
+}
+
+// outcomeWithoutJob returns what the answer that a permit has had comes to if its call starts no job, or ident.Open.
+func outcomeWithoutJob(ref string) ident.Outcome {
+	if started, isJob := jobOf(ref); isJob && started.done || ref == unfollowed[ident.Committed] {
+		return ident.Committed
+	} else if ref == unfollowed[ident.Unknown] {
+		return ident.Unknown
+	}
+	return ident.Open
+}
 
 // job is work that the upstream does after its answer.
 type job struct {
@@ -184,8 +197,12 @@ func (r *rules) followFound(
 	seen, _ := readFields(strings.NewReader(found.Body), "", r.jobFields())
 	path, missing := r.pathIn(seen, r.upstream.URL)
 	method, _, _ := strings.Cut(attempt.Operation, " ")
-	certain := found.Status == http.StatusAccepted || externalref.IsUnfollowed(attempt.ExternalRef)
-	presumed := r.mayHideJob(seen) && !guard.IsReadMethod(method) && !r.startedNoJob(attempt)
+	// Where fields name a job, an answer that would do without one is no proof of one.
+	onlyPresumed := strings.Contains(r.jobs.Url, "{") && outcomeWithoutJob(attempt.ExternalRef) != ident.Open
+	certain := found.Status == http.StatusAccepted || externalref.IsUnfollowed(attempt.ExternalRef) && !onlyPresumed
+	// A finding with no answer is the resolver's own word that any job has ended.
+	hasAnswer := found.Status != 0 || found.Body != ""
+	presumed := hasAnswer && r.mayHideJob(seen) && !guard.IsReadMethod(method) && !r.startedNoJob(attempt)
 	switch final := r.outcomeOf(seen); {
 	case certain && final != ident.Open:
 		return final, nil

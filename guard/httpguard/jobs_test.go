@@ -232,6 +232,65 @@ func TestAWriteWhoseAnswerShowsNoJobWaitsForItsOwnersWord(t *testing.T) {
 	}
 }
 
+func TestARedirectThatMayHideAJobCanBeFollowedAndNamed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(echo), false)
+	settings := followingJobs("/jobs/{id}")
+	r.set(t, settings)
+	root := r.root(t)
+	for _, status := range []string{"302", "303"} {
+		q := request{line: "POST /orders?header=Location:/v1/orders/7&status=" + status, token: root.Token, key: status}
+		if a := q.sendUntilTaken(t.Context(), r.proxies[0]); a.outcome() != "open" {
+			t.Fatalf("the write got %v", a)
+		}
+		q.line = "GET /orders/7"
+		localtest.Eventually(t, func() error {
+			if a := q.sendOnce(t.Context(), r.proxies[1]); a.status != http.StatusOK {
+				return fmt.Errorf("the read after the %s got %v", status, a)
+			}
+			return nil
+		})
+	}
+	settings.Jobs.Never = []string{"POST /orders"}
+	r.set(t, settings)
+	r.checkLedger(t, root, "unknown", "committed", "committed", "committed")
+}
+
+func TestAResolverCannotDenyASuccessThatTheProxySaw(t *testing.T) {
+	t.Parallel()
+	var found atomic.Value
+	var asked atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/resolve":
+			fmt.Fprint(w, found.Load())
+			asked.Add(1)
+		case "/v1/jobs/1":
+			fmt.Fprint(w, `{"state": "rejected"}`)
+		}
+	}), true)
+	settings := followingJobs("/jobs/{id}")
+	settings.Jobs.Refused = []string{"rejected"}
+	r.set(t, settings)
+	for last, want := range map[string]string{
+		`{"outcome": "committed"}`: "committed", `{"outcome": "committed", "body": "{\"id\": 1}"}`: "unknown",
+	} {
+		found.Store(`{"outcome": "failed"}`)
+		root := r.root(t)
+		request{line: "POST /orders", token: root.Token, key: "k"}.sendUntilTaken(t.Context(), r.proxies[0])
+		for _, denial := range []string{"failed", "refused"} {
+			found.Store(`{"outcome": "` + denial + `"}`)
+			for before := asked.Load(); asked.Load() < before+2; root.RevokeAndBeHeldUp() {
+				if len(root.OpenPermits()) == 0 {
+					t.Fatalf("%s has ended the permit", denial)
+				}
+			}
+		}
+		found.Store(last)
+		r.checkLedger(t, root, want)
+	}
+}
+
 // The API makes a report on demand, at the URL that asks for it.
 func TestAReadThatStartsAJobIsNoPollOfAnEarlierOne(t *testing.T) {
 	t.Parallel()
@@ -453,6 +512,7 @@ func TestAnAnswerThatTheResolverFindsStillStartsItsJob(t *testing.T) {
 			t.Errorf("the retry got %v", a)
 		}
 	}
+	r.checkLedger(t, lose("/jobs/{id}", 0, ""), "committed")
 	root := lose("/jobs/{id}", http.StatusCreated, "made")
 	isHeld(root)
 	plain := followingJobs("/jobs/{id}")

@@ -137,6 +137,9 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 	return found, err
 }
 
+var errDenied = errors.New("the resolver says that the call did nothing, though the API answered it with a success " +
+	"or a redirect; name the call in --job-never if it starts no job, or settle its permit")
+
 // decide follows the attempt's job, or asks the resolver.
 func (r *rules) decide(
 	ctx context.Context, attempt guard.Attempt, scope string, to addressee,
@@ -144,11 +147,11 @@ func (r *rules) decide(
 	if to.fingerprint != "" && to.fingerprint != r.fingerprint {
 		return guard.Resolution{}, errEditedSince
 	}
-	started, isJob := jobOf(attempt.ExternalRef)
-	if r.jobs != nil && (isJob && started.done || attempt.ExternalRef == unfollowedSuccess) && r.startedNoJob(attempt) {
-		return guard.Resolution{Outcome: ident.Committed}, nil
+	answered := outcomeWithoutJob(attempt.ExternalRef)
+	if answered != ident.Open && r.jobs != nil && r.startedNoJob(attempt) {
+		return guard.Resolution{Outcome: answered}, nil
 	}
-	if isJob && r.jobs != nil {
+	if started, isJob := jobOf(attempt.ExternalRef); isJob && r.jobs != nil {
 		outcome, err := r.followJob(ctx, started, to.tenant.Clone())
 		return guard.Resolution{Outcome: outcome}, err
 	}
@@ -162,6 +165,9 @@ func (r *rules) decide(
 		return guard.Resolution{}, err
 	}
 	resolution := r.resolver.resolution(found, attempt, !keepsAnswer)
+	if answered != ident.Open && (resolution.Outcome == ident.Failed || resolution.Outcome == ident.Refused) {
+		return guard.Resolution{}, errDenied
+	}
 	if resolution.Outcome == ident.Committed && r.jobs != nil {
 		resolution.Outcome, err = r.followFound(ctx, found, attempt, to.tenant.Clone())
 	}

@@ -105,7 +105,8 @@ func (x *exchange) run(r *http.Request) (*apiv1.CommitResponse, error) {
 			}
 		}
 	}
-	if !errors.Is(err, reason.KeyReused) {
+	// A write that was redirected holds its key for as long as its job may run.
+	if !errors.Is(err, reason.KeyReused) && (!errors.Is(err, reason.InProgress) || x.attempt != "") {
 		return done, err
 	}
 	if follows, unknown := x.followsRedirect(r); unknown != nil {

@@ -151,18 +151,21 @@ func (a *Server) incidentsOfRoot(
 		if state.Root == r.Contains && state.Epoch > 1 {
 			epochs = append(epochs, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch - 1})
 		}
-		if state, err = a.cutByKey(ctx, state); err != nil {
+		if state, err = a.cutByKey(ctx, state, r.UntilMs); err != nil {
 			return nil, err
 		}
 		id := incidentOf(state)
 		if id == "" || audit.Mentions(state.RevokedBy, state.Reason, r.Contains) {
 			continue
 		}
-		run, err := a.findIncident(ctx, id)
+		if r.UntilMs != 0 && state.RevokedAt >= revocation.Time(r.UntilMs) {
+			continue
+		}
+		run, err := a.findIncident(ctx, id, r.UntilMs)
 		if err != nil {
 			return nil, err
 		}
-		if run.LastMs >= r.SinceMs && (r.UntilMs == 0 || run.FirstMs < r.UntilMs) {
+		if run.LastMs >= r.SinceMs {
 			found = append(found, describeIncident(run))
 		}
 	}
@@ -172,14 +175,16 @@ func (a *Server) incidentsOfRoot(
 
 // cutByKey returns the state, unless that is brief, or the epoch had finished or expired when a key revoked it.
 // Then it returns what the audit log says of that revoke: the key, its reason, and a time in its incident.
-func (a *Server) cutByKey(ctx context.Context, state *apiv1.Revocation) (*apiv1.Revocation, error) {
+func (a *Server) cutByKey(ctx context.Context, state *apiv1.Revocation, untilMs int64) (*apiv1.Revocation, error) {
 	if !state.Brief && !revocation.Unattended(state) {
 		return state, nil
 	}
 	ended, _ := time.Parse(time.RFC3339, state.RevokedAt) // Without it, the whole log is read.
 	isThis := func(e *apiv1.RootEpoch) bool { return e.Root == state.Root && e.Epoch == state.Epoch }
 	for before, more := uint64(0), true; more; more = before != 0 {
-		request := &pb.ListCuts{Before: before, SinceMs: ended.UnixMilli() - audit.PauseMs, Epochs: true, ByKeys: true}
+		request := &pb.ListCuts{
+			Before: before, SinceMs: ended.UnixMilli() - audit.PauseMs, UntilMs: untilMs, Epochs: true, ByKeys: true,
+		}
 		page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(a.shardOf(state.Root)))
 		if err != nil {
 			return nil, err
@@ -213,7 +218,7 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 	if err := a.authorizeRead(ctx); err != nil {
 		return nil, err
 	}
-	whole, err := a.findIncident(ctx, r.Id)
+	whole, err := a.findIncident(ctx, r.Id, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -250,7 +255,7 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 }
 
 // findIncident returns the incident as one run, without its epochs.
-func (a *Server) findIncident(ctx context.Context, id string) (*pb.CutRun, error) {
+func (a *Server) findIncident(ctx context.Context, id string, untilMs int64) (*pb.CutRun, error) {
 	when, tag, _ := strings.Cut(id, "-")
 	at, err := time.Parse(incidentTime, when)
 	if err != nil || len(tag) != len(audit.Tag("", "")) || strings.Trim(tag, "0123456789abcdef") != "" {
@@ -259,7 +264,7 @@ func (a *Server) findIncident(ctx context.Context, id string) (*pb.CutRun, error
 	from, to := at.UnixMilli(), at.Add(time.Second).UnixMilli()
 	// An id from a partial list may have a time long after the incident began.
 	for _, since := range []int64{from - audit.PauseMs, 0} {
-		runs, _, err := a.readCuts(ctx, &pb.ListCuts{SinceMs: since, Tag: tag},
+		runs, _, err := a.readCuts(ctx, &pb.ListCuts{SinceMs: since, UntilMs: untilMs, Tag: tag},
 			func([]*pb.CutRun) bool { return false })
 		if err != nil {
 			return nil, err

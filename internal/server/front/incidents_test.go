@@ -30,6 +30,11 @@ func incidentsUntilATime(u *user) {
 	equal(u, "the incidents", len(early), 1)
 	equal(u, "the roots", early[0].Roots, 3)
 	equal(u, "the last cut", early[0].LastAt, lastAt)
+	ofRoot := u.incidents(&apiv1.ListIncidentsRequest{Contains: u.name("early0"), UntilMs: until.UnixMilli()})
+	equal(u, "the incidents of an early root", len(ofRoot), 1)
+	equal(u, "the roots in that", ofRoot[0].Roots, 3)
+	ofRoot = u.incidents(&apiv1.ListIncidentsRequest{Contains: u.name("late0"), UntilMs: until.UnixMilli()})
+	equal(u, "the incidents of a late root", len(ofRoot), 0)
 }
 
 func incidentOfAFinishedRoot(u *user) {
