@@ -371,7 +371,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A process that died while PostgreSQL hung left a permit for a person](pg-hang-and-restart-needs-person.md)
 - [Work that commits in plain pgx never committed under pgguard](pg-ordinary-work-never-commits.md)
 - [The mark failed effects behind a busy PgBouncer](pgbouncer-queue-fails-marked-effects.md)
-- [Behind PgBouncer, a stopped process holds up a revoke (narrowed)](pgbouncer-stopped-holder-holds-revoke.md)
+- [Behind PgBouncer, a stopped process holds up a revoke](pgbouncer-stopped-holder-holds-revoke.md)
 - [A pipeline read its caller's buffers after it had returned](pipeline-reads-reused-buffers.md)
 - [A plain resource with an id such as an address held its revoke](plain-id-holds-revoke.md)
 - [With a job path, plain writes lost their replays](plain-write-loses-replay.md)

@@ -25,8 +25,6 @@ type lentTx struct {
 	spare *pgxpool.Pool
 	// nested says that it is a savepoint.
 	nested bool
-	// needsSavepoint says that keepIdleLimit is yet to be sent.
-	needsSavepoint *bool
 }
 
 func (t lentTx) Commit(ctx context.Context) error {
@@ -44,21 +42,11 @@ func (t lentTx) Rollback(ctx context.Context) error {
 }
 
 func (t lentTx) Begin(ctx context.Context) (pgx.Tx, error) {
-	t.before(ctx, "")
 	savepoint, err := t.Tx.Begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return lentTx{savepoint, t.spare, true, t.needsSavepoint}, nil
-}
-
-// before sends keepIdleLimit ahead of the work's first query. Any earlier, it would make SET TRANSACTION fail.
-func (t lentTx) before(ctx context.Context, sql string) {
-	if *t.needsSavepoint && !mayPrecedeSetTransaction(sql) {
-		// Whatever fails this fails the statement too.
-		_, err := t.Tx.Exec(ctx, keepIdleLimit)
-		*t.needsSavepoint = err != nil
-	}
+	return lentTx{savepoint, t.spare, true}, nil
 }
 
 // checked returns the statement to send.
@@ -70,48 +58,34 @@ func (t lentTx) checked(sql string, args []any) (string, []any) {
 }
 
 func (t lentTx) Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error) {
-	t.before(ctx, sql)
 	sql, args = t.checked(sql, args)
 	return t.Tx.Exec(ctx, sql, args...)
 }
 
 func (t lentTx) Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error) {
-	t.before(ctx, sql)
 	sql, args = t.checked(sql, args)
 	rows, err := t.Tx.Query(ctx, sql, args...) //nolint:sqlclosecheck // The caller closes them.
 	return lentRows{rows, t}, err
 }
 
 func (t lentTx) QueryRow(ctx context.Context, sql string, args ...any) pgx.Row {
-	t.before(ctx, sql)
 	sql, args = t.checked(sql, args)
 	return t.Tx.QueryRow(ctx, sql, args...)
 }
 
 func (t lentTx) Prepare(ctx context.Context, name, sql string) (*pgconn.StatementDescription, error) {
-	t.before(ctx, sql)
 	sql, _ = t.checked(sql, nil)
 	return t.Tx.Prepare(ctx, name, sql)
 }
 
 func (t lentTx) SendBatch(ctx context.Context, batch *pgx.Batch) pgx.BatchResults {
-	for i, query := range batch.QueuedQueries {
-		if i == 0 {
-			t.before(ctx, query.SQL)
-		}
+	for _, query := range batch.QueuedQueries {
 		query.SQL, query.Arguments = t.checked(query.SQL, query.Arguments)
 		if read := query.Fn; read != nil {
 			query.Fn = func(results pgx.BatchResults) error { return read(lentResults{results, t}) }
 		}
 	}
 	return lentResults{t.Tx.SendBatch(ctx, batch), t}
-}
-
-func (t lentTx) CopyFrom(
-	ctx context.Context, table pgx.Identifier, columns []string, rows pgx.CopyFromSource,
-) (int64, error) {
-	t.before(ctx, "")
-	return t.Tx.CopyFrom(ctx, table, columns, rows)
 }
 
 // Conn returns a closed connection with the same settings and types, which is all that libraries such as River

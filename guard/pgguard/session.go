@@ -10,9 +10,6 @@ import (
 // Behind a pooler such transactions can hold every connection to the server, and then no resolver gets through.
 const limitIdleTime = ";SET LOCAL idle_in_transaction_session_timeout = '5s'"
 
-// keepIdleLimit goes before the work, since an error undoes each SET LOCAL since the last savepoint.
-const keepIdleLimit = "SAVEPOINT rootfence_work"
-
 // session is what Open found out about the pool's sessions.
 type session struct {
 	// role is the setting of that name, under which the privileges were checked.

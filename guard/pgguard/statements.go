@@ -51,11 +51,6 @@ func isEnding(first []string) bool {
 	return verb && rest || has(0, "PREPARE") && has(1, "TRANSACTION")
 }
 
-// setsUp matches the statements that take no snapshot and are used to set a transaction up.
-var setsUp = regexp.MustCompile(`^(?i:SET|RESET|SHOW|BEGIN|START)\b`)
-
-func mayPrecedeSetTransaction(sql string) bool { return setsUp.MatchString(skipSpace(sql)) }
-
 func is(token, keyword string) bool { return strings.EqualFold(token, keyword) }
 
 var dollarTag = regexp.MustCompile(`^\$([A-Za-z_[:^ascii:]][\w[:^ascii:]]*)?\$`)

@@ -98,7 +98,7 @@ func (db *DB) transact(
 	}
 	defer finish(ctx, tx.Rollback) //nolint:errcheck // pgx closes the connection if this fails, which rolls back too.
 
-	result, err = work(ctx, lentTx{Tx: tx, spare: db.reserved, needsSavepoint: new(db.session.limitsIdleTime)})
+	result, err = work(ctx, lentTx{Tx: tx, spare: db.reserved})
 	switch status := tx.Conn().PgConn().TxStatus(); {
 	case status == idle:
 		return result, nil, guard.ResultLost(errors.Join(errEndedByWork, err))

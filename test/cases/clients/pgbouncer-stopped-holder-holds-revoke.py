@@ -1,18 +1,22 @@
-"""Behind PgBouncer, a process that stops in a transaction must not hold up a revoke.
+"""Behind PgBouncer, a process that stops in a transaction must not hold up a revoke. For test/cases/clients.
 
 It stops in a CopyFrom, with a row locked. A healthy process's transactions wait for that row, and fill the pooler.
-With --control it stops between two statements.
+With --control it stops between two statements. With `aborted` no row is hot: its transactions, which fill the pooler,
+meet their lock_timeout behind a migration just after it has stopped; in that control the migration ends in time.
 """
 
 import glob
+import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 
 from dbrig import CONTROL, free_port, run, wait
 
 POOL = 5
+ABORTED = "aborted" in sys.argv
 
 POOLER = """[databases]
 postgres = host=127.0.0.1 port={server} user=postgres
@@ -89,6 +93,8 @@ func main() {
 def scene(rig):
     program, pg, port = rig.build("app", PROGRAM), rig.postgres(), free_port()
     pg.sql("CREATE TABLE accounts AS SELECT 0 AS owed; CREATE TABLE lines (n int)")
+    if ABORTED:
+        pg.sql("ALTER ROLE postgres SET lock_timeout = '3s'")
     with open(rig.path("pooler.ini"), "w") as f:
         f.write(POOLER.format(server=pg.port, port=port, size=POOL))
     pooler = shutil.which("pgbouncer") or glob.glob("/usr/sbin/pgbouncer")[0]
@@ -110,12 +116,21 @@ def scene(rig):
         wait(lambda: pg.sql(ask) == str(count), 10, where)
 
     healthy = start("healthy", "nothing", POOL)
-    stopped = start("stopped", "think" if CONTROL else "copy", 1)
-    stopped.stdin.write(b"\n")
-    await_sessions("state = 'idle in transaction' AND query LIKE 'UPDATE%'" if CONTROL else "query ~ '^copy'", 1)
-    stopped.send_signal(signal.SIGSTOP)
-    healthy.stdin.write(b"\n")
-    await_sessions("wait_event_type = 'Lock'", POOL - 1)
+    if ABORTED:
+        stopped = start("stopped", "nothing", POOL)
+        migration = f"BEGIN; LOCK accounts; SELECT pg_sleep({1.5 if CONTROL else 5}); COMMIT"
+        rig.launch([os.path.join(pg.bin, "psql"), "-X", pg.url, "-c", migration], "migration")
+        await_sessions("wait_event = 'PgSleep'", 1)
+        stopped.stdin.write(b"\n")
+        await_sessions("wait_event_type = 'Lock'", POOL)
+        stopped.send_signal(signal.SIGSTOP)
+    else:
+        stopped = start("stopped", "think" if CONTROL else "copy", 1)
+        stopped.stdin.write(b"\n")
+        await_sessions("state = 'idle in transaction' AND query LIKE 'UPDATE%'" if CONTROL else "query ~ '^copy'", 1)
+        stopped.send_signal(signal.SIGSTOP)
+        healthy.stdin.write(b"\n")
+        await_sessions("wait_event_type = 'Lock'", POOL - 1)
     began = time.monotonic()
     acknowledged = rig.revoke("stopped", 25) or rig.revoke("stopped", 25)
     sessions = pg.sql("SELECT state, wait_event, count(*) FROM pg_stat_activity WHERE state <> 'idle' GROUP BY 1, 2")

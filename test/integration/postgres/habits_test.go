@@ -121,6 +121,14 @@ func TestBehindAPoolerABatchCanSetItsIsolationLevel(t *testing.T) {
 	r.pg.Want("serializable", "SELECT body FROM notes")
 }
 
+// History triggers know their own transaction's rows by xmin, which a savepoint would change.
+func TestBehindAPoolerWorkWritesAsItsTransaction(t *testing.T) {
+	r := start(t)
+	r.Must(r.act(r.open(r.pg.StartPooler(2)()), "a", statements(nil, "INSERT INTO notes VALUES ('')",
+		"UPDATE notes SET body = (xmin = pg_current_xact_id()::xid)::text")))
+	r.pg.Want("true", "SELECT body FROM notes")
+}
+
 func TestAResultIsFoundWhateverTheServersFormatForBytes(t *testing.T) {
 	r := start(t, "bytea_output=escape")
 	db := r.open(r.pg.StartPooler(2)())

@@ -112,15 +112,6 @@ func TestStoppedHoldersThatFillPgBouncersPoolDoNotHoldTheRevoke(t *testing.T) {
 	r.Must(err)
 }
 
-func TestAHolderThatStopsAfterAnErrorGivesPgBouncerItsConnectionBack(t *testing.T) {
-	r := start(t)
-	db := r.open(r.pg.StartPooler(1)())
-	wake := r.hold(db, "a", statements(nil, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "SELECT 1/0"))
-	defer wake() //nolint:errcheck // Its statement has failed.
-	r.pg.Await("0", "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction (aborted)'")
-	r.resolves(db, "a", ident.Failed)
-}
-
 func TestOnlyBehindAPoolerDoesAnIdleTransactionGetATimeout(t *testing.T) {
 	r := start(t)
 	connect := r.pg.StartPooler(1)
