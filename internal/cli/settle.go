@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const noteUsage = "how you know; the audit log and the certificate keep it with the name of your key"
@@ -49,8 +51,7 @@ Exit status: 0 if each receipt has this outcome; 3 if an earlier settlement gave
 			if _, err := cluster.connect(command.Context()); err != nil {
 				return err
 			}
-			itself := func(permit string) string { return permit }
-			receipts, failure := doEach(permits, itself, func(permit string) (*apiv1.Receipt, error) {
+			receipts, failure := settleEach(permits, func(permit string) (*apiv1.Receipt, error) {
 				one := proto.CloneOf(request)
 				one.Permit = permit
 				return settle(command.Context(), cluster, one, asHolder)
@@ -73,6 +74,27 @@ Exit status: 0 if each receipt has this outcome; 3 if an earlier settlement gave
 	completeFlag(command, "outcome", oneOf(ident.Committed.String(), ident.Failed.String(), ident.Unknown.String()))
 	requireFlags(command, "outcome")
 	return command
+}
+
+// settleEach is doEach, with a second try for permits that were refused while others were settled.
+// A hold is refused until its carrier's calls have ended, and the list may name those too.
+func settleEach(permits []string, send func(permit string) (*apiv1.Receipt, error)) ([]*apiv1.Receipt, error) {
+	type try struct {
+		permit  string
+		receipt *apiv1.Receipt
+		err     error
+	}
+	tries, _ := doEach(permits, func(permit string) string { return permit }, func(permit string) (try, error) {
+		receipt, err := send(permit)
+		return try{permit, receipt, err}, nil
+	})
+	anySettled := slices.ContainsFunc(tries, func(t try) bool { return t.err == nil })
+	return doEach(tries, func(t try) string { return t.permit }, func(t try) (*apiv1.Receipt, error) {
+		if anySettled && errors.Is(t.err, reason.Invalid) {
+			return send(t.permit)
+		}
+		return t.receipt, t.err
+	})
 }
 
 // printSettled prints a lone permit's whole receipt, or a line for each.

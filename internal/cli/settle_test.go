@@ -14,13 +14,14 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/reason"
 )
 
 func TestSettlingAndDeclaring(t *testing.T) {
 	t.Parallel()
 	onShift(t, local.Spec{Colocate: true, Shards: 1}, aPersonSettles, anUnknownIsAmended, aDeclarationEndsARevoke,
-		aGuardsPermitIsNotTheOperators)
+		aGuardsPermitIsNotTheOperators, aListEndsACallAndItsHolds)
 }
 
 // keyFor returns the secret of a new key, which is named after its role.
@@ -58,6 +59,23 @@ func aPersonSettles(s *shift) {
 	s.run("audit", "--action", "settle").
 		ends(0, "the-revoker.*"+live.AttemptId+".*committed: in the log", "failed: never arrived")
 	s.run("ledger", "export", "word").ends(0, `"settledBy": ?"the-revoker"`, `"note": ?"in the log"`)
+}
+
+func aListEndsACallAndItsHolds(s *shift) {
+	token, sink := localtest.Carrier(s, s.api, "listed", "crm"), s.api.Sink("crm", client.Options{})
+	call, digest := s.admit(token, "call"), sha256.Sum256(nil)
+	settle := []string{"permit", "settle", "--outcome", "committed", "--note", "its machine is gone"}
+	// So many are sent at once, so one is refused before the call is sent.
+	for n := range 16 {
+		hold, err := sink.Admit(s.Context(), &apiv1.AdmitRequest{
+			Token: token, Key: fmt.Sprint(n), Holder: "gateway", PayloadDigest: digest[:],
+			Voidable: true, VoidScope: externalref.HelperScope,
+		})
+		s.must(err)
+		settle = append(settle, hold.AttemptId)
+	}
+	s.run(settle...).ends(1, "INVALID")
+	s.run(append(settle, call.AttemptId)...).ends(0, `(?s) 0 +committed.* 15 +committed.* call +committed`)
 }
 
 func aGuardsPermitIsNotTheOperators(s *shift) {
