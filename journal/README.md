@@ -294,6 +294,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Resting carriers used up the gateway's CPU](mcp-idle-holds-stall-other-roots.md)
 - [A stdio server's list of tools once did not come](mcp-listing-hung-once.md)
 - [A lock file on a volume proved nothing after a `chown`](mcp-lock-on-a-volume-proves-nothing.md)
+- [One root's long MCP call makes another root's polls fail](mcp-long-call-refuses-other-polls.md)
 - [The gateway panicked when a task's session was lost](mcp-lost-session-panics.md)
 - [A gateway with `--no-helpers` got an unknown row for helper processes](mcp-no-helpers-start-is-unknown.md)
 - [A null progress token got no answer](mcp-null-progress-token-holds-revoke.md)
@@ -313,6 +314,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A revoke killed the task of a rebound carrier](mcp-revoke-kills-rebound-carriers-task.md)
 - [A task that waited for a sample held its revoke](mcp-sampling-task-holds-revoke.md)
 - [A carrier with a scope could steer a sibling's task of any tool](mcp-scope-skips-task-calls.md)
+- [One `permit settle` refused a hold whose call it also named](mcp-settle-list-refuses-its-hold.md)
+- [A person settled a finished MCP call, and its helper acted after the acknowledgement](mcp-settled-call-beside-rebound-sibling.md)
 - [A hold that a person had settled still covered later helpers](mcp-settled-hold-still-covers.md)
 - [A task that a person settled left its helper with no hold](mcp-settled-task-leaves-helper-uncovered.md)
 - [Another root's child process cost a fenced call its answer](mcp-shared-call-stranded-by-anothers-child.md)

@@ -8,9 +8,10 @@ Found by a tester of [the fix for settled tasks](mcp-settled-task-leaves-helper-
 [The sink's refusal](mcp-hold-settled-before-its-call.md) does not help either, since there is no hold to protect.
 
 **Fix.** At a shared process every call with effects gets its spare first. At a root's own, a task that can get no spare is a call in doubt, so the process is killed before the agent has the answer.
+That kill [could come too late](mcp-settled-call-beside-rebound-sibling.md), so now every call with effects gets its spare first.
 
 **The same mistake elsewhere.** A call that a shared process left open after a fence had only a note about helpers on its permit. It now keeps its spare, as a task does.
 
-**Cost.** Each call with effects to a stdio server that is shared or offers tasks has a second permit. A task that is killed loses its outcome, and needs a person.
+**Cost.** Each call with effects to a stdio server has a second permit.
 
 **Tests.** `TestAPersonsSettlementUncoversNoHelper`, in guard/mcpguard.

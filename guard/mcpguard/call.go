@@ -180,7 +180,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
 		sent.HoldsRevoke = declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
-		if sent.TakesTask = q.takesTask(); sent.TakesTask {
+		if q.takesTask() {
 			defer g.starts.begin(q.client.Carrier.Birth)()
 		}
 		sent.StaysOpen = func(reply toolserver.Reply) bool {

@@ -182,8 +182,8 @@ func helperBesideACall(t *testing.T, r *rig) {
 	other := a.start(t.Context(), "tools/call", toolCall("", orders))
 	<-other.messages
 	helperOf(a)
-	if open := a.OpenPermits(); len(open) != 2 {
-		t.Errorf("the call and the helper have %d permits", len(open))
+	if open := a.OpenPermits(); len(open) != 3 {
+		t.Errorf("the call, its spare and the helper have %d permits", len(open))
 	}
 	must.Do(t, os.WriteFile(goOn, nil, 0o600))
 	other.finish()

@@ -20,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/token"
 )
 
 func TestAStartIsCoveredWhateverItIsFor(t *testing.T) {
@@ -96,11 +97,18 @@ func TestAPersonsSettlementUncoversNoHelper(t *testing.T) {
 	})
 	forEach(t, cluster, "of one that the root's own process gave", stdioSetups, func(t *testing.T, r *rig) {
 		a := r.agent(t, r.version).warm()
-		// A person may settle the task from here on.
-		expectGone(t, a.getTaskAfterAFence(t))
+		helper := a.getTaskAfterAFence(t)
+		// Without a hold, the gateway might kill the helper just in time.
+		a.awaitHold("")
 		a.settleCall()
 		a.Revoke()
+		expectGone(t, helper)
 	})
+	for _, kind := range []string{"a call", "a task", "a task that was asked for", "a task that was offered"} {
+		forEach(t, cluster, "of "+kind+" beside a rebound sibling's call", setups, func(t *testing.T, r *rig) {
+			settledBesideASibling(t, r, kind)
+		})
+	}
 	forEach(t, cluster, "of a call that a shared process failed after the fence", setups, func(t *testing.T, r *rig) {
 		later := filepath.Join(t.TempDir(), "later")
 		a := r.failAfterFence(t, fmt.Sprintf(`"leaveAfter":%q,`, later))
@@ -188,6 +196,54 @@ func taskAfterAFence(t *testing.T, r *rig, capabilities mcpwire.Fields) {
 	a := r.agent(t, r.version).warm()
 	a.capabilities = capabilities
 	a.expectWaitFor(t, a.getTaskAfterAFence(t))
+}
+
+// A root's own process is killed only after a rebound sibling's call, which the first root's revoke does not list.
+func settledBesideASibling(t *testing.T, r *rig, kind string) {
+	if kind == "a task that was offered" {
+		must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "offers-tasks"), nil, 0o600))
+		r.restart(t)
+	}
+	a, dir := r.agent(t, r.version).warm(), t.TempDir()
+	sibling, orders := a.sibling(), "}"
+	if kind == "a task that was asked for" {
+		a.capabilities = mcpwire.Fields{"extensions": mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}}
+	}
+	if kind != "a call" {
+		r.setTask(t, `"status":"cancelled"`)
+		orders = "," + r.taskOrders()[1:]
+	}
+	let := func(name string) { must.Do(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600)) }
+	defer let("long") // The gateway would wait for the call after a failure.
+	begin := func(by *agent, name, more string) exchange {
+		orders := fmt.Sprintf(`{"say":[%s],"waitForFile":%q%s`, progress, filepath.Join(dir, name), more)
+		call := by.start(t.Context(), "tools/call", toolCall("", orders))
+		<-call.messages
+		return call
+	}
+	sibling.rebind()
+	short := begin(a, "short", fmt.Sprintf(`,"leaveAfter":%q%s`, filepath.Join(dir, "helper"), orders))
+	a.RevokeAndBeHeldUp()
+	long := begin(sibling, "long", "}")
+	helper := r.leaveHelper(t, filepath.Join(dir, "helper"))
+	let("short")
+	operator := localtest.Connect(t, r.cluster.File)
+	for _, p := range must.Get(operator.ListPermits(t.Context(), &apiv1.ListPermitsRequest{Root: a.Name})).Permits {
+		if p.Operation == "do" && p.Carrier == must.Get(token.Parse(a.Token)).Carrier.String() {
+			must.Get(operator.SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
+				Permit: p.Permit, Outcome: "committed", Note: "the tool has finished",
+			}))
+		}
+	}
+	for range 4 {
+		a.RevokeAndBeHeldUp()
+	}
+	let("long")
+	answer, _ := long.finish()
+	answer.expect(t, "")
+	a.Revoke()
+	expectGone(t, helper)
+	short.finish()
 }
 
 // expectWaitFor settles the agent's call, and expects its revoke to wait until the helper has ended.

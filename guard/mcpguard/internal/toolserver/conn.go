@@ -31,8 +31,6 @@ type Request struct {
 	Attempt string
 	// HoldsRevoke means that a revoke waits for this call, and so must wait for the helpers that it leaves.
 	HoldsRevoke bool
-	// TakesTask means that the agent lets the server answer with a task.
-	TakesTask bool
 	// StaysOpen reports an answer that leaves the call's permit open. It is needed with HoldsRevoke.
 	StaysOpen func(Reply) bool
 	// FinishedWithin is how long the tool may work on after the call has ended, by its owner's word. It may be 0.

@@ -40,12 +40,6 @@ func (o *Offer) ParamHeaders(params mcpwire.Object) map[string]string {
 	return mcpwire.ParamHeaders(schema, params.Object("arguments"))
 }
 
-// hasTasks reports that the server says, in either protocol, that it can give tasks.
-func (o *Offer) hasTasks() bool {
-	return o.Discovered.Object("capabilities").Object("extensions").Has(mcpwire.TasksExtension) ||
-		o.Initialized.Object("capabilities").Has("tasks")
-}
-
 // withTools returns the offer with the server's present list of tools.
 func (o Offer) withTools(ctx context.Context, c *conn) (*Offer, error) {
 	o.Pages, o.schemas = map[string]json.RawMessage{}, map[string]mcpwire.Object{}

@@ -10,7 +10,7 @@ import (
 )
 
 // Only the gateway can tell that no helper runs. So wherever helpers may come under a permit that others may end,
-// a spare hold is open beside it: for a task, which a person may settle, and for a start, whose call a
+// a spare hold is open beside it: for a call or a task, which a person may settle, and for a start, whose call a
 // declaration may end at any time.
 // A spare ends once the helpers have a hold of their own or are gone, and is then no effect.
 
@@ -93,7 +93,7 @@ func (t *rootProcesses) handOver(p *rootProcess, client Client, fenced func() co
 	return NoHelpersCame
 }
 
-// spare is the one for a call that is a task, or may become one.
+// spare is the one for a call, and for its task if it becomes one.
 type spare struct {
 	attempt string
 	// isTask is closed once the call has become one, or stays open as one does.
@@ -103,17 +103,11 @@ type spare struct {
 	ended chan struct{}
 }
 
-// needsSpare is false for every process that is unseen, since that is served only if helpers are ruled out.
-func (t *rootProcesses) needsSpare(request Request) bool {
-	return request.HoldsRevoke && !t.server.noHelpers
-}
-
-// spareBefore opens one for a call that may become a task, since a fence may come before the answer.
-// It may return nil.
+// spareBefore opens one before a call is sent, since a fence may come before the answer. A root's own process needs
+// it too: other calls there put off its kill, and meanwhile a person may settle this one. It may return nil.
 func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Request) (*spare, error) {
-	// A server may give a task although neither side has spoken of any. Only a root's own process can be killed then.
-	mayBeTask := p.shared || request.TakesTask || request.Method == "tools/call" && t.server.Offer().hasTasks()
-	if !mayBeTask || !t.needsSpare(request) {
+	// A process that is unseen is served only if helpers are ruled out.
+	if !request.HoldsRevoke || t.server.noHelpers {
 		return nil, nil
 	}
 	s, err := t.openSpare(p, client, request.Attempt)
@@ -138,21 +132,9 @@ func (t *rootProcesses) afterCall(
 		}
 		return reply, err
 	}
-	if !t.needsSpare(request) {
-		return reply, err
+	if s != nil {
+		close(s.isTask)
 	}
-	if s == nil {
-		// Neither side had spoken of tasks. With no spare it is a call in doubt, whose process does not wait for it.
-		var refusal error
-		if s, refusal = t.openSpare(p, client, request.Attempt); refusal != nil {
-			t.releaseSpare(p.life, s.attempt)
-			t.mu.Lock()
-			delete(p.tasks, task)
-			t.mu.Unlock()
-			return t.coverCall(p, client, request, reply, err)
-		}
-	}
-	close(s.isTask)
 	return reply, err
 }
 
