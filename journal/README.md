@@ -217,6 +217,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Another cluster's log with one entry more led, if the whole group restarted in the upgrade](foreign-disk-leads-after-restart.md)
 - [Another cluster's disk led if all the members were upgraded at once](foreign-disk-leads-when-all-are-upgraded.md)
 - [Another cluster's log of equal length joined during the upgrade](foreign-disk-of-equal-length.md)
+- [Another cluster's disk leads if its commands are in other terms](foreign-disk-of-other-terms-leads.md)
 - [Another cluster's disk still passed by term and index alone](foreign-disk-passes-by-position.md)
 - [A restart unmasked the former secrets](former-secret-after-restart.md)
 - [A key in the upstream's path was shown once it had been rotated](former-url-key-not-masked.md)
