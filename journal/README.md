@@ -153,6 +153,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A label in the other Unicode form matched nothing](block-unicode-form.md)
 - [A URL in a body can lead a client to send its token elsewhere](body-url-leads-token-away.md)
 - [A second boundary took an override past the check](boundary-decoy-passes-override.md)
+- [A retry through a 307 with brackets got 422 from Python's clients](bracket-in-hop-gets-422.md)
 - [A broken gRPC message ended its stream before earlier calls were answered](broken-message-drops-earlier-answers.md)
 - [A bundle passed with data in a directory's entry](bundle-hides-data-in-a-directory.md)
 - [A busy node was taken for stopped, and cut off from its calls](busy-node-taken-for-stopped.md)
@@ -390,6 +391,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [Two habits of asyncio misled the Python guard](python-async-habits.md)
 - [A forked Python worker could never call the cluster](python-fork-keeps-map-lock.md)
 - [A range came with the whole object's checksum](range-keeps-whole-checksum.md)
+- [A read at the end of 303, 307 and 303 got 422 at another proxy](read-after-303-307-303-gets-422.md)
 - [A read of the cluster "may have taken effect"](read-may-have-taken-effect.md)
 - [A read that started a second job was taken for a poll of the first](read-with-more-parameters-hides-job.md)
 - [The README's go get did not give a program that builds](readme-go-get.md)

@@ -229,3 +229,25 @@ func TestAnAnswerWithAVeryLongLocationEndsItsPermit(t *testing.T) {
 	}
 	root.Revoke()
 }
+
+func TestAReadAfterASecond303CanGoToAnotherProxy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/orders":
+			http.Redirect(w, r, "/v1/first", http.StatusSeeOther)
+		case "/v1/first":
+			http.Redirect(w, r, "/v1/second", http.StatusTemporaryRedirect)
+		case "/v1/second":
+			http.Redirect(w, r, "/v1/result", http.StatusSeeOther)
+		}
+	}), false)
+	q := request{token: r.root(t).Token, key: "k"}
+	for _, q.line = range []string{"POST /orders", "GET /first", "GET /second"} {
+		q.sendUntilTaken(t.Context(), r.proxies[0])
+	}
+	q.line = "GET /result"
+	if a := q.sendUntilTaken(t.Context(), r.proxies[1]); a.status != http.StatusOK {
+		t.Errorf("the last read got %v", a)
+	}
+}

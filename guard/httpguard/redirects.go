@@ -74,6 +74,9 @@ func (x *exchange) noteRedirect(a *answer, receipt *apiv1.Receipt) error {
 	}
 	if target, ok := a.readsOn(); ok {
 		x.redirects.Put(x.call.redirectTo(target), struct{}{})
+		if x.followed && x.ended { // The kept answers do not lead here past a 307.
+			return x.guard.Note(x.relay.r.Context(), x.call.effect.Token, x.call.noteAbout(target), "read")
+		}
 	}
 	if next, ok := x.moveOf(a); ok {
 		return x.noteMove(next, receipt)

@@ -24,6 +24,7 @@ const maxTrail = 2 * maxRedirects
 // What clients encode in a query.
 var (
 	strayByRFC    = regexp.MustCompile("[^!-~]|[\"<>\\\\^`{|}]")
+	strayByPython = regexp.MustCompile(strayByRFC.String() + `|[\[\]]`)
 	strayByWHATWG = regexp.MustCompile(`[^!-~]|["'<>]`)
 )
 
@@ -57,7 +58,8 @@ func (x *exchange) followersAt(location string) (digests []string) {
 	return digests
 }
 
-// spellings returns a location as it is, and as clients write it that follow RFC 3986 or WHATWG.
+// spellings returns a location as it is, and as clients write it that follow RFC 3986 or WHATWG,
+// and as Python's requests and urllib3 do.
 func spellings(location string) []string {
 	normal := escape.ReplaceAllStringFunc(location, func(code string) string {
 		if plain, _ := url.PathUnescape(code); url.QueryEscape(plain) == plain {
@@ -70,6 +72,11 @@ func spellings(location string) []string {
 	all := []string{
 		location, strayByRFC.ReplaceAllStringFunc(normal, encode),
 		path + strayByWHATWG.ReplaceAllStringFunc(location[len(path):], encode),
+		strayByPython.ReplaceAllStringFunc(normal, encode),
+		strayByPython.ReplaceAllStringFunc(escape.ReplaceAllStringFunc(location, strings.ToUpper), encode),
+	}
+	if location == path+"?" { // Most clients drop an empty query.
+		all = append(all, spellings(path)...)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(all)))
 }
