@@ -144,6 +144,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [After an accepted loss, `audit` failed for good](audit-fails-after-accepted-loss.md)
 - [A restored audit log lacked its first events, and an incident crashed the shard](audit-gap-crashes-restore.md)
 - [The test of a node that is behind failed on a crowded machine](backlog-test-fails-when-a-probe-is-late.md)
+- [A backup that lacked one service could replace no dead node](backup-cannot-replace-dead-node.md)
 - [One bad bit in a last batch made a node copy everything](bad-last-batch-stops-effects.md)
 - [A key that is the user of Basic authentication was shown](basic-user-key-not-masked.md)
 - [A 204 spared a person's roots, if its token had got a 503 for someone else](bearer-for-another-subject-spares.md)
@@ -186,6 +187,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [One down partition kept a whole shard out of the restore points](down-partition-stops-restore-points.md)
 - [The drill reported its own lateness as a broken promise](drill-blames-late-retries.md)
 - [A root was called stopped while its earlier epoch was forced, or hidden from a limited key](earlier-epoch-called-stopped.md)
+- [A distrusted key of a lost cluster came back into trust.json](earlier-key-returns-to-trust-file.md)
 - [A `service set` just after a proxy's first start kept half of a list](early-set-forgets-configured-headers.md)
 - [An answer in an EBCDIC charset showed the credential](ebcdic-answer-shows-credential.md)
 - [After an edit of the header lists, another request got the first one's receipt](edit-undone-replays-another-request.md)
@@ -350,7 +352,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [In observe mode, clean answers in another charset were withheld](observe-withholds-clean-answers.md)
 - [A restore from 0.4.0's archive did not say that open calls are missing](old-archive-lacks-open-calls-unsaid.md)
 - [An old cluster that cannot reach the store runs on beside its restore](old-cluster-runs-on.md)
+- [`archive set` took an unknown CA for a cluster that is down](old-directory-after-tls-rotation.md)
+- [`set-address --offline` in an old copy undoes a rotation](old-directory-offline-address.md)
+- [`node replace` in an old copy removed the node, and then failed at every repeat](old-directory-replace-never-ends.md)
 - [An old copy of the directory undid a rotation](old-directory-undoes-rotation.md)
+- [`archive set` in an old copy undoes a rotation while the cluster is down](old-directory-while-down.md)
+- [`archive set` took a refused API key for a cluster that is down](old-directory-with-revoked-key.md)
 - [An old disk spoke for a log that had lost its end](old-disk-covers-short-log.md)
 - [In a rolling upgrade, a 0.4.0 leader ended a job that was not listed yet](old-leader-ends-unlisted-job.md)
 - [A member that stayed on its backup overwrote the newest disks](old-leader-overwrites-newest-disks.md)
@@ -413,6 +420,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A replaced sink passed requests without a token after `observe off`](removed-proxy-still-observes.md)
 - [A repeated 307 said `not_processed` of a key that had taken effect](repeated-307-says-not-processed.md)
 - [A repeated `service add` made another key under the same id](repeated-service-add-makes-other-key.md)
+- [A repeated `service add` made another key while the service had no leader](repeated-service-add-without-leader.md)
 - [Replacing a running sink stranded its proxied calls](replace-strands-proxied-calls.md)
 - [A node that was replaced during a move left its packs behind](replaced-node-skips-move.md)
 - [A node that had just started answered replays with STALE_VIEW](replay-at-a-starting-node.md)
@@ -550,6 +558,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [`protectedFetch` corrupted a form after a 307 or 308](ts-protected-fetch-307-breaks-form.md)
 - [`protectedFetch` ignored its signal once the answer had begun](ts-protected-fetch-loses-abort.md)
 - [An undefined label widened a revoke to a whole team](ts-undefined-label.md)
+- [Two copies of the directory each sent the operator to the other](two-copies-refuse-each-other.md)
+- [Two copies of the directory rotate to the same revision](two-copies-same-revision.md)
 - [Two promotions gave one identity](two-promotions-one-identity.md)
 - [A request that needed two archived epochs was never answered](two-recalls-never-meet.md)
 - [Four places took the store's state for granted](unchecked-answers-of-the-store.md)
@@ -562,6 +572,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A passing error of a store lost the last confirmed effect](unread-store-loses-last-entry.md)
 - [A bad sector in the log keeps a node from starting](unreadable-log-stops-start.md)
 - [One unreadable page of the control group's log stopped all restore points](unreadable-page-stops-points.md)
+- [A distrusted key that was not yet retired came back into trust.json](unretired-key-returns-to-trust-file.md)
 - [A key that was rotated under an earlier release is not masked after the upgrade](upgrade-forgets-former-secret.md)
 - [In a rolling upgrade, an old leader could not follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
 - [An upgraded node without room for a snapshot waits for a person](upgrade-needs-room-for-snapshot.md)

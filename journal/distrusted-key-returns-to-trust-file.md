@@ -4,6 +4,6 @@
 
 **Cause.** `Plan.Save` always wrote every retired key.
 
-**Fix.** It leaves out a retired key that the existing file lacks. A key that is not yet retired, or a deleted file, is still written in full.
+**Fix.** It leaves out a retired key that the existing file lacks. [Replaced keys](unretired-key-returns-to-trust-file.md) followed. A deleted file is still written in full.
 
 **Test.** `TestADistrustedKeyStaysOutOfTheTrustFile`.

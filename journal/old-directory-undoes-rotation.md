@@ -4,6 +4,6 @@
 
 **Cause.** Only `rotate` compared the revision of the secrets with the nodes'.
 
-**Fix.** Every online edit of the plan passes `CheckCurrent`, at the cost of one call. `archive set` tries for 10 s, and goes on if the cluster does not answer. That case, `set-address --offline`, and two copies that each rotated to the same revision stay unchecked.
+**Fix.** Every online edit that writes keys passes `CheckRevision`, at the cost of one call. `archive set` tries for 10 s, and goes on if the cluster does not answer. That case, `set-address --offline`, and two copies that each rotated to the same revision stay unchecked.
 
 **Test.** `TestAnOldCopyOfThePlanIsRefused`.

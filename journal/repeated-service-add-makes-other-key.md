@@ -4,6 +4,6 @@
 
 **Cause.** The plan lacked the service, and the cluster took the call for a repeat.
 
-**Fix.** `CheckCurrent` refuses a plan that lacks the key of a service with a leader. A service with no leader cannot be told from an interrupted `service add`, and still passes.
+**Fix.** `CheckCurrent` refuses a plan that lacks the key of a service with a leader. A service with [no replica that answers](repeated-service-add-without-leader.md) cannot be told from an interrupted `service add`, and still passes.
 
 **Test.** `TestAnOldCopyOfThePlanIsRefused`.

@@ -56,15 +56,19 @@ If the store has lost generation.json, give the same location: the file is writt
 			if err != nil {
 				return err
 			}
-			if err := checkPlanIfUp(command.Context(), plan, dir); err != nil {
-				return errors.Join(err, done())
-			}
 			var before string
 			if plan.Description.Archive != nil {
 				before = plan.Description.Archive.Location
 				if !command.Flags().Changed("after") {
 					setting.AfterMs = plan.Description.Archive.AfterMs
 				}
+			}
+			stays, check := objectstore.Same(setting.Location, before), (*config.Plan).CheckCurrent
+			if stays {
+				check = (*config.Plan).CheckRevision // It leaves no service behind at another place.
+			}
+			if err := checkPlanIfUp(command.Context(), command.ErrOrStderr(), check, plan, dir); err != nil {
+				return errors.Join(err, done())
 			}
 			err = generations.SetArchive(command.Context(), plan, dir, setting, acceptLoss)
 			if err == nil && acceptLoss {
@@ -76,7 +80,6 @@ If the store has lost generation.json, give the same location: the file is writt
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Ended roots will leave for the archive after %v.\n"+
 				"Copy each node.json and keys.json in %s to its node, and do a rolling restart.\n",
 				setting.After(), filepath.Dir(config.SettingsPath(dir, "NODE")))
-			stays := objectstore.Same(setting.Location, before)
 			if setting.MovedFrom != "" && (!acceptLoss || setting.MovedFrom != before && !stays) {
 				say(command.OutOrStdout(),
 					"Keep %s until `rootfence archive check` finds the new place sound.", setting.MovedFrom)

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,7 +15,6 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/core/control"
-	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 )
 
@@ -149,68 +145,4 @@ func call[Request, Reply any](
 
 func (f *clusterFlags) health(ctx context.Context) (*apiv1.Health, error) {
 	return callCluster(ctx, f, apiv1.ClusterClient.GetHealth, &apiv1.GetHealthRequest{})
-}
-
-// errNoPlan means that the command was not pointed at the directory that holds the cluster's secrets.
-var errNoPlan = errors.New(
-	"this command needs the cluster's secrets; " +
-		"give --cluster the cluster.json in the directory that rootfence init or dev wrote")
-
-// editPlan runs edit on the plan beside the cluster file, once it is sure that the plan is this cluster's,
-// and not an old copy.
-func (f *clusterFlags) editPlan(ctx context.Context, edit func(plan *config.Plan, dir string) error) error {
-	return f.editPlanOffline(func(plan *config.Plan, dir string) error {
-		c, err := f.connect(ctx)
-		if err != nil {
-			return err
-		}
-		if ours, theirs := plan.Map.GetClusterId(), c.Map().ClusterId; ours != theirs {
-			return fmt.Errorf(
-				"%s is for cluster %s, but its nodes' addresses answer as %s; use that cluster's directory",
-				dir, ours, theirs)
-		}
-		health, err := f.health(ctx)
-		if err != nil {
-			return err
-		}
-		if err := plan.CheckCurrent(dir, health); err != nil {
-			return err
-		}
-		if err := plan.ForgetRemoved(dir, c.Map()); err != nil {
-			return err
-		}
-		return edit(plan, dir)
-	})
-}
-
-// checkPlanIfUp is editPlan's check of the keys, for a command that must also work while the cluster is down.
-func checkPlanIfUp(ctx context.Context, plan *config.Plan, dir string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	f := &clusterFlags{cluster: config.ClusterFilePath(dir)}
-	if c, err := f.connect(ctx); err == nil && c.Map().ClusterId == plan.Map.GetClusterId() {
-		if health, err := f.health(ctx); err == nil {
-			return plan.CheckCurrent(dir, health)
-		}
-	}
-	return nil
-}
-
-// editPlanOffline runs edit on the plan beside the cluster file, and asks no node.
-func (f *clusterFlags) editPlanOffline(edit func(plan *config.Plan, dir string) error) error {
-	path, _, err := f.target()
-	if path == "" {
-		return cmp.Or(err, errNoPlan)
-	}
-	dir, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	plan, done, err := config.EditPlan(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return errNoPlan
-	} else if err != nil {
-		return err
-	}
-	return errors.Join(edit(plan, dir), done())
 }

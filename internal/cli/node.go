@@ -48,7 +48,8 @@ those name. Start it with "rootfence serve", and never bootstrap it. Then give i
 		Example: "  rootfence node add sink-3 --like sink-0 --host 10.0.0.7 --zone east",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			return cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {
+			check := (*config.Plan).CheckRevision
+			return cluster.editPlan(command.Context(), check, func(plan *config.Plan, dir string) error {
 				node, err := plan.AddLike(dir, args[0], like, site)
 				if err != nil {
 					return err

@@ -63,7 +63,7 @@ the same commands again without --offline.`,
 		if offline {
 			return cluster.editPlanOffline(edit)
 		}
-		return cluster.editPlan(command.Context(), edit)
+		return cluster.editPlan(command.Context(), (*config.Plan).CheckRevision, edit)
 	}
 	command.Flags().StringVar(&site.Host, "host", "", "the name or address of its machine (default: the one it has)")
 	command.Flags().IntVar(&site.Port, "port", 0, "the first of its consecutive ports (default: those it has)")

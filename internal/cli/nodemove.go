@@ -171,7 +171,7 @@ func removeNode(command *cobra.Command, cluster *clusterFlags, output *outputFla
 		return err
 	}
 	// A plan that is elsewhere forgets the node at its next change.
-	err = cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {
+	err = cluster.editPlan(command.Context(), nil, func(plan *config.Plan, dir string) error {
 		return plan.Follow(dir, change.Map)
 	})
 	if err != nil && !errors.Is(err, errNoPlan) {

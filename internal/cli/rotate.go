@@ -90,7 +90,8 @@ func newRotateCommand() *cobra.Command {
 			Args:      cobra.ExactArgs(1),
 			ValidArgs: []string{string(config.StepAdd), string(config.StepUse), string(config.StepRetire)},
 			RunE: func(command *cobra.Command, args []string) error {
-				return cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {
+				check := (*config.Plan).CheckCurrent
+				return cluster.editPlan(command.Context(), check, func(plan *config.Plan, dir string) error {
 					result, err := r.step(command.Context(), cluster, plan, dir, config.Step(args[0]))
 					if err != nil {
 						return err

@@ -49,7 +49,8 @@ whether it is external cannot be changed.`,
 			if err := errors.Join(err, checkWayOfCommitting(command, service)); err != nil {
 				return err
 			}
-			return cluster.editPlan(command.Context(), func(plan *config.Plan, dir string) error {
+			check := (*config.Plan).CheckCurrent
+			return cluster.editPlan(command.Context(), check, func(plan *config.Plan, dir string) error {
 				nodes, err := plan.AddService(service, hosts, port)
 				if err != nil {
 					return err

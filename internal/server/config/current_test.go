@@ -72,3 +72,43 @@ func TestADistrustedKeyStaysOutOfTheTrustFile(t *testing.T) {
 		t.Errorf("the trust file has %d keys, and had %d", len(keys), len(trust.Keys))
 	}
 }
+
+func TestAPlanThatLacksAServiceHasTheKeysOfItsOwnNodes(t *testing.T) {
+	dir, plan := written(t, sharing(3, 0))
+	leaderless := &apiv1.GroupHealth{
+		Kind: topology.KindSink, Service: "elsewhere", Replicas: []*apiv1.ReplicaStatus{{Node: "elsewhere-0"}},
+	}
+	health := &apiv1.Health{Groups: []*apiv1.GroupHealth{leaderless}}
+	wantError(t, plan.CheckCurrent(dir, health), "elsewhere", "lacks")
+	if err := plan.CheckRevision(dir, health); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADistrustedKeyThatIsNotRetiredStaysOutOfTheTrustFile(t *testing.T) {
+	for name, keysOf := range map[string]func(*certificate.Trust) *[]certificate.TrustedKey{
+		"replaced":          func(trust *certificate.Trust) *[]certificate.TrustedKey { return &trust.Keys },
+		"of a lost cluster": func(trust *certificate.Trust) *[]certificate.TrustedKey { return &trust.Earlier.Keys },
+	} {
+		dir, plan := t.TempDir(), must.Get(config.Generate(sharing(3, 0)))
+		plan.Secrets.Earlier = must.Get(config.Generate(sharing(3, 0))).Trust()
+		path := filepath.Join(dir, "trust.json")
+		save := func() *certificate.Trust {
+			if err := plan.Save(dir); err != nil {
+				t.Fatal(err)
+			}
+			return must.Get(certificate.ReadTrust(path))
+		}
+		must.Get(plan.RotateSigning(config.StepAdd))
+		must.Get(plan.RotateSigning(config.StepUse))
+		trust := save()
+		keys := keysOf(trust)
+		*keys = slices.DeleteFunc(*keys, func(k certificate.TrustedKey) bool { return k.ID == "authority-1" })
+		if err := config.WriteJSON(path, trust); err != nil {
+			t.Fatal(err)
+		}
+		if got := *keysOf(save()); len(got) != len(*keys) {
+			t.Errorf("%s: the trust file has %d keys, and had %d", name, len(got), len(*keys))
+		}
+	}
+}

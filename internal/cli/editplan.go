@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path/filepath"
+	"sync"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// errNoPlan means that the command was not pointed at the directory that holds the cluster's secrets.
+var errNoPlan = errors.New(
+	"this command needs the cluster's secrets; " +
+		"give --cluster the cluster.json in the directory that rootfence init or dev wrote")
+
+// planCheck refuses a copy of the directory that is too old for a command, such as (*config.Plan).CheckCurrent.
+type planCheck func(plan *config.Plan, dir string, health *apiv1.Health) error
+
+// editPlan runs edit on the plan beside the cluster file, once it is sure that the plan is this cluster's,
+// and passes check. A command that writes no keys needs no check.
+func (f *clusterFlags) editPlan(
+	ctx context.Context, check planCheck, edit func(plan *config.Plan, dir string) error,
+) error {
+	return f.editPlanOffline(func(plan *config.Plan, dir string) error {
+		c, err := f.connect(ctx)
+		if err != nil {
+			return err
+		}
+		if ours, theirs := plan.Map.GetClusterId(), c.Map().ClusterId; ours != theirs {
+			return fmt.Errorf(
+				"%s is for cluster %s, but its nodes' addresses answer as %s; use that cluster's directory",
+				dir, ours, theirs)
+		}
+		if check != nil {
+			health, err := f.health(ctx)
+			if err != nil {
+				return err
+			}
+			if err := check(plan, dir, health); err != nil {
+				return err
+			}
+		}
+		if err := plan.ForgetRemoved(dir, c.Map()); err != nil {
+			return err
+		}
+		return edit(plan, dir)
+	})
+}
+
+// checkPlanIfUp is editPlan's check of the keys, for a command that must also work while the cluster is down.
+// A node that turns the directory away is not down.
+func checkPlanIfUp(ctx context.Context, notes io.Writer, check planCheck, plan *config.Plan, dir string) error {
+	asking, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	f := &clusterFlags{cluster: config.ClusterFilePath(dir)}
+	if c, err := f.connect(asking); err != nil {
+		if err := f.checkAuthorities(ctx, dir); err != nil {
+			return err
+		}
+	} else if c.Map().ClusterId == plan.Map.GetClusterId() {
+		health, err := f.health(asking)
+		if err == nil {
+			return check(plan, dir, health)
+		}
+		if why := reason.Of(err); why == reason.Unauthenticated || why == reason.Forbidden {
+			return fmt.Errorf("the cluster refuses the API key, so %s may be an old copy; "+
+				"use the current directory, or set %s: %w", dir, keyVariable, err)
+		}
+	}
+	say(notes, "The cluster did not answer, so nothing has checked that %s has its newest keys.", dir)
+	return nil
+}
+
+// checkAuthorities refuses a directory if one of its nodes answers under a CA that it lacks.
+func (f *clusterFlags) checkAuthorities(ctx context.Context, dir string) error {
+	settings, _ := f.config() // Without a cluster file there is no node to ask.
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	refusals := make([]error, len(settings.URLs))
+	var asking sync.WaitGroup
+	for i, address := range settings.URLs {
+		node, err := url.Parse(address)
+		if err != nil || node.Scheme != "https" {
+			continue
+		}
+		asking.Go(func() {
+			conn, err := (&tls.Dialer{Config: settings.TLS}).DialContext(ctx, "tcp", node.Host)
+			if err == nil {
+				_ = conn.Close()
+			} else if errors.As(err, new(x509.UnknownAuthorityError)) {
+				refusals[i] = fmt.Errorf("%s answers with a certificate from a CA that %s lacks; "+
+					"use the directory in which the last rotation was made", address, dir)
+			}
+		})
+	}
+	asking.Wait()
+	return cmp.Or(refusals...)
+}
+
+// editPlanOffline runs edit on the plan beside the cluster file, and asks no node.
+func (f *clusterFlags) editPlanOffline(edit func(plan *config.Plan, dir string) error) error {
+	path, _, err := f.target()
+	if path == "" {
+		return cmp.Or(err, errNoPlan)
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	plan, done, err := config.EditPlan(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errNoPlan
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(edit(plan, dir), done())
+}
