@@ -18,7 +18,9 @@ Counting only requests with a query would miss GraphQL, which chooses its fields
 | The resolver was now asked about answered writes. Its `refused` or `failed` denied a success that the proxy had seen, and a retry doubled the effect | Neither ends such a permit. A job that only the resolver's answer names is presumed, so its refusal is `unknown`. The example's resolver no longer calls a 303 `refused` |
 | A resolver's bare `committed` needed a person | It is taken at its word again. An agent cannot choose that it is bare |
 | A client that followed a write's 303 with its key got 409 | The proxy looks for the redirect after `IN_PROGRESS` too |
-| `--job-never` did not end a 301 or a 302 | The reference says that it was one, and it ends as `unknown` |
+| `--job-never` did not end a 301 or a 302 | The reference says that it was one, and it ends as `unknown`. The first try missed one whose job can be followed |
+
+After a 202 a resolver's `failed` still frees the key. A tester doubled an order so, with a resolver that lied. It stays, since voiding a queued job is what a resolver is for.
 
 **What remains.** `--job-never` ends no permit whose operation was shortened, since the rest of the path could have `..` in it. Later calls are judged whole. test/cases/proxy/job-never-leaves-permits-open.py shows it.
 

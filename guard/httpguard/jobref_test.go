@@ -14,7 +14,10 @@ import (
 func TestRelease040CanFollowOnlyACertainJob(t *testing.T) {
 	credential := must.Get(outbound.NewWith("http://api.example", &outbound.Secrets{}, nil)).Credential
 	for _, path := range []string{"/jobs/7", "/jobs?id=7", "/jobs/7;v=1", "/jobs/a%20b?x=%25"} {
-		for _, j := range []job{{path: path}, {path: path, done: true}, {path, true, false}, {path, true, true}} {
+		for _, j := range []job{
+			{path: path}, {path: path, done: true}, {path: path, redirected: true}, {path: path, presumed: true},
+			{path: path, presumed: true, done: true}, {path: path, presumed: true, redirected: true},
+		} {
 			ref := j.ref(credential)
 			if got, ok := jobOf(ref); !ok || got != j {
 				t.Errorf("%+v came back as %+v", j, got)
@@ -26,7 +29,7 @@ func TestRelease040CanFollowOnlyACertainJob(t *testing.T) {
 			}
 		}
 	}
-	if got, _ := jobOf("202 Accepted: /jobs private:?id=7#presumed"); got != (job{"/jobs?id=7", true, false}) {
+	if got, _ := jobOf("202 Accepted: /jobs private:?id=7#presumed"); got != (job{"/jobs?id=7", true, false, false}) {
 		t.Errorf("its own reference came back as %+v", got)
 	}
 }

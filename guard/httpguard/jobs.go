@@ -32,8 +32,8 @@ const (
 	presumedMark = "%presumed"
 	// oldPresumedMark ends the private part in the references of that release.
 	oldPresumedMark = "#presumed"
-	// doneMark comes after the job's query. Release 0.4.0 takes it for a URL's fragment, and drops it.
-	doneMark = "#done"
+	// One of these may come after the job's query. Release 0.4.0 takes it for a URL's fragment, and drops it.
+	doneMark, redirectedMark = "#done", "#redirected"
 	// maxCode is the length of a status that is no word. Batch schedulers give "r" and "R" different meanings.
 	maxCode = 2
 )
@@ -48,14 +48,15 @@ var (
 // by the outcome that it has if its call starts no job. Release 0.4.0 takes them for jobs with bad paths.
 var unfollowed = map[ident.Outcome]string{
 	ident.Committed: externalref.WithPrivate(externalref.UnfollowedJob, doneMark),
-	ident.Unknown:   externalref.WithPrivate(externalref.UnfollowedJob, "#redirected"),
+	ident.Unknown:   externalref.WithPrivate(externalref.UnfollowedJob, redirectedMark),
 }
 
 // outcomeWithoutJob returns what the answer that a permit has had comes to if its call starts no job, or ident.Open.
 func outcomeWithoutJob(ref string) ident.Outcome {
-	if started, isJob := jobOf(ref); isJob && started.done || ref == unfollowed[ident.Committed] {
+	switch started, isJob := jobOf(ref); {
+	case isJob && started.done, ref == unfollowed[ident.Committed]:
 		return ident.Committed
-	} else if ref == unfollowed[ident.Unknown] {
+	case isJob && started.redirected, ref == unfollowed[ident.Unknown]:
 		return ident.Unknown
 	}
 	return ident.Open
@@ -69,6 +70,8 @@ type job struct {
 	presumed bool
 	// done says that the answer was a success, which is all there is to it if its call starts no job.
 	done bool
+	// redirected says that it was a write's 301 or 302, which alone would end as unknown.
+	redirected bool
 }
 
 // ref keeps the query, which may hold a key, out of the ledger. So it does with a path that quotes the credential.
@@ -82,6 +85,8 @@ func (j job) ref(credential *outbound.Credential) string {
 	}
 	if j.done {
 		private += doneMark
+	} else if j.redirected {
+		private += redirectedMark
 	}
 	if j.presumed {
 		private = presumedMark + private
@@ -100,7 +105,9 @@ func jobOf(ref string) (j job, ok bool) {
 		private, presumed = strings.CutSuffix(private, oldPresumedMark)
 	}
 	private, done := strings.CutSuffix(private, doneMark)
-	return job{path: public + private, presumed: presumed, done: done}, ok && !externalref.IsUnfollowed(ref)
+	private, redirected := strings.CutSuffix(private, redirectedMark)
+	j = job{path: public + private, presumed: presumed, done: done, redirected: redirected}
+	return j, ok && !externalref.IsUnfollowed(ref)
 }
 
 func checkJobs(jobs *apiv1.Jobs) error {

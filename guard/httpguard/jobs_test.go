@@ -251,9 +251,13 @@ func TestARedirectThatMayHideAJobCanBeFollowedAndNamed(t *testing.T) {
 			return nil
 		})
 	}
+	followable := request{line: `POST /orders?status=302&body={"id":7}`, token: root.Token}
+	if a := followable.sendUntilTaken(t.Context(), r.proxies[0]); a.outcome() != "open" {
+		t.Fatalf("the write with an id got %v", a)
+	}
 	settings.Jobs.Never = []string{"POST /orders"}
 	r.set(t, settings)
-	r.checkLedger(t, root, "unknown", "committed", "committed", "committed")
+	r.checkLedger(t, root, "unknown", "unknown", "committed", "committed", "committed")
 }
 
 func TestAResolverCannotDenyASuccessThatTheProxySaw(t *testing.T) {

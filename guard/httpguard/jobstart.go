@@ -78,7 +78,7 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 	}
 	alone := guard.Classify(guard.Observation{Kind: result.Kind, Status: result.Status, Read: x.call.effect.Read}, nil)
 	started.presumed, started.done = !certain, alone.Outcome == ident.Committed && x.ended
-	isRedirect := result.Kind == guard.Done && alone.Outcome == ident.Unknown
+	started.redirected = result.Kind == guard.Done && alone.Outcome == ident.Unknown && x.ended
 	if result.Kind != guard.Started {
 		// What the owner has declared about this status is not about a job.
 		result = guard.Result{Kind: guard.Started}
@@ -90,7 +90,7 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 	if err != nil {
 		x.log.Warn("a job cannot be followed, so its permit stays open"+started.advice(),
 			"attempt", x.attempt, "err", err)
-		if result.ExternalRef = externalref.UnfollowedJob; x.ended && (started.done || isRedirect) {
+		if result.ExternalRef = externalref.UnfollowedJob; started.done || started.redirected {
 			result.ExternalRef = unfollowed[alone.Outcome]
 		}
 		return result

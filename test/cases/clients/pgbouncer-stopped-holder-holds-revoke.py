@@ -1,4 +1,4 @@
-"""Behind PgBouncer, a process that stops in a transaction must not hold up a revoke. For test/cases/clients.
+"""Behind PgBouncer, a process that stops in a transaction must not hold up a revoke.
 
 It stops in a CopyFrom, with a row locked. A healthy process's transactions wait for that row, and fill the pooler.
 With --control it stops between two statements. With `aborted` no row is hot: its transactions, which fill the pooler,
