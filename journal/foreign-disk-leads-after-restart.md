@@ -10,14 +10,14 @@ After 3 s with no leader, `status` names it. The operator mounts the right disk,
 
 A member's own disk looks the same, if it led and was killed with an entry on its way. Only a leader sends entries, so nothing can be compared before the election.
 A first attempt was undone for that reason: `TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded` wanted such a disk to lead with no person, in 8 of its 16 cases.
-That is to want the foreign one to lead too. The test now requires the doubt in exactly those steps, and no person in any other.
+That is to want the foreign one to lead too. The test now requires the doubt in exactly those steps, and [a vouch in only 2 cases](upgraded-group-still-wants-vouch.md).
 
 | option | why not |
 |---|---|
 | Report only what the others have, so that one of them leads | The last entry may be confirmed, and on no other disk |
 | Let another member lead just long enough to send the sample | Its first entry has a higher term, so the unproven log's last entry is lost all the same |
 
-**Cost.** A group waits for a vouch if only a newly upgraded member could lead it. That takes a second fault, or two nodes upgraded at once.
+**Cost.** A group waits for a vouch if only a newly upgraded member could lead it. That takes a second fault, or [two nodes upgraded at once](clean-stop-after-canary-wants-vouch.md), which can also [strand a proxy's calls](upgrade-at-once-strands-call.md).
 
 **Not covered.** If all are unproven, one must lead. They [compare digests first](foreign-disk-leads-when-all-are-upgraded.md), where they have entries left.
 
