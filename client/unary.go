@@ -12,8 +12,10 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -47,6 +49,9 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 		// A node would draw another for each attempt, and call the name taken by the key that the first has made.
 		request = &apiv1.CreateKeyRequest{Name: key.GetName(), Roles: key.GetRoles(), Secret: access.NewKey()}
 	}
+	if err := u.checkVersion(ctx, request); err != nil {
+		return err
+	}
 	body, err := encode(request.(proto.Message), limits.Message)
 	if err != nil {
 		return err
@@ -73,6 +78,20 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 		}
 	}
 	return nil
+}
+
+// checkVersion keeps back a request that a node of an earlier release would take, and could not read again.
+func (u *unary) checkVersion(ctx context.Context, request any) error {
+	knownAt := func(v topology.Version) bool { return declared.CheckVersion(v, request) == nil }
+	if knownAt(topology.LowestVersion) || knownAt(u.group.client.routes.Load().ClusterVersion()) {
+		return nil
+	}
+	// The version may have risen since the client last read the map.
+	answer, err := apiv1.NewClusterClient(u).GetMap(ctx, &apiv1.GetMapRequest{})
+	if err != nil {
+		return err
+	}
+	return declared.CheckVersion(topology.Version(answer.GetMap().GetClusterVersion()), request)
 }
 
 func (u *unary) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {

@@ -10,6 +10,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -22,6 +23,8 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -163,6 +166,9 @@ func (s *Server) commit(
 	ctx context.Context,
 	change *pb.ChangeControl,
 ) (state *pb.ControlState, unconfirmed []string, err error) {
+	if err := s.checkKnown(change); err != nil {
+		return nil, nil, err
+	}
 	change.Secret = rpc.Key(ctx)
 	state, err = control.Ask(ctx, s.config.Host, topology.Control, change, urgent(callTimeout))
 	if err != nil {
@@ -172,6 +178,25 @@ func (s *Server) commit(
 		return nil, nil, err
 	}
 	return state, behind(state, s.survey(ctx, state)), nil
+}
+
+// checkKnown refuses a change with a field that some member of the control group may not know. The leader could
+// store it as it came, and a member stops for good at an entry that it cannot read.
+func (s *Server) checkKnown(change *pb.ChangeControl) error {
+	data, err := proto.Marshal(change)
+	if err != nil {
+		return reason.Invalid.Errorf("nothing was changed, since the request cannot be encoded: %v", err)
+	}
+	if store.Decode(data, &pb.ChangeControl{}) != nil {
+		return reason.Invalid.Errorf("nothing was changed, since the request has a field that this node " +
+			"does not know; upgrade every node first")
+	}
+	v := s.config.Cache.Map().ClusterVersion()
+	return cmp.Or(
+		declared.CheckVersion(v, change.GetSetService()),
+		declared.CheckVersion(v, change.GetDeclare()),
+		declared.CheckVersion(v, change.GetAddService()),
+	)
 }
 
 // withJustRemoved adds to some nodes those that no survey reaches any more, and that may still have a lease.
