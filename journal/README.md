@@ -165,6 +165,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [After an accepted loss, `archive check` exited 3 for good](check-fails-for-good-after-accepted-loss.md)
 - [Without a retired key, `archive check` never found the archive sound](check-never-sound-without-retired-key.md)
 - [The independent check called a restore's abandoned permits violations](checker-blames-abandoned-rows.md)
+- [One upgraded node, and then a clean stop and start of all, needs a vouch](clean-stop-after-canary-wants-vouch.md)
 - [A cleanly restarted member waits for a move's target](clean-stop-during-move-waits.md)
 - [A client said `KEY_REUSED` of a revoke that had cut its root](client-says-key-reused-after-cut.md)
 - [A guard's Close did not order its settlements before its return](close-without-ordering.md)
@@ -244,9 +245,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A list of incidents since before 1970 never ended](incidents-before-1970-spin.md)
 - [After an accepted loss, an incident with a lost root could not be shown or searched](incidents-fail-after-accepted-loss.md)
 - [A list of incidents until a time counted later cuts](incidents-until-counts-later-cuts.md)
+- [`make independent-check` fails at the MCP gateway](independent-check-fails-at-the-gateway.md)
 - [A resume answered INVALID after it had let roots run](invalid-resume-resumes.md)
 - [A restore forgot which keys had used a live root](issuer-lost-in-restore.md)
 - [A queued job was committed if its answer was XML, a list, or trimmed](job-in-other-format-is-committed.md)
+- [`service set --job-never` panicked an authority of 0.4.0, which could not restart](job-never-crashes-old-authority.md)
 - [The query of a job's URL reached the export and the archive](job-query-in-export.md)
 - [A job that said "Succeeded" held its revoke, since "succeeded" was set](job-status-in-another-case.md)
 - [A job whose status was still null or absent was `committed`](job-with-no-status-yet.md)
@@ -573,11 +576,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [A bad sector in the log keeps a node from starting](unreadable-log-stops-start.md)
 - [One unreadable page of the control group's log stopped all restore points](unreadable-page-stops-points.md)
 - [A distrusted key that was not yet retired came back into trust.json](unretired-key-returns-to-trust-file.md)
+- [Upgrading all of a service's nodes at once strands a proxy's calls](upgrade-at-once-strands-call.md)
 - [A key that was rotated under an earlier release is not masked after the upgrade](upgrade-forgets-former-secret.md)
 - [In a rolling upgrade, an old leader could not follow a newer proxy's job](upgrade-leaves-jobs-unfollowed.md)
 - [An upgraded node without room for a snapshot waits for a person](upgrade-needs-room-for-snapshot.md)
 - [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](upgraded-follower-never-voids.md)
 - [A node voided an attempt at another upstream than it had gone to](upgraded-follower-voids-at-other-upstream.md)
+- [A group stayed leaderless after its last member was upgraded](upgraded-group-still-wants-vouch.md)
 - [A slow upload was admitted by the old settings](upload-outlasts-service-set.md)
 - [An answer in UTF-16 showed the credential](utf16-answer-shows-credential.md)
 - [A varying prefix made an allowed tenant's header count for nothing](varying-prefix-swallows-tenant-header.md)
