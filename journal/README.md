@@ -582,7 +582,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or why t
 - [An upgraded node without room for a snapshot waits for a person](upgrade-needs-room-for-snapshot.md)
 - [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](upgraded-follower-never-voids.md)
 - [A node voided an attempt at another upstream than it had gone to](upgraded-follower-voids-at-other-upstream.md)
-- [A group stayed leaderless after its last member was upgraded](upgraded-group-still-wants-vouch.md)
+- [A group stays leaderless after its last member was upgraded](upgraded-group-still-wants-vouch.md)
 - [A slow upload was admitted by the old settings](upload-outlasts-service-set.md)
 - [An answer in UTF-16 showed the credential](utf16-answer-shows-credential.md)
 - [A varying prefix made an allowed tenant's header count for nothing](varying-prefix-swallows-tenant-header.md)

@@ -10,7 +10,7 @@ After 3 s with no leader, `status` names it. The operator mounts the right disk,
 
 A member's own disk looks the same, if it led and was killed with an entry on its way. Only a leader sends entries, so nothing can be compared before the election.
 A first attempt was undone for that reason: `TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded` wanted such a disk to lead with no person, in 8 of its 16 cases.
-That is to want the foreign one to lead too. The test now requires the doubt in exactly those steps, and [a vouch in only 2 cases](upgraded-group-still-wants-vouch.md).
+That is to want the foreign one to lead too. The test now requires the doubt in exactly those steps, and then [a vouch](upgraded-group-still-wants-vouch.md).
 
 | option | why not |
 |---|---|

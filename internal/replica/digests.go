@@ -67,30 +67,6 @@ func (r *replica) isContradicted() bool {
 	return contradicted && 2*alike <= len(r.members.voters)
 }
 
-// isBorneOut reports that all the other voters would compare, that none has another history, and that this replica has
-// the last command of the best of their logs. Unlike at a start, having nothing to compare is not enough.
-func (r *replica) isBorneOut() bool {
-	var best position
-	shared := false
-	for _, id := range r.members.voters {
-		if id == r.node.self {
-			continue
-		}
-		a := r.peer(id).report
-		if a == nil || !a.unproven {
-			return false
-		}
-		if _, differ := compareDigests(r.proof.digests, a.digests); differ {
-			return false
-		}
-		if best.less(a.last) {
-			best, shared = a.last, false
-		}
-		shared = shared || a.last == best && len(a.digests) > 0 && slices.Contains(r.proof.digests, a.digests[0])
-	}
-	return shared
-}
-
 func appendDigests(b []byte, digests []digest) []byte {
 	b = codec.AppendNumbers(b, uint64(len(digests)))
 	for _, d := range digests {

@@ -35,8 +35,7 @@ type proof struct {
 	// alone says that it has committed entries which the others, a majority, all lack, or that it is contradicted.
 	// It then never leads.
 	alone bool
-	// unchecked says that a voter with a log would follow it and compare nothing. It then does not lead either,
-	// until the others bear it out (digests.go).
+	// unchecked says that a voter with a log would follow it and compare nothing. It then never leads either.
 	unchecked bool
 }
 
@@ -131,16 +130,7 @@ func (r *replica) doubted() bool {
 }
 
 // tickProof takes a leader for proven once a majority has acknowledged its log.
-// A replica that is unchecked and has no leader keeps asking the others, since they may have been upgraded.
 func (r *replica) tickProof() {
-	if r.proof.unchecked && !r.proof.alone && !r.expectsLeader() {
-		r.proof.unchecked = !r.isBorneOut()
-		for _, id := range r.members.voters {
-			if id != r.node.self {
-				r.peer(id).needsPoll = true
-			}
-		}
-	}
 	if r.proof.pending && r.state == raft.StateLeader && r.log.at(r.commit).term == r.term {
 		r.prove()
 	}

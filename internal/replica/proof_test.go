@@ -157,11 +157,9 @@ func TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded(t *testing.T) {
 			for _, othersRestart := range []bool{false, true} {
 				t.Run(fmt.Sprint(order, idle, othersRestart), func(t *testing.T) {
 					w := worldBeforeUpgrade(t, 1, 5, idle)
-					var upgraded []nodeID
-					stalled := false
 					for _, step := range order {
 						// Only it can then lead, and another cluster's disk would look the same.
-						stalls := w.node(step[0]).status().Role == replica.RoleLeader &&
+						needsVouch := w.node(step[0]).status().Role == replica.RoleLeader &&
 							(len(step) == 2 || len(step) == 1 && othersRestart)
 						w.submit(step[0])
 						w.pump(step[0]) // If it leads, it has one entry more than the others.
@@ -173,93 +171,21 @@ func TestTheirOwnDisksAreClaimedHoweverTheNodesAreUpgraded(t *testing.T) {
 								w.restore(id, w.node(id).disks)
 							}
 						}
-						switch {
-						case stalls && len(upgraded) > 0:
-							// The members that are claimed will never compare (clean-stop-after-canary-wants-vouch.py).
+						if needsVouch {
 							w.expectDoubted(step[0])
 							if err := w.node(step[0]).Vouch(group); err != nil {
 								t.Fatal(err)
 							}
-						case stalls:
-							stalled = true
 						}
-						if upgraded = append(upgraded, step...); stalled && len(upgraded) < 3 {
-							w.expectDoubted(upgraded[0])
-							continue
+						for _, id := range step {
+							w.await("the claim", func() bool { return w.ready(id) && !w.node(id).Unclaimed() })
 						}
-						w.awaitClaims(upgraded...)
 					}
 					w.heal(A, B, C)
 				})
 			}
 		}
 	}
-}
-
-func (w *world) awaitClaims(ids ...nodeID) {
-	w.t.Helper()
-	for _, id := range ids {
-		w.await("the claim", func() bool { return w.ready(id) && !w.node(id).Unclaimed() })
-	}
-}
-
-// C lags, so it cannot lead, and A and B first hear it before its upgrade.
-func TestAGroupElectsALeaderOnceItsLastMemberIsUpgraded(t *testing.T) {
-	for _, lag := range []int{1, 50} {
-		for _, idle := range []time.Duration{0, 10 * time.Second} {
-			t.Run(fmt.Sprint(lag, idle), func(t *testing.T) {
-				w := worldBeforeUpgrade(t, 1, 5, pace)
-				w.mustWrite(lag, A, A, B)
-				w.run(idle, A, B)
-				w.restore(A, w.node(A).unclaimed())
-				w.restore(B, w.node(B).unclaimed())
-				w.expectDoubted(A)
-				w.restore(C, w.node(C).unclaimed())
-				w.awaitClaims(A, B, C)
-				w.heal(A, B, C)
-			})
-		}
-	}
-}
-
-// Only A's log reaches the floor, and the operator goes on with the upgrade though the group has no leader.
-func TestAnotherClustersLogDoesNotLeadOnceTheOthersAreUpgraded(t *testing.T) {
-	for _, rolled := range []bool{false, true} {
-		t.Run(fmt.Sprint(rolled), func(t *testing.T) {
-			other, w := worldBeforeUpgrade(t, 1, 5, 10*time.Second), worldBeforeUpgrade(t, 2, 5, 10*time.Second)
-			if rolled {
-				w.rollLogs() // Nothing is left to contradict it.
-			}
-			other.submit(A)
-			other.pump(A)
-			w.trusting = A
-			w.restore(A, other.node(A).unclaimed())
-			for _, id := range []nodeID{B, C} {
-				w.restore(id, w.node(id).disks)
-			}
-			w.expectDoubted(A)
-			for _, id := range []nodeID{B, C} {
-				w.restore(id, w.node(id).unclaimed())
-				w.expectDoubted(A)
-			}
-			w.restore(A, w.node(A).emptied())
-			w.restore(B, w.node(B).disks)
-			w.restore(C, w.node(C).disks)
-			w.heal(A, B, C)
-		})
-	}
-}
-
-// A and B agree and are a majority, but C has other entries.
-func TestTwoLogsOfAnotherClusterDoNotLeadOnceTheThirdIsUpgraded(t *testing.T) {
-	other, w := worldBeforeUpgrade(t, 1, 9, 10*time.Second), worldBeforeUpgrade(t, 2, 5, 10*time.Second)
-	clear(w.applied) // They replay the other cluster's entries.
-	w.restore(A, other.node(A).unclaimed())
-	w.restore(B, other.node(B).unclaimed())
-	w.expectDoubted(A)
-	w.restore(C, w.node(C).unclaimed())
-	w.expectDoubted(A)
-	w.expectDoubted(B)
 }
 
 func TestRandomFaultsOnDisksThatNameNoCluster(t *testing.T) {
