@@ -14,13 +14,14 @@ const (
 	ThirdVersion
 	FourthVersion
 	FifthVersion
+	SixthVersion
 )
 
 const (
 	// LowestVersion is the oldest that this program serves at. A group with older data rises to it before it serves.
-	LowestVersion = ThirdVersion
+	LowestVersion = FifthVersion
 	// HighestVersion is the newest that this program knows.
-	HighestVersion = FifthVersion
+	HighestVersion = SixthVersion
 )
 
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.
