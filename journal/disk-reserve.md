@@ -32,5 +32,5 @@ The first run alone would have overrun the old reserve. With the second format t
 used: they have only committed effects, and the store compresses them. My first guess for a fence, 128 bytes and twice the id, was too small: it reserved
 5 MiB where up to 11 were used, and the 512 MiB made up for it. It is now 384 bytes and twice the id, which was not run again.
 
-[The results of open permits](results-overrun-the-reserve.md) were added later. **Not counted**, and left to the 512 MiB: the lists of carriers with open, unknown or abandoned
+[The results of open permits](bugs/replication/results-overrun-the-reserve.md) were added later. **Not counted**, and left to the 512 MiB: the lists of carriers with open, unknown or abandoned
 permits in the evidence. A rebind is not refused on a low disk, and adds to the reserve.

@@ -35,4 +35,4 @@ If every member is up, no farewell is left, and a stop costs one round trip. Oth
 
 - A witness that restarts forgets the farewell, so two of three nodes that reboot together still need the third, or a vouch.
 - An operator can make a run join without a witness, by a vouch or by removing that node as dead. If the witness is only cut off, it keeps the farewell.
-  So such a vouch [is now refused](farewell-outlives-a-vouch.md) unless the witness has stopped.
+  So such a vouch [is now refused](bugs/replication/farewell-outlives-a-vouch.md) unless the witness has stopped.

@@ -23,6 +23,6 @@ it passes nothing before it has heard from the control group (`PASS_FROM_OLD_DIS
 **A new verdict, and not only a field.** A script that tests for `quiescent`, or for the exit status 0, would not look at a new field.
 
 **The proxy does not lend its credential.** Otherwise observe mode would give the owner's key to anyone who can reach the port. An old caller has its own.
-The gateway at first lent its own, and [now does the same](mcp-observe-lends-credential.md).
+The gateway at first lent its own, and [now does the same](bugs/mcp/mcp-observe-lends-credential.md).
 
 **A misplaced token is refused.** An agent that sends its token as `X-Api-Key` would otherwise run unfenced without noticing, and give the token to the API.

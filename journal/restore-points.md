@@ -49,7 +49,7 @@ Rows from before the archive, a batch that the store has lost, and an upgraded s
 A *full* sweep copies the group's live rows and certificates to packs, and relies on nothing older. Keeping uploaded batches on the nodes, to send them again, would have cured only a short loss.
 
 A leader looks for the batch before each one that it uploads, lists its batches every 4 s, and reads one whole. It sweeps only after two looks that agree.
-It remembers up to 4,096 packs in memory, [also of earlier leaders](lost-pack-after-restart.md), so an older pack that is lost alone is found only by `archive check` or a restore.
+It remembers up to 4,096 packs in memory, [also of earlier leaders](bugs/archive/lost-pack-after-restart.md), so an older pack that is lost alone is found only by `archive check` or a restore.
 
 A pack of a root that has left the nodes cannot be made again. A moved archive used to lose those that were written after the copy, so a starting node now fetches them from the old place.
 

@@ -48,4 +48,4 @@ which the restart rule must cover anyway. Nothing scrubs old files, so damage is
 ## Opening on a full disk
 
 `bootstrap` spun for three minutes on a disk that had filled. Pebble's `Open` waits for a first flush, and retries a failed one for ever. Opening now ends at the first failed write.
-The test that fills the disk at each write also found that [Pebble panics if a blob file's last write fails](blob-files-panic.md).
+The test that fills the disk at each write also found that [Pebble panics if a blob file's last write fails](bugs/replication/blob-files-panic.md).

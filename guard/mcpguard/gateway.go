@@ -62,12 +62,12 @@ type Config struct {
 	// SharedProcess is the owner's word that one process may serve all roots, so that each sees what the others store.
 	// That saves a start for each root. It is off since no revoke can end that process, and each waits for its helpers.
 	// Turn it on for a server that keeps and starts nothing, if more roots are busy than MaxProcesses.
-	// See journal/mcp-unseen-helpers.md.
+	// See journal/bugs/mcp/mcp-unseen-helpers.md.
 	SharedProcess bool
 	// NoHelpers is the owner's word that the Command leaves nothing running after an answer or a task. It allows one
 	// whose processes cannot be seen: off Linux, or behind a client such as docker or ssh. It is off since those could
 	// act after an acknowledgement. Turn it on if the gateway cannot run beside the server, and that starts none.
-	// See journal/mcp-unseen-helpers.md.
+	// See journal/bugs/mcp/mcp-unseen-helpers.md.
 	NoHelpers bool
 	// Inherit is an open file that the Command gets as its descriptor 3, such as a lock for it to hold. It may be nil.
 	Inherit *os.File

@@ -11,7 +11,7 @@ import (
 
 // River runs two parts of a worker outside every middleware of its client, and has no API that shows either:
 // the worker's own middleware, and the verdict on its resumable steps. This file reads them by reflection.
-// If River's types are not as expected, no job is worked. See journal/river-worker-middleware.md.
+// If River's types are not as expected, no job is worked. See journal/bugs/postgres-and-river/river-worker-middleware.md.
 
 var errUnknownRiver = errors.New("riverguard cannot see all of a worker in this version of River; " +
 	"use the version that rootfence's go.mod names, or upgrade rootfence")

@@ -11,7 +11,7 @@ import (
 
 // An interceptor sees a call before its arguments are encoded, and its result only from a coroutine, after every other
 // event of the workflow task. The SDK's environment sees both as they happen, so the fence stands in for it during
-// one call. See journal/temporal-timer-beats-finished-activity.md.
+// one call. See journal/bugs/temporal/temporal-timer-beats-finished-activity.md.
 
 type environment = internalbindings.WorkflowEnvironment
 

@@ -25,7 +25,7 @@ import (
 
 // followKeysUsage is of a switch that lets an old trust file do. It is off, since a key that was removed from the file
 // would be believed again. Turn it on if the newest file is lost, and no key has leaked.
-// See journal/removed-key-comes-back.md.
+// See journal/bugs/archive/removed-key-comes-back.md.
 const followKeysUsage = "if the trust file is old, believe the keys that came after its own too; " +
 	"never after a key has leaked"
 

@@ -1,6 +1,6 @@
 // Stands between the SDK and Temporal's core, where calls are commands and results are jobs. The SDK encodes each call
 // when it is made, and settles its own promise in the history's order. Only commands are held back or sent again here.
-// See journal/temporal-timer-beats-finished-activity.md.
+// See journal/bugs/temporal/temporal-timer-beats-finished-activity.md.
 import { compileRetryPolicy, defaultPayloadConverter, msToTs } from "@temporalio/common";
 import {
   type ActivateInput,

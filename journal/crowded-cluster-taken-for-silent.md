@@ -1,10 +1,0 @@
-# Many clients took a crowded cluster for silent
-
-Found by a tester of overload. Over 96% of all effects failed, and about 100,000 attempts with "the node fell silent", where they should have been slow or `OVERLOADED`.
-
-**Cause.** A node that was about 1 s late was suspect, and its calls went again through a follower, which added load. It fell that far behind for [the same reason as after a peak](no-recovery-after-peak.md).
-
-**Fix.** The same. A node that keeps reading late may also be silent for four times that delay, up to 2 s more. One that was calm is suspect as soon as before.
-On a machine that had other work, 38% of the effects then failed, and 12,524 attempts ended in silence.
-
-**Test.** test/cases/overload/crowded-cluster-taken-for-silent.py needs an idle machine.

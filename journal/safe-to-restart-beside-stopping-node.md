@@ -1,3 +1,0 @@
-# `safe-to-restart` said yes while another member was stopping
-
-This is one of three bugs with [one cause and one fix](answering-is-not-fitness.md).

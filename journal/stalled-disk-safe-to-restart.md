@@ -1,3 +1,0 @@
-# `safe-to-restart` said yes while a follower's disk was stalled
-
-This is one of three bugs with [one cause and one fix](answering-is-not-fitness.md).

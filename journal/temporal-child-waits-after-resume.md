@@ -1,27 +1,0 @@
-# A child's start waited up to 512 s after a resume
-
-Found by reading the interceptors. It costs time, and no answer is wrong. A local activity waited in the same way.
-
-**Cause.** A child's carrier is spawned in a local activity, which Temporal's server does not retry. So the workflow waited with timers, which double up to 512 s.
-
-**Fix.** From the fifth on, a pause is a *watch*: an activity of the fence's own, on the workflow's task queue, whose timeout is the pause's length.
-The server retries it every 10 s at most, and it succeeds at the resume. If no worker runs it, it times out as the timer would have fired.
-A run's calls share one watch. At most three watches [that had nothing to wait for](temporal-third-suspension-waits.md) end a call's pauses early, so that another root's `SUSPENDED` cannot fill the history.
-What release 0.4.0 ran keeps its timers.
-
-| other way | against |
-|---|---|
-| a lower limit | Each round adds about five events. With pauses of 30 s, 100 waiting children fill a history in under an hour, and Temporal then ends the workflow |
-| a signal from the sweeper, or a watch beside the timers | An event that arrives as the workflow closes makes Temporal repeat the task, and its local activities |
-| a worker for watches inside the sweeper | Go's SDK panics on a client that is wrapped, and a long poll would keep a Node.js process from ending |
-
-**Cost.** A long pause has up to one more event. A watch spawns the carrier of the call that began it, even if that is cancelled meanwhile, and after a run's first answered watch also one named `resumed`.
-A worker that does not know the watch's type fails it every 10 s, and logs that.
-
-**Test.** The scenario `long suspension`, in test/integration/temporal, for both languages.
-
-## What stays open
-
-The pause runs to its end if no worker takes the watch. That is so on a task queue with no worker for activities.
-In Go only a workflow can reach the worker's registry, so it is also so while no such worker has run a fenced workflow since its start.
-test/cases/mcp-temporal/temporal-child-waits-after-resume.py shows that.
