@@ -155,7 +155,7 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	key, _ := metadata.FromOutgoingContext(c.life)
 	ctx = metadata.NewOutgoingContext(ctx, key)
 	askedAt, request := c.now(), &apiv1.GetMapRequest{}
-	if known := c.routes.Load(); known != nil && known.ClusterVersion() >= topology.FourthVersion {
+	if known := c.routes.Load(); known != nil {
 		request.KnownVersion = known.Proto.Version
 	}
 	answer, err := apiv1.NewClusterClient(n.keyedConn(ctx)).GetMap(ctx, request)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // A leader keeps looking whether the store still has what the group wrote. A store that was moved, or has lost its
@@ -122,8 +121,7 @@ func (w *Worker) learnPacks(then func()) {
 // canProbe reports that the group has uploaded the first batch that a restore reads, and knows of no loss.
 func (w *Worker) canProbe() bool {
 	s := w.host.Stream.state
-	return w.host.Leader.Version() >= topology.FourthVersion && w.auditor.lacks == nil &&
-		s.WholeFrom != 0 && w.uploaded >= s.RestoreFrom
+	return w.auditor.lacks == nil && s.WholeFrom != 0 && w.uploaded >= s.RestoreFrom
 }
 
 func (w *Worker) auditStore() {

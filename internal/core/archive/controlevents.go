@@ -45,10 +45,6 @@ func (p *Point) controlFolder() Folder {
 
 // copyEvents puts all that the log has into the point. It reads one of the earlier pages back each time.
 func (m *pointMaker) copyEvents(p *Point, done func(error)) {
-	if m.leader.Version() < topology.FifthVersion {
-		done(nil)
-		return
-	}
 	pages, folder := m.copied.pages(), p.controlFolder()
 	if len(pages) == 0 {
 		m.copyNewEvents(p, done)

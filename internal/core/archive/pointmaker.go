@@ -47,7 +47,7 @@ type pointMachine struct {
 func (m pointMachine) Lead(leader replica.Leader) replica.Role {
 	maker := &pointMaker{Role: m.Machine.Lead(leader), leader: leader, wholeAt: leader.Now()}
 	maker.holdUntil = leader.Now() + changePatience
-	if m.config != nil && leader.Version() >= topology.FourthVersion {
+	if m.config != nil {
 		maker.config = m.config
 		maker.points = Points{Store: m.config.Store, Generation: leader.Map().Proto.Generation}
 	} else {
@@ -85,7 +85,7 @@ func (m *pointMaker) Request(request proto.Message, reply replica.Reply) {
 	switch _, asks := request.(*pb.GetGauges); {
 	case m.leader.Suspect() && needsCurrentKeys(request):
 		m.holdChange(request, reply)
-	case m.leader.Suspect() && m.leader.Version() >= topology.FifthVersion && !asks:
+	case m.leader.Suspect() && !asks:
 		m.Role.Request(request, m.markingSuspicion(request, reply))
 	case !asks:
 		m.Role.Request(request, reply)

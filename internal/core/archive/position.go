@@ -8,7 +8,6 @@ import (
 
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -26,7 +25,6 @@ type asker struct {
 }
 
 var (
-	errNotRisen  = errors.New("it has not risen to version 4")
 	errSuspect   = errors.New("it has yet to rule out a rollback")
 	errSweeping  = errors.New("it is copying all that it has to the archive")
 	errUnaudited = errors.New("it has not been able to check what the store has")
@@ -37,8 +35,6 @@ func (w *Worker) notReady() error {
 	switch {
 	case w.config == nil:
 		return errNoArchive
-	case w.host.Leader.Version() < topology.FourthVersion:
-		return errNotRisen
 	case w.host.Leader.Suspect():
 		return errSuspect
 	case w.host.Stream.state.WholeFrom == 0:
@@ -61,7 +57,7 @@ func (w *Worker) Position(reply replica.Answer[*pb.Position]) {
 		}
 		s := w.host.Stream
 		want := &pb.Position{Batch: s.state.Sealed}
-		if s.hasNews(w.host.Leader.Version()) || w.sweeper.unsealed {
+		if s.hasNews() || w.sweeper.unsealed {
 			want.Batch, w.seal.dueAt = s.Open(), 0
 		} else {
 			want.KnownUntilMs = s.knownAt(w.host.Leader.WallTime().UnixMilli())
@@ -105,9 +101,6 @@ func (w *Worker) answerAskers(now replica.Instant) replica.Instant {
 // authority's nodes lack.
 func (w *Worker) describe(p *pb.Position) *pb.Position {
 	p.Keys, p.Setup = map[string][]byte{}, withoutSecrets(w.config.Setups[w.host.Group.Service])
-	if p.Setup != nil && w.host.Leader.Version() < topology.FifthVersion {
-		p.Setup.UpstreamDigest = ""
-	}
 	for _, key := range w.config.Trust.Keys {
 		if key.Signer == SignerOf(w.host.Group) {
 			p.Keys[key.ID] = key.PublicKey

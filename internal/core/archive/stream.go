@@ -258,8 +258,8 @@ func (s *Stream) addLateNotes(all bool) {
 }
 
 // hasNews reports that the group has done something, at that version, which the sealed batches lack.
-func (s *Stream) hasNews(version topology.Version) bool {
-	return s.openBytes() > 0 || s.Late != nil && version >= topology.FifthVersion && s.Late.HasLateNotes()
+func (s *Stream) hasNews() bool {
+	return s.openBytes() > 0 || s.Late != nil && s.Late.HasLateNotes()
 }
 
 func (s *Stream) seal() {

@@ -52,7 +52,7 @@ type sweeper struct {
 
 // unloggedKey returns the id of this leader's signing key if the log has yet to name it, or "".
 func (w *Worker) unloggedKey() string {
-	if w.config == nil || w.host.Leader.Version() < topology.FifthVersion {
+	if w.config == nil {
 		return ""
 	}
 	signer, logged := SignerOf(w.host.Group), w.host.Stream.state.SigningKey
@@ -69,15 +69,14 @@ func (s *Stream) needsOlderKey() bool { return s.state.WholeFrom < s.state.Signe
 
 func (w *Worker) sweepIsDue() bool {
 	s := w.host.Stream.state
-	return s.RestoreFrom == 0 || !s.HasFifthNotes && w.host.Leader.Version() >= topology.FifthVersion ||
-		w.host.Stream.needsOlderKey() ||
+	return s.RestoreFrom == 0 || !s.HasFifthNotes || w.host.Stream.needsOlderKey() ||
 		s.ChangedBytes >= changesPerSweep*s.SweptBytes+cmp.Or(w.config.SweepBytes, minChangedBytes) ||
 		s.Sealed >= s.RestoreFrom+s.SweptBytes/batchCostBytes+cmp.Or(w.config.SweepBatches, minSweptBatches)
 }
 
 func (w *Worker) sweepKeys() {
-	s, fourth := w.host.Stream, w.host.Leader.Version() >= topology.FourthVersion
-	full := fourth && s.state.WholeFrom == 0 || s.needsOlderKey() && w.host.Group.Kind == topology.KindSink
+	s := w.host.Stream
+	full := s.state.WholeFrom == 0 || s.needsOlderKey() && w.host.Group.Kind == topology.KindSink
 	// Once this leader has sealed a batch, any other disks lack it. To wait for the other groups then saves nothing.
 	idle := s.state.Sealed == w.sealedBefore
 	switch {
@@ -95,7 +94,7 @@ func (w *Worker) sweepKeys() {
 		w.end(&w.sweep, w.config.period()/4, nil)
 	case w.sweeper.listed:
 		// Only a partition's rows outlast a sweep in older batches.
-		whole := full || fourth && w.host.Group.Kind != topology.KindSink
+		whole := full || w.host.Group.Kind != topology.KindSink
 		w.Propose(&pb.ArchiveEntry{SweptFrom: w.sweeper.from, Whole: whole}, func() {
 			w.sweeper = sweeper{unsealed: true}
 			w.end(&w.sweep, sweepPause, nil)
@@ -113,14 +112,12 @@ func (w *Worker) sweepSome(full bool) {
 	// The checkpoint that it begins at must follow the stream's start and any loss, and be recent.
 	earliest := max(s.LackedThrough, s.Sealed-min(s.Sealed, cmp.Or(w.config.SweepBatches, minSweptBatches)/2))
 	earliest = max(earliest, max(s.SignedFrom, 1)-1)
-	if !s.HasFifthNotes && w.sealedBefore > 0 && w.host.Leader.Version() >= topology.FifthVersion {
+	if !s.HasFifthNotes && w.sealedBefore > 0 {
 		earliest = max(earliest, w.sealedBefore+1) // What was noted before the rise is not enough.
 	}
 	prefixes := []byte{w.host.RootsPrefix}
-	for prefix, table := range w.host.Stream.mirrored {
-		if isMirrored(table, w.host.Leader.Version()) {
-			prefixes = append(prefixes, prefix)
-		}
+	for prefix := range w.host.Stream.mirrored {
+		prefixes = append(prefixes, prefix)
 	}
 	if full {
 		prefixes = append(prefixes, againPrefix)

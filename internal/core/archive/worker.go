@@ -157,7 +157,7 @@ func (w *Worker) sealBatch() {
 	switch {
 	case !s.Started():
 		entry.Start, entry.BatchBytes = w.folder.Generation, w.config.BatchBytes
-	case !s.hasNews(w.host.Leader.Version()) && !w.sweeper.unsealed && !s.owes() &&
+	case !s.hasNews() && !w.sweeper.unsealed && !s.owes() &&
 		(now < w.sealedAt+idlePeriod || w.holdsBack()):
 		w.end(&w.seal, period, nil)
 		return
@@ -276,10 +276,7 @@ func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
 	if !s.Started() {
 		return g
 	}
-	a := &apiv1.ArchiveHealth{Restorable: s.state.RestoreFrom != 0}
-	if w.host.Leader.Version() >= topology.FourthVersion {
-		a.Restorable = s.state.WholeFrom != 0
-	}
+	a := &apiv1.ArchiveHealth{Restorable: s.state.WholeFrom != 0}
 	for _, q := range worked {
 		a.WaitingRoots += s.waiting(q)
 	}

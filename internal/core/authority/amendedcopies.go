@@ -24,10 +24,6 @@ func (a *archivist) willAsk(root ident.Root) bool {
 
 // holdAmended takes out of a copy the epochs that may lack an amendment, and queues them again.
 func (a *archivist) holdAmended(c *copying, then func()) {
-	if a.leader.Version() < topology.FourthVersion { // It has no queue for them, and no restore points.
-		then()
-		return
-	}
 	var requests []AmendmentRequest
 	for _, item := range c.items {
 		if root := ident.Root(item.GetRoot()); item != nil && a.willAsk(root) {

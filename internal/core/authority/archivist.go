@@ -13,7 +13,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
@@ -111,9 +110,7 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	if revisions == 0 {
 		return
 	}
-	// Before version 5 nothing files a root as it is copied, and a tombstone has no labels to file it by.
-	unfiled := a.leader.Version() < topology.FifthVersion && a.mustFileOlder()
-	if held && copied || unfiled {
+	if held && copied {
 		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 		return
 	}

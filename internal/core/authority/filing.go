@@ -47,7 +47,7 @@ func (m *machine) applyRefile(command *pb.Refile) {
 // keepFiling runs until the index is complete. The disk's reserve does not cover that, so it waits for room.
 func (r *leadership) keepFiling() {
 	switch {
-	case !r.mustFileOlder() && (r.leader.Version() < topology.FifthVersion || r.history.Refiled().Done):
+	case !r.mustFileOlder() && r.history.Refiled().Done:
 	case r.leader.LowOnDisk() || r.leader.Suspect():
 		r.after(filingAfter, r.keepFiling)
 	case r.mustFileOlder():

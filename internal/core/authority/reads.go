@@ -94,7 +94,7 @@ func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest
 		answer()
 		return
 	}
-	stored := r.history.FinalRoots(filter, string(after), pageReads, r.leader.Version())
+	stored := r.history.FinalRoots(filter, string(after), pageReads)
 	if stored == nil {
 		stored = r.roots.Keys("", string(after), pageReads)
 	}

@@ -11,17 +11,12 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // This file is the leader's side of a recall. Rebinds, and spawns under other roots, make an epoch larger than any
 // entry, so it comes back in pieces. Each waits for the one before it, which leaves room for cuts.
 
-const (
-	recallPieceBytes = 512 << 10
-	// maxWholeRecall is the most that one entry takes. Before version 5 a larger epoch cannot be recalled.
-	maxWholeRecall = replica.MaxFrame - 8<<20
-)
+const recallPieceBytes = 512 << 10
 
 // recall calls then once the epoch is back, or that has failed.
 func (a *archivist) recall(root ident.Root, then func()) {
@@ -50,8 +45,8 @@ func (a *archivist) recall(root ident.Root, then func()) {
 			return
 		}
 		var entries []*pb.ArchiveEntry
-		version, pieceBytes := a.leader.Version(), cmp.Or(int(a.config.Archive.BatchBytes), recallPieceBytes)
-		a.leader.Offload(replica.Normal, func() { entries = recallEntries(epoch, version, pieceBytes) }, func() {
+		pieceBytes := cmp.Or(int(a.config.Archive.BatchBytes), recallPieceBytes)
+		a.leader.Offload(replica.Normal, func() { entries = recallEntries(epoch, pieceBytes) }, func() {
 			a.proposeInTurn(entries, finish)
 		})
 	})
@@ -65,19 +60,13 @@ func (a *archivist) proposeInTurn(entries []*pb.ArchiveEntry, done func()) {
 	a.Propose(entries[0], func() { a.proposeInTurn(entries[1:], done) })
 }
 
-// recallEntries returns the entries that bring an epoch back, or none if the version has no way to. It uses it up.
-func recallEntries(epoch *pb.ArchivedEpoch, version topology.Version, pieceBytes int) (entries []*pb.ArchiveEntry) {
+// recallEntries returns the entries that bring an epoch back. It uses the epoch up.
+func recallEntries(epoch *pb.ArchivedEpoch, pieceBytes int) (entries []*pb.ArchiveEntry) {
 	for _, h := range epoch.Record.Holdings {
 		// Only an earlier generation's copy has holders, and those ended with it. releaseOfEnded answers releases.
 		h.ReboundTo, h.Holders, h.Released, h.Named = append(h.ReboundTo, h.Holders...), nil, nil, nil
 	}
 	epoch.Detail = nil
-	if version < topology.FifthVersion {
-		if proto.Size(epoch) > maxWholeRecall {
-			return nil
-		}
-		return []*pb.ArchiveEntry{{Recalled: [][]byte{store.Encode(epoch)}}}
-	}
 	children := epoch.Children
 	epoch.Children = nil
 	for rest, last := store.Encode(epoch), false; !last; {

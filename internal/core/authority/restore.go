@@ -207,16 +207,13 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 			Bucket: string(certificate.Indeterminate), Why: certificate.WhyIncomplete,
 		})
 	}
+	record.Unattended = revocation.IsUnattended(record.Cut.Actor)
 	m.save(root, record)
 	m.evidence.Put(string(root), &pb.Evidence{
 		Final: true, Forced: true, TimeMs: from.RestoredMs, KeyId: m.config.SigningKeyID,
 		CertificateFormat: certificateFormat,
 	})
-	if version >= topology.FifthVersion {
-		record.Unattended = revocation.IsUnattended(record.Cut.Actor)
-		m.save(root, record)
-		announce(m.outbox, root, record, 0, from.RestoredMs)
-	}
+	announce(m.outbox, root, record, 0, from.RestoredMs)
 	m.addUnsigned(root, m.config.SigningKeyID)
 	m.unacknowledged.add(root)
 	m.history.File(root, record, version)

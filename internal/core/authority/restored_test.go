@@ -107,11 +107,6 @@ func TestARestoreHasEachReportOnASignalOnce(t *testing.T) {
 		_, err := g.ask(near, &pb.RecordEvent{Id: id, Event: &apiv1.AuditEvent{Action: action, Detail: id}})
 		return err
 	}
-	g.rise(topology.FourthVersion)
-	if report("early", "signal-missed") == nil {
-		t.Fatal("it is proposed while a replica may not know the command")
-	}
-	g.rise(topology.FifthVersion)
 	g.beginArchiving()
 	if report("forged", "revoke") == nil {
 		t.Fatal("it records a revoke")
@@ -176,20 +171,18 @@ func TestAnIncidentNamesItsRootWhenAnOldArchiveLacksEvents(t *testing.T) {
 }
 
 func TestARootFromBeforeTheIndexIsFiledBeforeItLeaves(t *testing.T) {
-	for _, version := range []topology.Version{topology.FourthVersion, topology.FifthVersion} {
-		g := newArchivingRig(t)
-		g.version, g.config.After = topology.SecondVersion, 100*time.Millisecond
-		root := g.labelled("old", "ada")
-		g.end(root)
-		g.rise(version)
-		for m := g.shardOf(root).machine; !isTombstone(m.root(root)) || !m.history.Complete(); {
-			if g.pass(50 * time.Millisecond); g.now > time.Minute {
-				t.Fatal("the root has not left")
-			}
+	g := newArchivingRig(t)
+	g.version, g.config.After = topology.SecondVersion, 100*time.Millisecond
+	root := g.labelled("old", "ada")
+	g.end(root)
+	g.rise(topology.FifthVersion)
+	for m := g.shardOf(root).machine; !isTombstone(m.root(root)) || !m.history.Complete(); {
+		if g.pass(50 * time.Millisecond); g.now > time.Minute {
+			t.Fatal("the root has not left")
 		}
-		g.finds(root, byUser("ada"))
-		g.finds(root, &apiv1.ListRootsRequest{Issuer: issuer.name})
 	}
+	g.finds(root, byUser("ada"))
+	g.finds(root, &apiv1.ListRootsRequest{Issuer: issuer.name})
 }
 
 func TestAnAddressFindsOldRootsInAnyCase(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/selector"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -108,17 +107,17 @@ func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb
 
 func (r *leadership) takeSignalDone(request *pb.SignalDone, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_SignalDone{SignalDone: request}}
-	r.submitSignal(entry, request.Digest, topology.LowestVersion, func(res result) { reply(&pb.Empty{}, res.refusal) })
+	r.submitSignal(entry, request.Digest, func(res result) { reply(&pb.Empty{}, res.refusal) })
 }
 
 func (r *leadership) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_ClaimSignal{ClaimSignal: request}}
-	r.submitSignal(entry, request.Token, topology.FourthVersion, func(res result) { reply(&pb.Empty{}, res.refusal) })
+	r.submitSignal(entry, request.Token, func(res result) { reply(&pb.Empty{}, res.refusal) })
 }
 
 func (r *leadership) takeFixSignal(request *pb.FixSignal, reply replica.Answer[*pb.FixSignal]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_FixSignal{FixSignal: request}}
-	r.submitSignal(entry, request.Digest, topology.FifthVersion, func(res result) { reply(res.fixed, res.refusal) })
+	r.submitSignal(entry, request.Digest, func(res result) { reply(res.fixed, res.refusal) })
 }
 
 func (r *leadership) takeReport(request *pb.RecordEvent, reply replica.Answer[*pb.Empty]) {
@@ -130,16 +129,14 @@ func (r *leadership) takeReport(request *pb.RecordEvent, reply replica.Answer[*p
 	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_RecordEvent{RecordEvent: request}}
 	done := func(res result) { reply(&pb.Empty{}, res.refusal) }
-	r.submitSignal(entry, reportDigest(request), topology.FifthVersion, done)
+	r.submitSignal(entry, reportDigest(request), done)
 }
 
 // submitSignal hurries the entry, since a claim comes before the cuts.
-func (r *leadership) submitSignal(entry *pb.ShardEntry, digest []byte, needs topology.Version, done func(result)) {
+func (r *leadership) submitSignal(entry *pb.ShardEntry, digest []byte, done func(result)) {
 	if len(digest) != sha256.Size {
 		done(result{refusal: reason.Invalid.Errorf(
 			"shard %s got a malformed digest; check the nodes' versions", r.group.Name)})
-	} else if err := r.checkVersion(needs); err != nil {
-		done(result{refusal: err})
 	} else {
 		r.submitNow(entry, 1, done)
 	}

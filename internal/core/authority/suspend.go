@@ -218,21 +218,16 @@ func (r *role) takeSuspend(s *pb.Suspend, reply replica.Answer[*pb.SuspensionSta
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Suspend{Suspend: s}}
 	// The caller may resume by the number in the answer, so that must be its own.
 	adjust := func(root ident.Root, state *pb.SuspensionState) {
-		if list := standing(r.peek(root)); r.version >= topology.FourthVersion {
-			state.Revocation.Suspension = nil
-			if at := slices.IndexFunc(list, madeBy(s.Actor)); at >= 0 {
-				state.Revocation.Suspension = describeFirst(root, slices.Concat(list[at:at+1], list[:at], list[at+1:]))
-			}
+		list := standing(r.peek(root))
+		state.Revocation.Suspension = nil
+		if at := slices.IndexFunc(list, madeBy(s.Actor)); at >= 0 {
+			state.Revocation.Suspension = describeFirst(root, slices.Concat(list[at:at+1], list[:at], list[at+1:]))
 		}
 	}
 	r.changeSuspensions(s.Roots, func() (result, bool) { return r.planSuspend(s) }, entry, adjust, reply)
 }
 
 func (r *role) takeResume(request *pb.Resume, reply replica.Answer[*pb.SuspensionStates]) {
-	if err := r.checkVersion(topology.FourthVersion); err != nil && request.Owner != "" {
-		reply(nil, err)
-		return
-	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Resume{Resume: request}}
 	// A partition that the root first reached after its resume was never told of it, and must not be waited for.
 	var unheard map[ident.Root][]uint32

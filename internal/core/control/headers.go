@@ -10,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -65,12 +64,6 @@ func (d *draft) noteHeaders(configured *pb.ConfiguredHeaders) error {
 // changeHeaders follows an operator's change of the settings.
 func (d *draft) changeHeaders(before, after *apiv1.ProxySettings) error {
 	variesOtherwise := !slices.Equal(before.GetVaryingHeaders(), after.VaryingHeaders)
-	if err := d.clusterVersion().Require(topology.FifthVersion, "a change of the varying headers"); err != nil {
-		if variesOtherwise {
-			return err
-		}
-		return nil
-	}
 	if variesOtherwise || !slices.Equal(before.GetAllowHeaders(), after.AllowHeaders) {
 		keepLists(before, after)
 	}

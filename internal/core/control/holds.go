@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -31,9 +30,8 @@ func (d *draft) endHold(service string) {
 }
 
 func (d *draft) hold(h *pb.ServiceHold) (*apiv1.AuditEvent, error) {
-	err := d.clusterVersion().Require(topology.FifthVersion, "allowing a header that the proxy leaves out")
-	if err != nil || FindHold(d.ControlState, h.GetService()) == h.GetId() {
-		return nil, err
+	if FindHold(d.ControlState, h.GetService()) == h.GetId() {
+		return nil, nil
 	}
 	if d.endHold(h.Service); h.Id == "" {
 		return &apiv1.AuditEvent{Action: releaseAction, Target: h.Service}, nil

@@ -41,9 +41,6 @@ func TestAChangeNeedsItsOwnHold(t *testing.T) {
 			t.Fatalf("step %d got %v, and left the holds %v", i, err, state.Holds)
 		}
 	}
-	if _, _, err := Decide(withProxy(t, topology.FourthVersion), by(operatorKey, hold("a")), time.Time{}); err == nil {
-		t.Error("a cluster whose proxies may know no hold took one")
-	}
 }
 
 // countingLeader counts proposals, and applies none.

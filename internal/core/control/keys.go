@@ -10,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -69,8 +68,7 @@ func (d *draft) checkRoles(key string, roles []string) ([]string, error) {
 		case access.Operator, access.Issuer, access.Revoker, access.Auditor:
 		default:
 			name, namesKey := role.IssuerFor()
-			// Before the fourth version this role is unknown, as it is to the replicas that have not been upgraded.
-			if issuer, ok := role.RevokerFor(); ok && topology.Version(d.Map.ClusterVersion) >= topology.FourthVersion {
+			if issuer, ok := role.RevokerFor(); ok {
 				if name, namesKey = issuer, true; issuer == key {
 					continue
 				}

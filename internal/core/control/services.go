@@ -34,7 +34,7 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 	if err != nil {
 		return nil, err
 	}
-	declarations, err := d.checkDeclarations(add.Service.External, add.Service.Declarations)
+	declarations, err := declared.For(add.Service.External, add.Service.Declarations)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 		proto.Merge(wanted, present)
 	}
 	proto.Merge(wanted, request.Declarations)
-	declarations, err := d.checkDeclarations(service.External, wanted)
+	declarations, err := declared.For(service.External, wanted)
 	if err == nil && present.GetUpstream() != "" {
 		declarations = cmp.Or(declarations, &apiv1.Declarations{})
 		if declarations.Upstream = present.Upstream; request.Add {
@@ -94,14 +94,6 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 	detail := fmt.Sprintf("%s (before: %s)", declared.Spell(declarations), declared.Spell(service.Declarations))
 	service.Declarations = declarations
 	return &apiv1.AuditEvent{Action: "declare", Target: service.Name, Detail: detail}, nil
-}
-
-func (d *draft) checkDeclarations(external bool, wanted *apiv1.Declarations) (*apiv1.Declarations, error) {
-	err := d.clusterVersion().Require(topology.FourthVersion, "--not-processed-status or --no-effects")
-	if err != nil && declared.NeedsFourthVersion(wanted) {
-		return nil, err
-	}
-	return declared.For(external, wanted)
 }
 
 func (d *draft) clusterVersion() topology.Version { return topology.Version(d.Map.ClusterVersion) }

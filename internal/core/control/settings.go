@@ -15,7 +15,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -66,9 +65,6 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	}
 	declaredBefore := declared.Spell(service.Declarations)
 	if after.Upstream != before.GetUpstream() {
-		if err := d.clusterVersion().Require(topology.FourthVersion, "another upstream"); err != nil {
-			return nil, err
-		}
 		d.changeUpstream(service, before, after, request)
 	}
 	if proto.Size(after) == 0 {
@@ -95,7 +91,7 @@ func (d *draft) parseJobless(jobs *apiv1.Jobs) (err error) {
 		return nil
 	}
 	jobs.Never, err = callpattern.ParseAll(jobs.Never)
-	return cmp.Or(d.clusterVersion().Require(topology.FifthVersion, "--job-never"), err)
+	return err
 }
 
 // setAllowed keeps the patterns in the map, where sinks read them. A restore brings back the map without
@@ -103,9 +99,6 @@ func (d *draft) parseJobless(jobs *apiv1.Jobs) (err error) {
 func (d *draft) setAllowed(service *apiv1.Service, after *apiv1.ProxySettings, request *apiv1.SetServiceRequest) error {
 	if !request.Replace {
 		after.Allow = slices.Concat(after.Allow, service.Allow)
-	}
-	if err := d.clusterVersion().Require(topology.FourthVersion, "--allow"); err != nil && len(after.Allow) > 0 {
-		return err
 	}
 	allowed, err := callpattern.ParseAll(after.Allow)
 	after.Allow, service.Allow = allowed, allowed
@@ -120,7 +113,7 @@ func (d *draft) changeUpstream(
 ) {
 	given := request.Settings
 	after.Resolver = given.GetResolver()
-	if given.GetJobs() == nil && d.clusterVersion() >= topology.FifthVersion {
+	if given.GetJobs() == nil {
 		after.Jobs = declared.WithoutStatuses(after.Jobs)
 	}
 	after.Former = []*apiv1.ProxySettings{{

@@ -146,10 +146,6 @@ func TestEachUpstreamKeepsItsOwnCredentialAndJobs(t *testing.T) {
 			t.Fatalf("got %s, %v, want %s", got, err, want)
 		}
 	}
-	_, err := set(withProxy(t, topology.ThirdVersion), &apiv1.ProxySettings{Upstream: first})
-	if !errors.Is(err, reason.Invalid) {
-		t.Errorf("at version 3, where it would inherit everything, a new upstream got %v", err)
-	}
 }
 
 func TestTheFirstUpstreamIsKnownByItsURLToo(t *testing.T) {
@@ -176,24 +172,12 @@ func TestTheFirstUpstreamIsKnownByItsURLToo(t *testing.T) {
 	}
 }
 
-func TestTheVaryingHeadersCannotChangeInAnUpgrade(t *testing.T) {
-	request := &apiv1.SetServiceRequest{Service: "crm", Settings: &apiv1.ProxySettings{VaryingHeaders: []string{"A"}}}
+func TestCallsThatStartNoJobNeedGoodPatterns(t *testing.T) {
+	settings := &apiv1.ProxySettings{Jobs: &apiv1.Jobs{Never: []string{"/orders"}}}
+	request := &apiv1.SetServiceRequest{Service: "crm", Settings: settings}
 	change := by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
-	if _, _, err := Decide(withProxy(t, topology.FourthVersion), change, time.Time{}); !errors.Is(err, reason.Invalid) {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestCallsThatStartNoJobNeedTheFifthVersionAndGoodPatterns(t *testing.T) {
-	for pattern, version := range map[string]topology.Version{
-		"POST /orders": topology.FourthVersion, "/orders": topology.FifthVersion,
-	} {
-		settings := &apiv1.ProxySettings{Jobs: &apiv1.Jobs{Never: []string{pattern}}}
-		request := &apiv1.SetServiceRequest{Service: "crm", Settings: settings}
-		change := by(operatorKey, &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}})
-		if _, _, err := Decide(withProxy(t, version), change, time.Time{}); !errors.Is(err, reason.Invalid) {
-			t.Errorf("%q got %v", pattern, err)
-		}
+	if _, _, err := Decide(withProxy(t, topology.FifthVersion), change, time.Time{}); !errors.Is(err, reason.Invalid) {
+		t.Errorf("a pattern with no method got %v", err)
 	}
 }
 

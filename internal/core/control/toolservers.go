@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -21,7 +20,7 @@ func (r *role) noteToolServer(note *pb.NoteToolServer, reply replica.Answer[*api
 	d := &draft{ControlState: proto.CloneOf(r.proposed)}
 	service := d.service(note.Service)
 	// On old disks, the first server may be forgotten.
-	if d.clusterVersion() < topology.FifthVersion || service == nil || r.leader.Suspect() {
+	if service == nil || r.leader.Suspect() {
 		reply(nil, reason.Unavailable.Errorf("the control group cannot note a tool server yet; try again"))
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -22,7 +21,7 @@ func FindFirstUpstream(state *pb.ControlState, service string) string {
 func (r *role) note(service string, edit func(*draft) error, reply replica.Answer[*pb.Empty]) {
 	d := &draft{ControlState: proto.CloneOf(r.proposed)}
 	// On old disks, a new version of the state could hide that they are old.
-	if d.clusterVersion() < topology.FifthVersion || d.service(service) == nil || r.leader.Suspect() {
+	if d.service(service) == nil || r.leader.Suspect() {
 		reply(nil, reason.Unavailable.Errorf("the control group cannot note a configuration yet; try again"))
 		return
 	}

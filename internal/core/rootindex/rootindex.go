@@ -132,9 +132,7 @@ func (h Index) Checkpoint() store.Checkpoint {
 
 // FinalRoots returns a job for any goroutine, or nil if the index cannot say. The job returns up to limit roots that
 // follow the given one, among which are all final ones that match the filter up to the last of them.
-func (h Index) FinalRoots(
-	filter *apiv1.ListRootsRequest, after string, limit int, version topology.Version,
-) func() []string {
+func (h Index) FinalRoots(filter *apiv1.ListRootsRequest, after string, limit int) func() []string {
 	var jobs []func() []string
 	spelled := termsOf(topology.ThirdVersion, filter.GetLabels(), filter.GetIssuer())
 	for i, term := range termsOf(topology.HighestVersion, filter.GetLabels(), filter.GetIssuer()) {
@@ -148,7 +146,7 @@ func (h Index) FinalRoots(
 		}
 		jobs = append(jobs, job)
 	}
-	if len(jobs) == 0 || !h.Complete() || hasSpellings(filter.GetLabels(), version) && !h.Refiled().Done {
+	if len(jobs) == 0 || !h.Complete() || hasSpellings(filter.GetLabels()) && !h.Refiled().Done {
 		return nil
 	}
 	// The rarest term is the one whose roots end, or else reach furthest.
@@ -168,12 +166,11 @@ func (h Index) FinalRoots(
 
 // hasSpellings reports that, until Refile is done, a root with the labels may be filed only under another spelling
 // of an address or of an accent.
-func hasSpellings(labels map[string]string, version topology.Version) bool {
+func hasSpellings(labels map[string]string) bool {
 	// Three signs of ASCII are the canonical forms of others, as K is of the Kelvin sign.
 	mayVary := func(r rune) bool { return r > unicode.MaxASCII || strings.ContainsRune("K;`", r) }
 	for name, value := range labels {
-		if strings.ContainsFunc(name, mayVary) ||
-			version >= topology.FifthVersion && (strings.Contains(value, "@") || strings.ContainsFunc(value, mayVary)) {
+		if strings.ContainsFunc(name, mayVary) || strings.Contains(value, "@") || strings.ContainsFunc(value, mayVary) {
 			return true
 		}
 	}

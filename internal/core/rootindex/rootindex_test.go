@@ -17,12 +17,12 @@ func TestEveryLetterThatHasAnotherSpellingIsKnown(t *testing.T) {
 			continue
 		}
 		for _, labels := range []map[string]string{{canonical: "a"}, {"a": canonical}} {
-			if !hasSpellings(labels, topology.FifthVersion) {
+			if !hasSpellings(labels) {
 				t.Errorf("a list by %q would miss a root that was filed with %U", labels, r)
 			}
 		}
 	}
-	if hasSpellings(map[string]string{"team": "kitchen"}, topology.FifthVersion) {
+	if hasSpellings(map[string]string{"team": "kitchen"}) {
 		t.Error("a list by a plain label would read every root")
 	}
 }

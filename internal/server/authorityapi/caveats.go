@@ -4,7 +4,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -20,15 +19,12 @@ var errScopeWork = reason.TooLarge.Errorf("the carriers of this call have too ma
 	"against their parent's; spawn fewer at once, or give more of them the same allow")
 
 // takeCaveats moves the children's scopes from their specs, which go to the log, to the spawn, for their tokens.
-func (s *spawn) takeCaveats(m *topology.Map) (err error) {
+func (s *spawn) takeCaveats() (err error) {
 	var byList map[string]token.Caveats
 	work, parentPatterns := 0, strings.Count(string(s.parent.Caveats), "\t")
 	for i, child := range s.children {
 		if len(child.Allow) == 0 {
 			continue
-		}
-		if m.ClusterVersion() < topology.FourthVersion {
-			return reason.Invalid.Errorf("allow needs cluster version 4; finish upgrading the cluster")
 		}
 		if s.caveats == nil {
 			s.caveats = map[int]token.Caveats{}

@@ -6,14 +6,12 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
 	"github.com/rootfence/rootfence/token"
 )
 
 func TestTheWorkOfASpawnsScopesIsBounded(t *testing.T) {
-	m := &topology.Map{Proto: &apiv1.ClusterMap{ClusterVersion: uint32(topology.HighestVersion)}}
 	var patterns []string
 	for i := range 50 {
 		patterns = append(patterns, fmt.Sprintf("GET /v1/r%d/*", i))
@@ -32,7 +30,7 @@ func TestTheWorkOfASpawnsScopesIsBounded(t *testing.T) {
 		for child := range 1000 {
 			s.children = append(s.children, &apiv1.CarrierSpec{Allow: c.allow(child)})
 		}
-		if err := s.takeCaveats(m); reason.Of(err) != c.want {
+		if err := s.takeCaveats(); reason.Of(err) != c.want {
 			t.Errorf("got %v, want %q", err, c.want)
 		} else if want := must.Get(s.parent.Caveats.ForChild(c.allow(999))); err == nil && s.caveatsOf(999) != want {
 			t.Errorf("the last child has %q, want %q", s.caveatsOf(999), want)

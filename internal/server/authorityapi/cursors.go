@@ -8,7 +8,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/codec"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -40,9 +39,9 @@ func (a *Server) cursorBox(id uint16) cipher.AEAD {
 	return box
 }
 
-// sealCursor waits for version 5, since an older node would take the result for a root, and skip some.
+// sealCursor hides from a limited key the root at which a page ended, which may be another issuer's.
 func (a *Server) sealCursor(limit reach, at relay.Cursor) relay.Cursor {
-	if limit == nil || len(at.Key) == 0 || a.config.Caller.Map().ClusterVersion() < topology.FifthVersion {
+	if limit == nil || len(at.Key) == 0 {
 		return at
 	}
 	id, padded := a.config.Keyring.Active, make([]byte, cursorBytes)

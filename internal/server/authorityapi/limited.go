@@ -16,7 +16,6 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -156,9 +155,6 @@ func (a *Server) ownersOf(ctx context.Context, roots []ident.Root) (owners []*pb
 	owners, failures = make([]*pb.Owner, len(roots)), make([]error, len(roots))
 	for i := range owners {
 		owners[i] = &pb.Owner{}
-	}
-	if a.config.Caller.Map().ClusterVersion() < topology.FifthVersion {
-		return owners, failures
 	}
 	_ = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
 		request := &pb.GetOwners{}

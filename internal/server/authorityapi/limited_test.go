@@ -14,7 +14,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/test/must"
 )
 
 // shardWithoutArchive has the issuer of each epoch, but for those that only the archive knows, which is down.
@@ -46,19 +45,13 @@ func (s shardWithoutArchive) Call(
 func TestAnOlderTombstoneHoldsUpNoOtherRoot(t *testing.T) {
 	own, foreign, unsure := ident.NewRoot("own", 1), ident.NewRoot("foreign", 1), ident.NewRoot("unsure", 2)
 	issuers := map[ident.Root]string{own: "team", foreign: "other", unsure: "operator"}
-	for _, version := range []topology.Version{topology.FourthVersion, topology.FifthVersion} {
-		synctest.Test(t, func(t *testing.T) {
-			shard := shardWithoutArchive{newSteadyShard(), issuers}
-			layout := proto.CloneOf(shard.layout.Proto)
-			layout.ClusterVersion = uint32(version)
-			shard.layout = must.Get(topology.New(layout))
-			a := &Server{config: Config{Caller: shard}}
-			sorted, err := a.sortByReach(t.Context(), reach{"team"}, []ident.Root{unsure, foreign, own})
-			got := slices.Concat(sorted.own, sorted.foreign, sorted.undecided)
-			if err != nil || !slices.Equal(got, []ident.Root{own, foreign, unsure}) || len(sorted.undecided) != 1 ||
-				!errors.Is(sorted.unfinished(), reason.OutcomeUnknown) {
-				t.Errorf("at version %d: %+v (%v)", version, sorted, err)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		a := &Server{config: Config{Caller: shardWithoutArchive{newSteadyShard(), issuers}}}
+		sorted, err := a.sortByReach(t.Context(), reach{"team"}, []ident.Root{unsure, foreign, own})
+		got := slices.Concat(sorted.own, sorted.foreign, sorted.undecided)
+		if err != nil || !slices.Equal(got, []ident.Root{own, foreign, unsure}) || len(sorted.undecided) != 1 ||
+			!errors.Is(sorted.unfinished(), reason.OutcomeUnknown) {
+			t.Errorf("got %+v (%v)", sorted, err)
+		}
+	})
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/stopreport"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -98,9 +97,6 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 	sharers := rootsOf(slices.DeleteFunc(slices.Clone(states), func(s *apiv1.Revocation) bool {
 		return !revocation.MayShare(s)
 	}))
-	if a.config.Caller.Map().ClusterVersion() < topology.FourthVersion {
-		return nil, len(sharers) == 0
-	}
 	lists := map[ident.Root]*pb.SharedList{}
 	a.listShared(ctx, sharers, lists)
 	for _, root := range sharers {

@@ -202,10 +202,6 @@ func (a *Server) checkFilter(r *apiv1.ListRootsRequest) error {
 		if !slices.Contains(stateNames, state) {
 			return reason.Invalid.Errorf("the state %.40q is unknown; use %s", state, strings.Join(stateNames, ", "))
 		}
-		err := a.config.Caller.Map().ClusterVersion().Require(topology.FourthVersion, "the state "+state)
-		if err != nil && !slices.Contains(revocation.States, state) {
-			return err
-		}
 	}
 	return cmp.Or(limits.Count("states", len(r.States), len(stateNames)),
 		checkSelector(r.Labels, r.Issuer), limits.OptionalText("contains", r.Contains, limits.RootName))

@@ -19,7 +19,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -148,10 +147,8 @@ func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.Res
 		return nil, err
 	}
 	changes, err := a.changeSuspensions(ctx, roots, until, func(c chunk[ident.Root]) suspensionRequest {
-		request := &pb.Resume{Roots: keysOf(c.items), Actor: actor}
-		if a.config.Caller.Map().ClusterVersion() >= topology.FourthVersion {
-			request.Owner = owner // Another key may have used the request id first.
-		}
+		// Another key may have used the request id first, so the shard checks the owner.
+		request := &pb.Resume{Roots: keysOf(c.items), Actor: actor, Owner: owner}
 		for _, place := range c.places {
 			request.Numbers = append(request.Numbers, numbers[place])
 		}

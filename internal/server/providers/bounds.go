@@ -22,14 +22,9 @@ func boundKey(signal [sha256.Size]byte) []byte {
 	return key[:]
 }
 
-func (b bounds) areKept() bool { return b.caller.Map().ClusterVersion() >= topology.FifthVersion }
-
-// fix returns the signal's bound at the shard, or 0 for none.
+// fix returns the signal's bound at the shard.
 // If its delivery has come before, and could not be checked then, that time's bound is under the key unchecked.
 func (b bounds) fix(ctx context.Context, shard *topology.Group, key, unchecked []byte) (int64, error) {
-	if !b.areKept() {
-		return 0, nil
-	}
 	beforeMs, err := b.current(ctx, shard)
 	if err != nil {
 		return 0, err

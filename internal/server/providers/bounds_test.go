@@ -72,16 +72,6 @@ func mapOfTwoShards(version topology.Version) *topology.Map {
 	}))
 }
 
-// A leader refuses a request with a field that it does not know.
-func TestAnOlderLeaderIsSentNoBound(t *testing.T) {
-	s := &twoShards{layout: mapOfTwoShards(topology.ThirdVersion), reached: map[topology.GroupID]int64{}}
-	event := &signal{id: "1", labels: []*pb.SubjectLabel{{Name: "owner", Value: "ada"}}}
-	must.Get(New(Config{Caller: s}).revoke(t.Context(), &apiv1.Provider{}, event))
-	if len(s.reached) != 2 || s.reached[2] != 0 || s.reached[3] != 0 {
-		t.Errorf("the bounds are %v", s.reached)
-	}
-}
-
 // One of the two shards is the signal's keeper.
 func TestARetryAfterASilentShardSparesLaterRoots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { retryAfterASilentShard(t, false) })

@@ -38,11 +38,7 @@ func (c *cutter) digests() [][]byte {
 // checkNotDone returns errRepeated if a copy of the signal has succeeded.
 func (c *cutter) checkNotDone(ctx context.Context) error {
 	for _, digest := range c.digests() {
-		request := &pb.FindSignal{Digest: digest}
-		if c.caller.Map().ClusterVersion() >= topology.FifthVersion { // An older leader would refuse the field.
-			request.Token = c.token
-		}
-		state, err := relay.Ask(ctx, c.caller, request, c.keeper)
+		state, err := relay.Ask(ctx, c.caller, &pb.FindSignal{Digest: digest, Token: c.token}, c.keeper)
 		if err != nil {
 			return err
 		}
@@ -54,8 +50,8 @@ func (c *cutter) checkNotDone(ctx context.Context) error {
 }
 
 // begin asks the keeper whether the signal may act.
-func (c *cutter) begin(ctx context.Context, m *topology.Map) (err error) {
-	if c.signal.bearer && m.ClusterVersion() >= topology.FourthVersion {
+func (c *cutter) begin(ctx context.Context) (err error) {
+	if c.signal.bearer {
 		_, err = relay.Ask(ctx, c.caller, &pb.ClaimSignal{Token: c.token, Digest: c.digest}, c.keeper)
 	}
 	if errors.Is(err, reason.KeyReused) {

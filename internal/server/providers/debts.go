@@ -104,9 +104,6 @@ func (d *debts) shards() (ids []topology.GroupID) {
 
 // incur fixes the bounds of a delivery that has failed, or sees to it that they will be fixed.
 func (d *debts) incur(ctx context.Context, key []byte) {
-	if !d.areKept() {
-		return
-	}
 	ctx, shards := context.WithoutCancel(ctx), d.caller.Map().Shards
 	d.owe(key, d.shards())
 	paying, cancel := context.WithTimeout(ctx, failureWait)

@@ -231,15 +231,10 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 		digest: labelled[:], labelled: labelled[:], token: token[:], boundKey: bound,
 		keeper: &relay.Call{To: m.Shard(ident.SlotOf(string(token[:]))), Urgent: true},
 	}
-	switch risen := m.ClusterVersion() >= topology.FourthVersion; {
-	case !risen && !s.before.IsZero():
-		return "", fmt.Errorf("an event that is this old needs cluster version %d", topology.FourthVersion)
-	case !risen:
-		c.digest, c.labelled = token[:], token[:]
-	case !s.bearer && m.ClusterVersion() >= topology.FifthVersion: // A bearer token's claim refuses other labels.
+	if !s.bearer { // A bearer token's claim refuses other labels.
 		c.digest = said[:]
 	}
-	if err = c.begin(ctx, m); errors.Is(err, errReused) {
+	if err = c.begin(ctx); errors.Is(err, errReused) {
 		return "", err
 	}
 	var cut []ident.Root

@@ -66,9 +66,6 @@ func (r *Receiver) recordStop(
 	ctx context.Context, p *apiv1.Provider, c *cutter, cut []ident.Root,
 ) ([]ident.Root, error) {
 	m := r.config.Caller.Map()
-	if m.ClusterVersion() < topology.FourthVersion {
-		return cut, nil
-	}
 	asking, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	earlier, unlisted := c.everCut(asking, m.Shards)
@@ -99,21 +96,13 @@ func (r *Receiver) recordMiss(ctx context.Context, p *apiv1.Provider, s *signal,
 
 // record adds an event to the audit log, unless that has one with the same action and id.
 func (r *Receiver) record(ctx context.Context, p *apiv1.Provider, action, id, detail string) error {
-	m := r.config.Caller.Map()
-	if m.ClusterVersion() < topology.FourthVersion {
-		return nil // An older leader would refuse it.
-	}
 	request := &pb.RecordEvent{
 		Id: fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q", action, p.Name, id))),
 		Event: &apiv1.AuditEvent{
 			TimeMs: time.Now().UnixMilli(), Actor: actorOf(p), Action: action, Target: p.Name, Detail: detail,
 		},
 	}
-	to := reportKeeper(m)
-	if m.ClusterVersion() < topology.FifthVersion {
-		to = controlGroup(m)
-	}
-	_, err := relay.Ask(ctx, r.config.Caller, request, &relay.Call{To: to})
+	_, err := relay.Ask(ctx, r.config.Caller, request, &relay.Call{To: reportKeeper(r.config.Caller.Map())})
 	return err
 }
 
