@@ -6,13 +6,12 @@ import (
 	"crypto/rand"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/reason"
 )
 
 // LookUp returns the receipt that the effect's key has for good, or that of its open permit if that has an answer,
-// whatever the payload was. It never acts. It returns nil if the key has none, or if the sink's release cannot tell.
+// whatever the payload was. It never acts. It returns nil if the key has none.
 func (g *Guard) LookUp(ctx context.Context, effect Effect) (*apiv1.Receipt, error) {
 	return g.lookUp(ctx, effect, rand.Text())
 }
@@ -24,11 +23,6 @@ func (g *Guard) lookUp(ctx context.Context, effect Effect, holder string) (*apiv
 		PayloadDigest: []byte(permitid.AnyPayload), Holder: holder,
 	}
 	found, err := g.sink.Admit(ctx, asked)
-	if permit := found.GetPermit(); permit != "" { // That release took it for an effect.
-		g.finishLater("give back a permit", func(r *request) {
-			r.Settle = writeSettlement(&r.settle, permit, ident.Failed, Result{})
-		})
-	}
 	if transient(err) {
 		return nil, failed(reason.Unavailable, "the sink did not say what the key was used for", err)
 	}

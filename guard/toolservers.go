@@ -13,7 +13,7 @@ type NotingSink interface {
 }
 
 // NoteToolServer is for mcpguard. It says that the service's new declarations are about the server at this place.
-// Its error is INVALID or NOT_FOUND if the sink, or the cluster's version, cannot tell servers apart.
+// Its error is INVALID if the sink cannot tell servers apart.
 func (g *Guard) NoteToolServer(ctx context.Context, place string) (noted *apiv1.NoteToolServerResponse, err error) {
 	sink, ok := g.sink.(NotingSink)
 	if !ok {

@@ -74,5 +74,5 @@ const (
 // so the sink lets nobody who found one in a list settle it as its holder.
 const GuardMark = "~g"
 
-// ExclusiveMark ends a holder in place of the field "exclusive", as the guards of release 0.3.0 send it.
+// ExclusiveMark ends a holder in place of the field "exclusive", as the SDKs up to release 0.5.0 do for older roots.
 const ExclusiveMark = "~x" + GuardMark

@@ -7,7 +7,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // aliveFor is how long a holder counts as alive after its last check. A guard checks
@@ -82,13 +81,10 @@ func (r *role) checkEndsHold(op *Op) Status {
 			return p.carrier == op.Carrier && !p.hasNoEffects() && !p.isHold()
 		})
 	}
-	switch {
-	case !hasCall([]byte(op.Carrier.Birth)) && !slices.ContainsFunc(r.rootsOf(op.Carrier).granted, hasCall):
-		return 0
-	case r.stream.Version() < topology.FifthVersion:
-		return holderAlive // An older node would take a status that it does not know for a success.
+	if hasCall([]byte(op.Carrier.Birth)) || slices.ContainsFunc(r.rootsOf(op.Carrier).granted, hasCall) {
+		return callIsOpen
 	}
-	return callIsOpen
+	return 0
 }
 
 func (p *permit) isHold() bool { return externalref.IsHold(codec.View(p.admit().VoidScope)) }

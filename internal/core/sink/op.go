@@ -67,9 +67,9 @@ type Op struct {
 	VoidScope       []byte
 	Declaration     []byte
 	SettledBy, Note []byte
-	// Exclusive makes an Admit wait for its twins. Nodes before the third version refuse it.
+	// Exclusive makes an Admit wait for its twins.
 	Exclusive bool
-	// Forbidden lets an Admit have only its key's earlier answer. From version 4.
+	// Forbidden lets an Admit have only its key's earlier answer.
 	Forbidden bool
 	// Unleased says that it is Forbidden only since its node may have missed a change. It never leaves that node.
 	Unleased bool

@@ -40,18 +40,15 @@ const (
 
 	// Fenced is no refusal. It answers Check as Stop does, and says that a fence is the cause.
 	Fenced
-	// RootFull refuses an effect because its birth root has too many waiting. From version 3.
+	// RootFull refuses an effect because its birth root has too many waiting.
 	RootFull
-	// PartitionFull refuses one because the partition is overloaded as a whole. From version 3.
+	// PartitionFull refuses one because the partition is overloaded as a whole.
 	PartitionFull
 
 	// inArchive is the refusal of an operation whose key the archive has not answered for.
 	inArchive
-	// suspended is from version 3.
 	suspended
-	// forbidden is from version 4.
 	forbidden
-	// callIsOpen is from version 5.
 	callIsOpen
 )
 

@@ -142,11 +142,11 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
 	op.Exclusive = r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
+	h.applyPatterns(r, op)
 	return cmp.Or(
 		limits.Text("holder", r.Holder, limits.Holder),
 		limits.OptionalText("operation", r.Operation, limits.Operation),
-		limits.OptionalText("voidScope", r.VoidScope, limits.VoidScope),
-		h.applyPatterns(r, op))
+		limits.OptionalText("voidScope", r.VoidScope, limits.VoidScope))
 }
 
 func (h *hosted) prepareTokenCheck(r *apiv1.CheckPermitRequest, op *sink.Op) error {
@@ -272,28 +272,12 @@ func (h *hosted) Settle(_ context.Context, r *apiv1.SettleRequest) (*apiv1.Settl
 }
 
 // ListPermits leaves each partition's due permits to its leader, so that three nodes do not resolve the same ones.
-// A leader of an earlier release may be unable to follow a job, so until the upgrade ends every proxy gets those.
 func (h *hosted) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
 	config := &h.server.config
-	m := config.Caller.Map()
-	partitions := m.Partitions(h.name)
-	if !r.DueOnly {
-		return h.server.Permits(ctx, r, partitions)
+	partitions := config.Caller.Map().Partitions(h.name)
+	if r.DueOnly {
+		isAnothers := func(g *topology.Group) bool { return config.Caller.LeaderOf(g.ID) != config.Self }
+		partitions = slices.DeleteFunc(slices.Clone(partitions), isAnothers)
 	}
-	isAnothers := func(g *topology.Group) bool { return g == nil || config.Caller.LeaderOf(g.ID) != config.Self }
-	if m.ClusterVersion() >= topology.FifthVersion || !slices.Contains(config.Handled, h.name) {
-		return h.server.Permits(ctx, r, slices.DeleteFunc(slices.Clone(partitions), isAnothers))
-	}
-	page, err := h.server.Permits(ctx, r, partitions)
-	if err != nil {
-		return nil, err
-	}
-	page.Permits = slices.DeleteFunc(page.Permits, func(p *apiv1.Permit) bool {
-		if strings.HasPrefix(p.ExternalRef, externalref.Job) && !externalref.IsUnfollowed(p.ExternalRef) {
-			return false
-		}
-		id, err := permitid.Parse(p.Permit, m.Proto.ClusterId)
-		return err != nil || isAnothers(m.PartitionIn(id.Layout, h.name, id.Carrier.Home()))
-	})
-	return page, nil
+	return h.server.Permits(ctx, r, partitions)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/config"
-	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -38,34 +37,21 @@ func (l listingLeader) Call(_ topology.GroupID, _ proto.Message, _ replica.CallO
 	done(page, nil)
 }
 
-func TestDuringAnUpgradeEveryProxyGetsTheJobsThatAnOldLeaderCannotFollow(t *testing.T) {
-	withQuery := externalref.WithPrivate(externalref.Job+"/jobs/7", "?api-version=1")
-	refs := []string{"", externalref.UnfollowedJob, withQuery, externalref.HelpersLeft}
-	for _, c := range []struct {
-		version topology.Version
-		self    topology.NodeID
-		want    []string
-	}{
-		{topology.ThirdVersion, leaderID + 1, []string{withQuery}},
-		{topology.FourthVersion, leaderID + 1, []string{withQuery}},
-		{topology.FourthVersion, leaderID, refs},
-		{topology.FifthVersion, leaderID + 1, nil},
-		{topology.FifthVersion, leaderID, refs},
-	} {
-		plan := must.Get(config.Generate(config.Description{
-			DataDir: "data", Machines: []config.Machine{{Host: "127.0.0.1"}},
-			Services: []config.ServiceDescription{{Name: "api", External: true, Partitions: 1}},
-		}))
-		plan.Map.ClusterVersion = uint32(c.version)
-		leader := listingLeader{must.Get(topology.New(plan.Map)), refs}
-		server := &Server{config: Config{Caller: leader, Self: c.self, Handled: []string{"api"}}}
-		h := &hosted{name: "api", server: server}
+func TestOnlyAPartitionsLeaderGetsItsDuePermits(t *testing.T) {
+	plan := must.Get(config.Generate(config.Description{
+		DataDir: "data", Machines: []config.Machine{{Host: "127.0.0.1"}},
+		Services: []config.ServiceDescription{{Name: "api", External: true, Partitions: 1}},
+	}))
+	refs := []string{"", "202 Accepted: /jobs/7"}
+	leader := listingLeader{must.Get(topology.New(plan.Map)), refs}
+	for self, want := range map[topology.NodeID][]string{leaderID: refs, leaderID + 1: nil} {
+		h := &hosted{name: "api", server: &Server{config: Config{Caller: leader, Self: self}}}
 		var got []string
 		for _, p := range must.Get(h.ListPermits(t.Context(), &apiv1.ListPermitsRequest{DueOnly: true})).Permits {
 			got = append(got, p.ExternalRef)
 		}
-		if !slices.Equal(got, c.want) {
-			t.Errorf("at version %d, node %d gets %q, want %q", c.version, c.self, got, c.want)
+		if !slices.Equal(got, want) {
+			t.Errorf("node %d gets %q, want %q", self, got, want)
 		}
 	}
 }

@@ -6,47 +6,38 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
-	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
 
 // applyPatterns marks an Admit whose call the service does not let through, or which has no effects.
 // The partition refuses the first kind, and not this node, because its key may have an answer from before.
 // A node that may have missed a change of the service lets no call through.
-func (h *hosted) applyPatterns(r *apiv1.AdmitRequest, op *sink.Op) error {
+func (h *hosted) applyPatterns(r *apiv1.AdmitRequest, op *sink.Op) {
 	if op.Kind != sink.Admit {
-		return nil
+		return
 	}
 	m, leased := h.server.config.Leased()
 	call := cmp.Or(r.Call, r.Operation)
 	op.SetCall(call)
-	onlyLooks := string(r.PayloadDigest) == permitid.AnyPayload
 	switch {
-	case onlyLooks && m.ClusterVersion() < topology.FourthVersion:
-		return reason.Forbidden.Errorf("a key's receipt cannot be looked up before cluster version 4")
-	case onlyLooks:
+	case string(r.PayloadDigest) == permitid.AnyPayload:
 		op.Forbidden = true
-		return nil
-	case !leased && m.ClusterVersion() < topology.FourthVersion:
-		return control.ErrUnleased // The partition may not know the mark.
+		return
 	case !leased:
 		op.Forbidden, op.Unleased = true, true
-		return nil
+		return
 	case call == token.NoCall:
-		return nil
+		return
 	}
 	if allowed := m.Allowed(h.name); len(allowed) > 0 {
 		op.Forbidden = callpattern.Find(allowed, call) == ""
 	}
 	op.Declaration = codec.BytesOf(declared.NoEffects(declared.At(m.Declarations(h.name), r.VoidScope), call))
-	return nil
 }
 
 // forHolder returns the declarations that go with an Admit's permit. A read keeps even its failure for replays, and a

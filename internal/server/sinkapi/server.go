@@ -33,8 +33,6 @@ type Config struct {
 	Services []string
 	// Upstreams has, by service, the external services whose Commit this node carries out.
 	Upstreams map[string]guard.Upstream
-	// Handled are the services that have a handler of their own in this node.
-	Handled []string
 	// Places has, by service, where its upstream acts. See guard.NewEmbedded.
 	Places map[string]string
 	// Observes says whether a service's requests without a token may pass. If it is nil, none may.

@@ -25,9 +25,6 @@ func (h *hosted) NoteToolServer(
 	ctx context.Context, r *apiv1.NoteToolServerRequest,
 ) (*apiv1.NoteToolServerResponse, error) {
 	caller := h.server.config.Caller
-	if err := caller.Map().ClusterVersion().Require(topology.FifthVersion, "noting a tool server"); err != nil {
-		return nil, err
-	}
 	note := &pb.NoteToolServer{Service: h.name, Place: r.Place}
 	return relay.Ask(ctx, caller, note, &relay.Call{To: caller.Map().Group(topology.Control), Writes: true})
 }

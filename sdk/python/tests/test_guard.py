@@ -226,15 +226,15 @@ class TestVoidable(unittest.TestCase):
 
 
 class TestExclusive(unittest.TestCase):
-    def test_the_holder_says_it_for_a_root_of_an_older_cluster(self) -> None:
+    def test_an_older_root_is_exclusive_and_keeps_its_upstream_keys(self) -> None:
         sent: list[tuple[bool, bool]] = []
 
         def sink(_: str, request: dict[str, Any]) -> Any:
-            sent.append(("exclusive" in request, request["holder"].endswith("~x~g")))
+            sent.append((request["exclusive"], request["holder"].count("~") == 1))
             raise Error("REVOKED", "scripted")
 
         with Guard("mail", sink) as guard:
             for distinct in (False, True):
                 with self.assertRaises(Error):
                     guard.run(TOKEN, "k", "", lambda _: None, distinct=distinct)
-        self.assertEqual(sent, [(False, True), (False, False)])
+        self.assertEqual(sent, [(True, True), (False, True)])

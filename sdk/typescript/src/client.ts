@@ -98,7 +98,6 @@ export class Client {
       name,
       kind,
       services: [...services],
-      // A node before version 4 refuses the field.
       ...(allow !== undefined && { allow: checkedScope(allow) }),
     }));
     const read = (reply: Json) => {

@@ -93,13 +93,11 @@ export class Guard {
     const token = narrow(effect.token, this.#service);
     const { carrier } = parseToken(token);
     const payloadDigest = createHash("sha256").update(payloadOf(effect)).digest("base64");
-    // An older root keeps its upstream keys. Its nodes may refuse the field "exclusive", so "~x" says that.
-    const scoped = hasScopedKeys(token);
-    const exclusive = scoped ? { exclusive: !effect.distinct } : {};
-    const [distinct, shared] = scoped ? ["~c", "~s"] : ["", "~x"];
+    // A root that is older than scoped keys keeps the upstream keys that it has always had.
+    const [distinct, shared] = hasScopedKeys(token) ? ["~c", "~s"] : ["", ""];
     // "~g" marks a guard's permit, which nobody who finds it in a list can settle as its holder.
     const mark = `${effect.distinct ? distinct : shared}~g`;
-    const request = { token, key, payloadDigest, operation, read, voidable, voidScope, ...exclusive };
+    const request = { token, key, payloadDigest, operation, read, voidable, voidScope, exclusive: !effect.distinct };
     const attempt = {
       carrier,
       key,

@@ -150,12 +150,12 @@ test("an attempt is voidable by default only at a guard that has a resolver", as
   assert.deepEqual(voidable, [false, true, true, false]);
 });
 
-test("the holder says exclusive for a root of an older cluster", async () => {
+test("an older root is exclusive, and keeps its upstream keys", async () => {
   const sent: unknown[] = [];
   const guard = new Guard("mail", async (_, request) => {
-    sent.push(request.exclusive, String(request.holder).endsWith("~x~g"));
+    sent.push(request.exclusive, String(request.holder).split("~").length === 2);
     throw new RootfenceError("REVOKED", "scripted");
   });
   for (const distinct of [false, true]) await told(() => guard.run({ token, key: "k", distinct }, () => {}));
-  assert.deepEqual(sent, [undefined, true, undefined, false]);
+  assert.deepEqual(sent, [true, true, false, true]);
 });

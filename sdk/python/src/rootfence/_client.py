@@ -73,7 +73,6 @@ class CarrierSpec:
 def _spell(spec: CarrierSpec) -> Json:
     spelled: Json = {"name": spec.name, "kind": spec.kind, "services": list(spec.services)}
     if spec.allow is None:
-        # A node before version 4 refuses the field.
         return spelled
     allow = [spec.allow] if isinstance(spec.allow, str) else list(spec.allow)
     if not allow:

@@ -97,11 +97,10 @@ class Guard:
             "read": read,
             "voidable": self._has_resolver if voidable is None else voidable,
             "voidScope": void_scope,
+            "exclusive": not distinct,
         }
-        # An older root keeps its upstream keys. Its nodes may refuse the field "exclusive", so "~x" says that.
-        scope = "" if distinct else "~x"
-        if has_scoped_keys(token):
-            scope, effect["exclusive"] = "~c" if distinct else "~s", not distinct
+        # A root that is older than scoped keys keeps the upstream keys that it has always had.
+        scope = ("~c" if distinct else "~s") if has_scoped_keys(token) else ""
         carrier = parse_token(token).carrier
         for _ in range(_MAX_ROUNDS):
             # "~g" marks a guard's permit, which nobody who finds it in a list can settle as its holder.
