@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -29,8 +30,8 @@ type born struct {
 func (m *machine) births(command *pb.Births, awaited bool) []born {
 	out, keys := make([]born, len(command.Births)), make([][]byte, len(command.Births))
 	for i, b := range command.Births {
-		if i%warmBatch == 0 {
-			m.warmBirths(command.Births[i:min(i+warmBatch, len(out))])
+		if i%manifest.WarmBatch == 0 {
+			m.warmBirths(command.Births[i:min(i+manifest.WarmBatch, len(out))])
 		}
 		out[i] = m.birth(b, keys[i:i:i+1], awaited)
 	}
@@ -38,12 +39,12 @@ func (m *machine) births(command *pb.Births, awaited bool) []born {
 }
 
 func (m *machine) warmBirths(births []*pb.Birth) {
-	keys := make([]warmKey, 0, warmBatch)
+	keys := make([]manifest.WarmKey, 0, manifest.WarmBatch)
 	for _, b := range births {
-		first, _ := nextEntry(b.Entries)
-		keys = append(keys, warmKeyOf(b.Root, first.identity))
+		first, _ := manifest.NextEntry(b.Entries)
+		keys = append(keys, manifest.WarmKeyOf(b.Root, first.Identity))
 	}
-	m.manifests.open.warm(keys)
+	m.manifests.Warm(keys)
 }
 
 // birth enters all of one parent's new children in a manifest, or none.
@@ -54,20 +55,20 @@ func (m *machine) birth(b *pb.Birth, room [][]byte, awaited bool) born {
 	}
 	root := viewRoot(b.Root)
 	record := m.peek(root)
-	f := m.manifests.get(root, record)
-	before, carriers, size := bornBytes(root, record, f), f.len(), len(f.data)
+	f := m.manifests.Get(root, record)
+	before, carriers, size := bornBytes(root, record, f), f.Len(), len(f.Data())
 	for i, data := 0, b.Entries; len(data) > 0; i++ {
-		var e entry
-		e, data = nextEntry(data)
+		var e manifest.Entry
+		e, data = manifest.NextEntry(data)
 		if out.carriers[i] != nil {
 			continue
 		}
-		if ordinal := m.manifests.add(root, f, e); awaited {
+		if ordinal := m.manifests.Add(root, f, e); awaited {
 			out.carriers[i] = ident.Carrier{Birth: root, Ordinal: ordinal}.Key()
 		}
 	}
 	m.reserve.EvidenceBytes += int64(bornBytes(root, record, f) - before)
-	noteEntries(m.stream, root, carriers, f.data[size:])
+	noteEntries(m.stream, root, carriers, f.Data()[size:])
 	return out
 }
 
@@ -80,8 +81,8 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 	if err := m.checkHere(root, record); err != nil {
 		return born{err: err}, false
 	}
-	first, _ := nextEntry(b.Entries)
-	parent := first.parent(root)
+	first, _ := manifest.NextEntry(b.Entries)
+	parent := first.Parent(root)
 	var holding *pb.Holding
 	if parent.Birth == root {
 		holding = holdingOf(record, parent.Ordinal)
@@ -89,15 +90,15 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 
 	missing, weight := 0, 0
 	for data := b.Entries; len(data) > 0; {
-		var e entry
-		e, data = nextEntry(data)
+		var e manifest.Entry
+		e, data = manifest.NextEntry(data)
 		key, err := m.existingChild(root, record, holding.GetGrants() > 0, e)
 		if err != nil {
 			return born{err: err}, false
 		}
 		out.carriers = append(out.carriers, key)
 		if key == nil {
-			missing, weight = missing+1, weight+e.weight(root)
+			missing, weight = missing+1, weight+e.Weight(root)
 		}
 	}
 	switch {
@@ -131,19 +132,21 @@ func cannotSpawn(birth ident.Root, record *pb.RootRecord, holding *pb.Holding) e
 func childKey(parent ident.Carrier, name string) string { return string(parent.Key()) + name }
 
 // existingChild returns the key of the child that has e's parent and name, or nil.
-func (m *machine) existingChild(root ident.Root, record *pb.RootRecord, parentIsShared bool, e entry) ([]byte, error) {
-	if ordinal := m.manifests.find(root, record, e.identity); ordinal != 0 {
-		if !bytes.Equal(m.manifests.get(root, record).at(ordinal).encoded, e.encoded) {
-			return nil, nameTaken(string(e.name))
+func (m *machine) existingChild(
+	root ident.Root, record *pb.RootRecord, parentIsShared bool, e manifest.Entry,
+) ([]byte, error) {
+	if ordinal := m.manifests.Find(root, record, e.Identity); ordinal != 0 {
+		if !bytes.Equal(m.manifests.Get(root, record).At(ordinal).Encoded, e.Encoded) {
+			return nil, nameTaken(string(e.Name))
 		}
 		return ident.Carrier{Birth: root, Ordinal: ordinal}.Key(), nil
 	}
 	if !parentIsShared {
 		return nil, nil
 	}
-	child := m.children.Get(childKey(e.parent(root), string(e.name)))
-	if child != nil && !proto.Equal(child.Spec, e.spec(record.Services)) {
-		return nil, nameTaken(string(e.name))
+	child := m.children.Get(childKey(e.Parent(root), string(e.Name)))
+	if child != nil && !proto.Equal(child.Spec, e.Spec(record.Services)) {
+		return nil, nameTaken(string(e.Name))
 	}
 	return child.GetCarrier(), nil
 }
@@ -184,8 +187,8 @@ func (m *machine) name(n *pb.Naming) born {
 }
 
 // homeEntry returns the entry that the child would have under its parent's birth root.
-func homeEntry(parent ident.Carrier, birth *pb.RootRecord, spec *apiv1.CarrierSpec) entry {
-	s, _ := scopeOf(spec.Services, birth.Services)
-	e, _ := nextEntry(appendEntry(nil, parent.Birth, parent, spec, s))
+func homeEntry(parent ident.Carrier, birth *pb.RootRecord, spec *apiv1.CarrierSpec) manifest.Entry {
+	s, _ := manifest.ScopeOf(spec.Services, birth.Services)
+	e, _ := manifest.NextEntry(manifest.AppendEntry(nil, parent.Birth, parent, spec, s))
 	return e
 }

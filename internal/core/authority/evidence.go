@@ -261,7 +261,7 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	m.stream.Owe(root, e.TimeMs)
 	m.history.File(root, record, m.version)
 	m.reserveRoot(root, record, -1)
-	m.manifests.retire(root)
+	m.manifests.Retire(root)
 	if e.CertificateFormat != 0 {
 		m.addUnsigned(root, e.KeyId)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -137,12 +138,12 @@ func (m *machine) checkAdoption(root ident.Root, record *pb.RootRecord, a *pb.Ad
 	case isSuspended(record):
 		return false, errSuspended(root)
 	}
-	if _, lacking := scopeOf(a.Spec.Services, record.Services); lacking != "" {
+	if _, lacking := manifest.ScopeOf(a.Spec.Services, record.Services); lacking != "" {
 		return false, reason.Forbidden.Errorf(
 			"root %q does not cover the service %q of carrier %s; rebind to a root that does",
 			root.Name(), lacking, carrier)
 	}
-	err = m.roomFor(1, adoptionWeight(a), root, record)
+	err = m.roomFor(1, manifest.AdoptionWeight(a), root, record)
 	return err == nil, err
 }
 

@@ -103,7 +103,7 @@ func (r reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetai
 	_, d.Partitions = r.extent(root, record)
 	d.Loss = record.Loss
 	if request.Manifest {
-		d.Manifest = r.manifests.data(root, record)
+		d.Manifest = r.manifests.Data(root, record)
 		d.Shared, d.Adopted = sharedOrdinals(record), slices.Clone(record.Adopted)
 	}
 	if request.Evidence {

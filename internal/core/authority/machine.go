@@ -28,6 +28,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/core/blocks"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/core/outbox"
 	"github.com/rootfence/rootfence/internal/core/rootindex"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -61,7 +62,7 @@ type machine struct {
 	// unacknowledged has the live, pending and forced roots. The pending ones are cut and not final.
 	unacknowledged, pending *rootSet
 
-	manifests *manifests
+	manifests *manifest.Store
 	// children maps a rebound parent and a name to a child that was born under another root.
 	children *store.Table[*pb.Child]
 	evidence *store.Table[*pb.Evidence]
@@ -112,7 +113,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		counters:       openRecords[pb.Counter](state, 'n', cachedSmallBytes),
 		unacknowledged: openRootSet(state, 'u'),
 		pending:        openRootSet(state, 'w'),
-		manifests:      newManifests(state, 'm'),
+		manifests:      manifest.NewStore(state, 'm'),
 		children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),
 		evidence:       openRecords[pb.Evidence](state, evidencePrefix, cachedRecordBytes),
 		pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
@@ -161,7 +162,7 @@ func (m *machine) trim() {
 func (m *machine) Checkpoint() store.Checkpoint {
 	m.reserves.Put(reserveKey, m.reserve)
 	all := store.Checkpoints{
-		m.manifests.checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint(), m.stream.Checkpoint(),
+		m.manifests.Checkpoint(), m.audit.Checkpoint(), m.reserves.Checkpoint(), m.stream.Checkpoint(),
 	}
 	for _, t := range m.tables() {
 		all = append(all, t.Checkpoint())
@@ -298,14 +299,14 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 // open is kept with the manifest, and so is never read from the store twice.
 func (m *machine) root(root ident.Root) *pb.RootRecord {
 	return m.roots.GetOr(string(root), func() (*pb.RootRecord, bool) {
-		record := m.manifests.open.record(root)
+		record := m.manifests.OpenRecord(root)
 		return record, record != nil
 	})
 }
 
 // peek is root for a record that will not be changed. It is quicker, and fills no cache.
 func (m *machine) peek(root ident.Root) *pb.RootRecord {
-	if record := m.manifests.open.record(root); record != nil {
+	if record := m.manifests.OpenRecord(root); record != nil {
 		return record
 	}
 	return m.root(root)
@@ -313,9 +314,7 @@ func (m *machine) peek(root ident.Root) *pb.RootRecord {
 
 func (m *machine) save(root ident.Root, record *pb.RootRecord) {
 	m.roots.Put(string(root), record)
-	if f := m.manifests.open.get(root); f != nil {
-		f.record = record
-	}
+	m.manifests.SetRecord(root, record)
 }
 
 func isLive(record *pb.RootRecord) bool { return record != nil && record.Cut == nil && !record.Final }

@@ -26,7 +26,7 @@ func (m mover) noteAgain(root ident.Root) {
 	if record.Archive != nil {
 		return
 	}
-	noteEntries(m.stream, root, 0, m.manifests.data(root, record))
+	noteEntries(m.stream, root, 0, m.manifests.Data(root, record))
 	for _, a := range record.Adopted {
 		m.stream.NoteMessage(noteAdopted, string(root), a)
 	}
@@ -111,7 +111,7 @@ func (m mover) takeCopy(a *pb.ArchivedRoot) {
 	}
 	m.evidence.Delete(string(root))
 	m.revisions.Delete(string(root))
-	m.manifests.erase(root)
+	m.manifests.Erase(root)
 	if m.newestEpoch(root.Name()) == 1 {
 		m.counters.Delete(string(ident.NewRoot(root.Name(), 0)))
 	}

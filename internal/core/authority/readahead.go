@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
@@ -31,7 +32,7 @@ func (r *leadership) readAhead(priority replica.Priority, fetches []store.Fetch,
 func (m *machine) fetchRecords(roots ...ident.Root) []store.Fetch {
 	var keys []string
 	for _, root := range roots {
-		if m.manifests.open.record(root) == nil {
+		if m.manifests.OpenRecord(root) == nil {
 			keys = append(keys, string(root))
 		}
 	}
@@ -48,9 +49,9 @@ func (r *leadership) loadLiveRoots(after ident.Root) {
 	}
 	fetches := r.fetchRecords(roots...)
 	for _, root := range roots {
-		fetches = r.manifests.fetch(fetches, root, func(f *manifest) {
-			if record := r.root(root); !record.Final && r.manifests.open.get(root) == nil {
-				r.manifests.keep(root, record, f)
+		fetches = r.manifests.Fetch(fetches, root, func(f *manifest.Manifest) {
+			if record := r.root(root); !record.Final && !r.manifests.IsOpen(root) {
+				r.manifests.Keep(root, record, f)
 			}
 		})
 	}
@@ -66,9 +67,9 @@ func (m *machine) fetchCertificates(roots ...ident.Root) (fetches []store.Fetch)
 	fetches = m.evidence.Fetch(m.unsigned.Fetch(fetches, keys...), keys...)
 	for _, root := range roots {
 		record := m.root(root)
-		fetches = m.manifests.fetch(fetches, root, func(f *manifest) {
-			if f.len()+len(record.Adopted) == int(record.Carriers) { // Otherwise the store no longer has it.
-				m.manifests.keep(root, record, f)
+		fetches = m.manifests.Fetch(fetches, root, func(f *manifest.Manifest) {
+			if f.Len()+len(record.Adopted) == int(record.Carriers) { // Otherwise the store no longer has it.
+				m.manifests.Keep(root, record, f)
 			}
 		})
 		if !m.isKnownUnsigned(root) {

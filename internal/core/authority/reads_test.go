@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -99,7 +100,7 @@ func TestDeadRootsLeaveMemory(t *testing.T) {
 			t.Fatalf("the RootDetail has %d bytes", size)
 		}
 	}
-	if grown := heapBytes() - before; grown > cachedManifestBytes+4*cachedRecordBytes {
+	if grown := heapBytes() - before; grown > manifest.CachedManifestBytes+4*cachedRecordBytes {
 		t.Errorf("reading dead roots left %d bytes in memory", grown)
 	}
 	runtime.KeepAlive(g)

@@ -141,7 +141,7 @@ func (r *rebinder) startRebind(request *pb.Rebind, reply func(errs []error)) {
 func (m *machine) knows(carrier ident.Carrier) bool {
 	birth := m.peek(carrier.Birth)
 	return isTombstone(birth) ||
-		birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.manifests.count(carrier.Birth, birth)
+		birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.manifests.Count(carrier.Birth, birth)
 }
 
 func (r *rebinder) queueAdoption(b *rebind) {
@@ -222,11 +222,11 @@ func (r *rebinder) checkRebind(carrier ident.Carrier, request *pb.Rebind) error 
 // adoption describes a carrier to the root that is to adopt it.
 func (r *rebinder) adoption(carrier ident.Carrier) *pb.Adoption {
 	birth := r.peek(carrier.Birth)
-	e := r.manifests.get(carrier.Birth, birth).at(carrier.Ordinal)
-	spec := e.spec(birth.Services)
+	e := r.manifests.Get(carrier.Birth, birth).At(carrier.Ordinal)
+	spec := e.Spec(birth.Services)
 	return &pb.Adoption{
 		Carrier: carrier.Key(),
-		Parent:  e.parent(carrier.Birth).Key(),
+		Parent:  e.Parent(carrier.Birth).Key(),
 		Spec:    spec,
 		Layouts: ident.Layouts(birth.Layouts).Only(spec.Services),
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -65,7 +66,7 @@ func (m *machine) openReserve() {
 
 // reserveRoot adds a root's whole share, or with the sign -1 takes it away.
 func (m *machine) reserveRoot(root ident.Root, record *pb.RootRecord, sign int) {
-	size := cutBytes + 4*len(root) + bornBytes(root, record, m.manifests.get(root, record))
+	size := cutBytes + 4*len(root) + bornBytes(root, record, m.manifests.Get(root, record))
 	for name, value := range record.Labels {
 		size += len(name) + len(value)
 	}
@@ -78,12 +79,12 @@ func (m *machine) reserveRoot(root ident.Root, record *pb.RootRecord, sign int) 
 }
 
 // bornBytes is the evidence of the carriers that were born under the root, if each acts at all of its services.
-func bornBytes(root ident.Root, record *pb.RootRecord, f *manifest) int {
+func bornBytes(root ident.Root, record *pb.RootRecord, f *manifest.Manifest) int {
 	tally := tallyBytes
 	if record.Version < uint32(topology.SecondVersion) {
-		tally += len(root) + tallyOverhead // Each carrier's rows of version 1 have a digest of their own.
+		tally += len(root) + manifest.TallyOverhead // Each carrier's rows of version 1 have a digest of their own.
 	}
-	return f.tallies*tally + bits.OnesCount64(uint64(f.reach))*(leafBytes+2*len(root))
+	return f.Tallies()*tally + bits.OnesCount64(uint64(f.Reach()))*(leafBytes+2*len(root))
 }
 
 // adoptedBytes is the evidence of an adopted carrier: its tallies, and the release that both its roots store.
@@ -95,14 +96,14 @@ func adoptedBytes(root ident.Root, adopted []*pb.Adoption, i int) int {
 	a, tally := adopted[i], tallyBytes
 	carrierAt := func(i int) ident.Carrier { return ident.CarrierFromKey(adopted[i].Carrier) }
 	if i == 0 || !certificate.SharesCounts(carrierAt(i-1), carrierAt(i)) {
-		tally += len(a.Carrier) + tallyOverhead
+		tally += len(a.Carrier) + manifest.TallyOverhead
 	}
 	return len(a.Spec.Services)*tally + 4*(releaseBytes+len(a.Carrier)+len(root))
 }
 
 // insertAdoption adds a carrier to a root's record, and what that needs to the reserve.
 func (m *machine) insertAdoption(root ident.Root, record *pb.RootRecord, a *pb.Adoption) {
-	f, reached := m.manifests.get(root, record), m.adoptedReach(root, record)
+	f, reached := m.manifests.Get(root, record), m.adoptedReach(root, record)
 	if slices.Equal(a.Spec.Services, record.Services) {
 		a.Spec.Services = record.Services // A list of its own would be most of the adoption's memory.
 	}
@@ -113,20 +114,21 @@ func (m *machine) insertAdoption(root ident.Root, record *pb.RootRecord, a *pb.A
 	m.reserve.EvidenceBytes += int64(after - before)
 	added := slices.DeleteFunc(m.adoptedPartitions(a), func(p uint32) bool { return slices.Contains(reached, p) })
 	m.reserveLeaves(root, added, +1)
-	f.weight, f.adoptedReach = f.weight+adoptionWeight(a), append(reached, added...)
+	f.Adopt(a)
+	f.AdoptedReach = append(reached, added...)
 }
 
 // adoptedReach returns the partitions of the carriers that a root which is not final has adopted, each once.
 func (m *machine) adoptedReach(root ident.Root, record *pb.RootRecord) []uint32 {
-	f := m.manifests.get(root, record)
-	if f.adoptedReach == nil {
+	f := m.manifests.Get(root, record)
+	if f.AdoptedReach == nil {
 		for _, a := range record.Adopted {
-			f.adoptedReach = append(f.adoptedReach, m.adoptedPartitions(a)...)
+			f.AdoptedReach = append(f.AdoptedReach, m.adoptedPartitions(a)...)
 		}
-		slices.Sort(f.adoptedReach)
-		f.adoptedReach = slices.Clone(slices.Compact(f.adoptedReach))
+		slices.Sort(f.AdoptedReach)
+		f.AdoptedReach = slices.Clone(slices.Compact(f.AdoptedReach))
 	}
-	return f.adoptedReach
+	return f.AdoptedReach
 }
 
 // reserveLeaves is for partitions that adopted carriers reach. A root has one leaf and one fence at each.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -84,7 +85,7 @@ func TestAStoreOfTheFirstVersionGetsItsReserve(t *testing.T) {
 	g.want(s.Commit(func(w store.Writer) { w.Delete([]byte("q" + reserveKey)) }), "")
 	g.version = topology.HighestVersion
 	s.open()
-	if got := s.machine.reserve; !proto.Equal(got, want) || got.EvidenceBytes < manifestLimit*tallyOverhead {
+	if got := s.machine.reserve; !proto.Equal(got, want) || got.EvidenceBytes < manifestLimit*manifest.TallyOverhead {
 		t.Errorf("the reserve is %v, want %v", got, want)
 	}
 }

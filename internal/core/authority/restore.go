@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/blocks"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/core/outbox"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -157,10 +158,10 @@ func (u *unfinished) addBorn(value []byte) error {
 		return errMalformedNote
 	}
 	for data := value[size:]; u != nil && ordinal <= u.carriers && len(data) > 0; ordinal++ {
-		var e entry
-		e, data = nextEntry(data)
+		var e manifest.Entry
+		e, data = manifest.NextEntry(data)
 		if ordinal == u.carriers {
-			u.manifest, u.carriers = append(u.manifest, e.encoded...), u.carriers+1
+			u.manifest, u.carriers = append(u.manifest, e.Encoded...), u.carriers+1
 		}
 	}
 	return nil
@@ -180,15 +181,15 @@ func (u *unfinished) addAdopted(value []byte) error {
 // lose ends an epoch without evidence, and files it as a cluster of that version would.
 func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, version topology.Version) {
 	record, cut := u.record, u.record.Cut
-	m.manifests.create(root)
-	f := m.manifests.get(root, record)
+	m.manifests.Create(root)
+	f := m.manifests.Get(root, record)
 	for data := u.manifest; len(data) > 0; {
-		var e entry
-		e, data = nextEntry(data)
-		m.manifests.add(root, f, e)
+		var e manifest.Entry
+		e, data = manifest.NextEntry(data)
+		m.manifests.Add(root, f, e)
 	}
 	record.Cut = nil
-	record.Carriers = uint32(f.len() + len(record.Adopted))
+	record.Carriers = uint32(f.Len() + len(record.Adopted))
 	// The map of an archive without restore points may lack a service that was added in the last moments.
 	if m.hasRoutes(record.Services) {
 		_, record.Partitions = m.extent(root, record)
@@ -217,7 +218,7 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 	m.addUnsigned(root, m.config.SigningKeyID)
 	m.unacknowledged.add(root)
 	m.history.File(root, record, version)
-	m.manifests.retire(root)
+	m.manifests.Retire(root)
 }
 
 // incomplete is what the certificate of a lost epoch says of the loss. It is nil for any other.

@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -19,21 +20,21 @@ func entries(
 ) iter.Seq[*certificate.Entry] {
 	return func(yield func(*certificate.Entry) bool) {
 		var out certificate.Entry
-		scopes, last := map[scope][]string{}, scope(0)
+		scopes, last := map[manifest.Scope][]string{}, manifest.Scope(0)
 		var names []string
 		for ordinal, data := uint32(1), born; len(data) > 0; ordinal++ {
-			var e entry
-			e, data = nextEntry(data)
-			if e.scope != last {
-				if scopes[e.scope] == nil {
-					scopes[e.scope] = e.scope.names(nil, services)
+			var e manifest.Entry
+			e, data = manifest.NextEntry(data)
+			if e.Scope != last {
+				if scopes[e.Scope] == nil {
+					scopes[e.Scope] = e.Scope.Names(nil, services)
 				}
-				last, names = e.scope, scopes[e.scope]
+				last, names = e.Scope, scopes[e.Scope]
 			}
 			out = certificate.Entry{
-				Carrier: ident.Carrier{Birth: root, Ordinal: ordinal}, Parent: e.parent(root),
-				Kind: limits.Kinds[e.kind], Services: names,
-				Name: codec.View(e.name), // A manifest's bytes never change.
+				Carrier: ident.Carrier{Birth: root, Ordinal: ordinal}, Parent: e.Parent(root),
+				Kind: limits.Kinds[e.Kind], Services: names,
+				Name: codec.View(e.Name), // A manifest's bytes never change.
 			}
 			_, out.Shared = slices.BinarySearch(shared, ordinal)
 			if !yield(&out) {

@@ -140,7 +140,7 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	if m.version >= topology.ThirdVersion && m.neverHadARoot() {
 		m.startIndex()
 	}
-	m.manifests.create(root)
+	m.manifests.Create(root)
 	m.save(root, record)
 	m.noteRecord(root, record)
 	m.reserveRoot(root, record, +1)
@@ -212,7 +212,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 }
 
 func (m *machine) manifestDigest(root ident.Root, record *pb.RootRecord) [32]byte {
-	born, shared := m.manifests.get(root, record).data, sharedOrdinals(record)
+	born, shared := m.manifests.Get(root, record).Data(), sharedOrdinals(record)
 	if m.version == topology.FirstVersion {
 		return certificate.ManifestDigest(root, entries(root, record.Services, born, shared, record.Adopted))
 	}
@@ -228,11 +228,11 @@ func (m *machine) extent(root ident.Root, record *pb.RootRecord) (carriers uint3
 	if record.Cut != nil {
 		return record.Carriers, record.Partitions
 	}
-	born := m.manifests.get(root, record)
-	partitions = m.partitions(born.reach.names(nil, record.Services), root.Slot(), record.Layouts)
+	born := m.manifests.Get(root, record)
+	partitions = m.partitions(born.Reach().Names(nil, record.Services), root.Slot(), record.Layouts)
 	partitions = append(partitions, m.adoptedReach(root, record)...)
 	slices.Sort(partitions)
-	return uint32(born.len() + len(record.Adopted)), slices.Clone(slices.Compact(partitions))
+	return uint32(born.Len() + len(record.Adopted)), slices.Clone(slices.Compact(partitions))
 }
 
 // pin stores the set of epochs that a request id means, unless it has one.

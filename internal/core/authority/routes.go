@@ -29,8 +29,8 @@ func (m *machine) adoptedPartitions(a *pb.Adoption) []uint32 {
 
 // bornPartitions returns the partitions of a carrier whose home is this shard.
 func (m *machine) bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32 {
-	scope := m.manifests.scopeAt(carrier.Birth, birth, carrier.Ordinal)
-	return m.partitions(scope.names(nil, birth.Services), carrier.Home(), birth.Layouts)
+	scope := m.manifests.ScopeAt(carrier.Birth, birth, carrier.Ordinal)
+	return m.partitions(scope.Names(nil, birth.Services), carrier.Home(), birth.Layouts)
 }
 
 // routeOf returns the partitions that a service began with, which are none if the map lacks it.

@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -51,8 +52,8 @@ func (r spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnRe
 	q.out.Replies = make([]*pb.SpawnReply, len(spawns))
 	entries := make([]byte, usualEntryBytes*len(spawns))
 	for i, asked := range request.Spawns {
-		if i%warmBatch == 0 {
-			r.warmSpawns(request.Spawns[i:min(i+warmBatch, len(spawns))])
+		if i%manifest.WarmBatch == 0 {
+			r.warmSpawns(request.Spawns[i:min(i+manifest.WarmBatch, len(spawns))])
 		}
 		s := &spawns[i]
 		s.request, s.parent, s.children = q, ident.CarrierFromKey(codec.View(asked.Parent)), asked.Children
@@ -96,14 +97,14 @@ func (s *spawning) answer(b born) {
 }
 
 func (m *machine) warmSpawns(spawns []*pb.Spawn) {
-	keys, room := make([]warmKey, 0, warmBatch), make([]byte, 0, 256)
+	keys, room := make([]manifest.WarmKey, 0, manifest.WarmBatch), make([]byte, 0, 256)
 	for _, s := range spawns {
 		parent := ident.CarrierFromKey(codec.View(s.Parent))
 		encoded := certificate.AppendBorn(room, parent.Birth, parent, s.Children[0].Name, limits.Kinds[0], 1)
-		first, _ := nextEntry(encoded)
-		keys = append(keys, warmKeyOf(codec.BytesOf(string(parent.Birth)), first.identity))
+		first, _ := manifest.NextEntry(encoded)
+		keys = append(keys, manifest.WarmKeyOf(codec.BytesOf(string(parent.Birth)), first.Identity))
 	}
-	m.manifests.open.warm(keys)
+	m.manifests.Warm(keys)
 }
 
 // qualified keeps a refusal from saying that nothing was done, when children were entered in a manifest.
@@ -284,27 +285,27 @@ func (r spawner) appendChildren(
 	if err := r.checkHere(root, record); err != nil {
 		return nil, err
 	}
-	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.count(root, record) {
+	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.Count(root, record) {
 		// The token proves that the parent exists, so a newer leader has it.
 		return nil, reason.Unavailable.Errorf(
 			"this node of shard %s does not know the parent yet; try again", r.group.Name)
 	}
-	allowed := ^scope(0)
+	allowed := ^manifest.Scope(0)
 	if parent.Birth == root && parent.Ordinal > 0 {
-		allowed = r.manifests.scopeAt(root, record, parent.Ordinal)
+		allowed = r.manifests.ScopeAt(root, record, parent.Ordinal)
 	}
 	encoded = slices.Grow(encoded, usualEntryBytes*len(children))
 	for _, child := range children {
-		s, lacking := scopeOf(child.Services, record.Services)
+		s, lacking := manifest.ScopeOf(child.Services, record.Services)
 		if wider := s &^ allowed; wider != 0 {
-			lacking = wider.names(nil, record.Services)[0]
+			lacking = wider.Names(nil, record.Services)[0]
 		}
 		if lacking != "" {
 			return nil, reason.Forbidden.Errorf(
 				"carrier %q asks for the service %q, which its parent lacks; ask for a subset of the parent's",
 				child.Name, lacking)
 		}
-		encoded = appendEntry(encoded, root, parent, child, s)
+		encoded = manifest.AppendEntry(encoded, root, parent, child, s)
 	}
 	return encoded, nil
 }

@@ -128,9 +128,9 @@ func (m *machine) carrierName(carrier ident.Carrier, root ident.Root, record *pb
 	if at, adopted := findAdoption(record, carrier.Key()); adopted {
 		return record.Adopted[at].Spec.Name
 	}
-	born := m.manifests.get(root, record)
-	if carrier.Birth != root || carrier.Ordinal == 0 || int(carrier.Ordinal) > born.len() {
+	born := m.manifests.Get(root, record)
+	if carrier.Birth != root || carrier.Ordinal == 0 || int(carrier.Ordinal) > born.Len() {
 		return ""
 	}
-	return string(born.at(carrier.Ordinal).name)
+	return string(born.At(carrier.Ordinal).Name)
 }

@@ -1,4 +1,4 @@
-package authority
+package manifest
 
 import (
 	"hash/maphash"
@@ -21,19 +21,19 @@ type sketch struct {
 
 type scopeRun struct {
 	last  uint32
-	scope scope
+	scope Scope
 }
 
 func newSketch(data []byte, carriers int) *sketch {
 	const carriersPerWord = 3
 	s := &sketch{identities: make([]uint64, carriers/carriersPerWord+1)}
 	for ordinal := uint32(1); len(data) > 0; ordinal++ {
-		var e entry
-		e, data = nextEntry(data)
-		word, mask := s.locate(e.identity)
+		var e Entry
+		e, data = NextEntry(data)
+		word, mask := s.locate(e.Identity)
 		*word |= mask
-		if len(s.scopes) == 0 || s.scopes[len(s.scopes)-1].scope != e.scope {
-			s.scopes = append(s.scopes, scopeRun{scope: e.scope})
+		if len(s.scopes) == 0 || s.scopes[len(s.scopes)-1].scope != e.Scope {
+			s.scopes = append(s.scopes, scopeRun{scope: e.Scope})
 		}
 		s.scopes[len(s.scopes)-1].last = ordinal
 	}
@@ -52,39 +52,40 @@ func (s *sketch) locate(identity []byte) (word *uint64, mask uint64) {
 }
 
 // sketchOf returns nil unless the root is final, and its manifest has left the open ones.
-func (ms *manifests) sketchOf(root ident.Root, record *pb.RootRecord) *sketch {
+func (ms *Store) sketchOf(root ident.Root, record *pb.RootRecord) *sketch {
 	if !record.Final || hasLeft(record) || ms.open.get(root) != nil {
 		return nil
 	}
 	s := ms.sketches.get(root)
 	if s == nil {
-		s = newSketch(ms.data(root, record), ms.count(root, record))
+		s = newSketch(ms.Data(root, record), ms.Count(root, record))
 		ms.sketches.put(root, s)
 	}
 	return s
 }
 
-// count returns how many carriers were born under the root.
-func (ms *manifests) count(root ident.Root, record *pb.RootRecord) int {
+// Count returns how many carriers were born under the root.
+func (ms *Store) Count(root ident.Root, record *pb.RootRecord) int {
 	if record.Final {
 		return int(record.Carriers) - len(record.Adopted)
 	}
-	return ms.get(root, record).len()
+	return ms.Get(root, record).Len()
 }
 
-func (ms *manifests) scopeAt(root ident.Root, record *pb.RootRecord, ordinal uint32) scope {
+// ScopeAt returns the services of the carrier with that ordinal.
+func (ms *Store) ScopeAt(root ident.Root, record *pb.RootRecord, ordinal uint32) Scope {
 	if s := ms.sketchOf(root, record); s != nil {
 		return s.scopes[sort.Search(len(s.scopes), func(i int) bool { return s.scopes[i].last >= ordinal })].scope
 	}
-	return ms.get(root, record).scopeAt(ordinal)
+	return ms.Get(root, record).scopeAt(ordinal)
 }
 
-// find returns the ordinal of the entry with that identity, or 0.
-func (ms *manifests) find(root ident.Root, record *pb.RootRecord, identity []byte) uint32 {
+// Find returns the ordinal of the entry with that identity, or 0.
+func (ms *Store) Find(root ident.Root, record *pb.RootRecord, identity []byte) uint32 {
 	if s := ms.sketchOf(root, record); s != nil {
 		if word, mask := s.locate(identity); *word&mask != mask {
 			return 0
 		}
 	}
-	return ms.get(root, record).find(identity)
+	return ms.Get(root, record).find(identity)
 }

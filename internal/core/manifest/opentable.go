@@ -1,4 +1,4 @@
-package authority
+package manifest
 
 import (
 	"hash/maphash"
@@ -8,10 +8,10 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-// openManifests finds the manifest of a root that is not final. A spawn mostly waits for memory: the table,
+// openTable finds the manifest of a root that is not final. A spawn mostly waits for memory: the table,
 // the manifest, the record and the index of names, each through the last. A Go map cannot be asked where a key
 // would be, so this is a flat table, which lets a batch of spawns wait for each of those at the same time.
-type openManifests struct {
+type openTable struct {
 	// slots is open-addressed, and at most half full. Its length is a power of two.
 	slots []openSlot
 	used  int
@@ -21,15 +21,15 @@ type openManifests struct {
 
 type openSlot struct {
 	hash uint64
-	of   *manifest
+	of   *Manifest
 }
 
 func hashRoot(root ident.Root) uint64 { return maphash.String(identitySeed, string(root)) }
 
-func (t *openManifests) mask() uint64 { return uint64(len(t.slots) - 1) }
+func (t *openTable) mask() uint64 { return uint64(len(t.slots) - 1) }
 
 // find returns the place of the root, or of the free slot where it belongs.
-func (t *openManifests) find(root ident.Root, hash uint64) uint64 {
+func (t *openTable) find(root ident.Root, hash uint64) uint64 {
 	for at := hash & t.mask(); ; at = (at + 1) & t.mask() {
 		if s := t.slots[at]; s.of == nil || s.hash == hash && s.of.root == root {
 			return at
@@ -37,14 +37,14 @@ func (t *openManifests) find(root ident.Root, hash uint64) uint64 {
 	}
 }
 
-func (t *openManifests) get(root ident.Root) *manifest {
+func (t *openTable) get(root ident.Root) *Manifest {
 	if t.used == 0 {
 		return nil
 	}
 	return t.slots[t.find(root, hashRoot(root))].of
 }
 
-func (t *openManifests) record(root ident.Root) *pb.RootRecord {
+func (t *openTable) record(root ident.Root) *pb.RootRecord {
 	if f := t.get(root); f != nil {
 		return f.record
 	}
@@ -52,7 +52,7 @@ func (t *openManifests) record(root ident.Root) *pb.RootRecord {
 }
 
 // add takes the manifest of a root that has none here.
-func (t *openManifests) add(root ident.Root, f *manifest) {
+func (t *openTable) add(root ident.Root, f *Manifest) {
 	if t.used++; 2*t.used > len(t.slots) {
 		old := t.slots
 		t.slots = make([]openSlot, max(2*len(old), 16))
@@ -68,7 +68,7 @@ func (t *openManifests) add(root ident.Root, f *manifest) {
 }
 
 // remove moves later slots into the gap, so that no search ends at it too soon.
-func (t *openManifests) remove(root ident.Root) {
+func (t *openTable) remove(root ident.Root) {
 	if t.get(root) == nil {
 		return
 	}
@@ -82,22 +82,26 @@ func (t *openManifests) remove(root ident.Root) {
 	t.used--
 }
 
-// warmBatch is how many spawns are read ahead together.
-const warmBatch = 32
+// WarmBatch is how many spawns are read ahead together.
+const WarmBatch = 32
 
-// warmKey has the hashes of a spawn's root and of its first child's identity.
-type warmKey struct{ root, identity uint64 }
+// WarmKey has the hashes of a spawn's root and of its first child's identity.
+type WarmKey struct{ root, identity uint64 }
 
-func warmKeyOf(root, identity []byte) warmKey {
-	return warmKey{maphash.Bytes(identitySeed, root), maphash.Bytes(identitySeed, identity)}
+// WarmKeyOf hashes what a spawn will look up.
+func WarmKeyOf(root, identity []byte) WarmKey {
+	return WarmKey{maphash.Bytes(identitySeed, root), maphash.Bytes(identitySeed, identity)}
 }
 
-// warm reads what up to warmBatch spawns will need. No read in a loop depends on an earlier turn of it.
-func (t *openManifests) warm(keys []warmKey) {
+// Warm reads what up to WarmBatch spawns will need.
+func (ms *Store) Warm(keys []WarmKey) { ms.open.warm(keys) }
+
+// No read in a loop depends on an earlier turn of it.
+func (t *openTable) warm(keys []WarmKey) {
 	if t.used == 0 {
 		return
 	}
-	var room [warmBatch]*manifest
+	var room [WarmBatch]*Manifest
 	found, sum := room[:len(keys)], 0
 	for _, k := range keys {
 		sum += int(t.slots[k.root&t.mask()].hash)
@@ -115,8 +119,8 @@ func (t *openManifests) warm(keys []warmKey) {
 		}
 	}
 	for i, f := range found {
-		if f != nil && f.record != nil && f.len() > 0 {
-			sum += int(f.root[0]) + int(f.data[len(f.data)-1]) + int(f.offsets[f.len()-1]) +
+		if f != nil && f.record != nil && f.Len() > 0 {
+			sum += int(f.root[0]) + int(f.data[len(f.data)-1]) + int(f.offsets[f.Len()-1]) +
 				int(f.index[keys[i].identity&uint64(len(f.index)-1)])
 			r := f.record
 			sum += len(r.Services) + len(r.Holdings) + len(r.Layouts) + int(r.Version+r.Carriers)

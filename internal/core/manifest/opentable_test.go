@@ -1,4 +1,4 @@
-package authority
+package manifest
 
 import (
 	"fmt"
@@ -9,8 +9,8 @@ import (
 )
 
 func TestOpenManifestsAgreeWithAMap(t *testing.T) {
-	var table openManifests
-	want, random := map[ident.Root]*manifest{}, rand.New(rand.NewPCG(1, 2))
+	var table openTable
+	want, random := map[ident.Root]*Manifest{}, rand.New(rand.NewPCG(1, 2))
 	for step := range 200_000 {
 		root := ident.NewRoot(fmt.Sprint(random.IntN(1+step/100)), 1)
 		if got := table.get(root); got != want[root] || table.used != len(want) {
@@ -18,7 +18,7 @@ func TestOpenManifestsAgreeWithAMap(t *testing.T) {
 				len(want))
 		}
 		if want[root] == nil && step%7 > 0 {
-			want[root] = &manifest{}
+			want[root] = &Manifest{}
 			table.add(root, want[root])
 		} else {
 			delete(want, root)
