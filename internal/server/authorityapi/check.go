@@ -5,10 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 func checkRoot(name string) error { return limits.Text("root", name, limits.RootName) }
@@ -31,23 +28,6 @@ func checkLabels(labels map[string]string) error {
 
 func checkSelector(labels map[string]string, issuer string) error {
 	return cmp.Or(checkLabels(labels), limits.OptionalText("issuer", issuer, limits.Label))
-}
-
-// scope returns the services sorted and distinct, in the same memory, if all of them exist.
-func scope(m *topology.Map, services []string) ([]string, error) {
-	if len(services) == 0 {
-		return nil, reason.Invalid.Errorf("services is empty; name at least one service")
-	}
-	if err := limits.Count("services", len(services), limits.ServicesPerRoot); err != nil {
-		return nil, err
-	}
-	for _, service := range services {
-		if m.Partitions(service) == nil {
-			return nil, relay.UnknownService(service)
-		}
-	}
-	slices.Sort(services)
-	return slices.Compact(services), nil
 }
 
 // distinct drops repeats, and keeps the order.

@@ -4,7 +4,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 // chunk is some items of one shard, with the place of each in the whole list.
@@ -29,12 +28,4 @@ func eachChunk[T any](m *topology.Map, items []T, slotOf func(T) ident.Slot, siz
 		c.items, c.places = append(c.items, item), append(c.places, place)
 	}
 	return relay.LeastSettled(relay.Concurrently(len(chunks), func(i int) error { return do(*chunks[i]) }))
-}
-
-func checkAnswers(group *topology.Group, got, want int) error {
-	if got != want {
-		return reason.OutcomeUnknown.Errorf(
-			"%s gave %d answers to %d requests; check that all nodes run the same version", group.Name, got, want)
-	}
-	return nil
 }

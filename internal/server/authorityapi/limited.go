@@ -162,7 +162,7 @@ func (a *Server) ownersOf(ctx context.Context, roots []ident.Root) (owners []*pb
 			request.Roots = append(request.Roots, epochOf(root))
 		}
 		reply, err := relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: c.shard, Urgent: true})
-		err = cmp.Or(err, checkAnswers(c.shard, len(reply.GetOwners()), len(c.items)))
+		err = cmp.Or(err, relay.CheckAnswers(c.shard, len(reply.GetOwners()), len(c.items)))
 		for i, place := range c.places {
 			if failures[place] = err; err == nil {
 				proto.Merge(owners[place], reply.Owners[i])

@@ -70,7 +70,7 @@ func (a *Server) RebindBatch(ctx context.Context, r *apiv1.RebindBatchRequest) (
 		}
 	}
 	a.rebindAll(ctx, actor, rebinds...)
-	answers := slab[apiv1.RebindAnswer](len(rebinds))
+	answers := relay.Slab[apiv1.RebindAnswer](len(rebinds))
 	for i, b := range rebinds {
 		if _, err := concludeRebind(b.carriers, b.failures); err != nil {
 			answers[i].Error = rpc.Detail(err)
@@ -104,7 +104,7 @@ func (a *Server) rebindAll(ctx context.Context, actor string, rebinds ...*rebind
 		for _, results := range list.GetResults() {
 			refusals = append(refusals, results.Errors...)
 		}
-		err = cmp.Or(err, checkAnswers(c.shard, len(refusals), len(c.items)))
+		err = cmp.Or(err, relay.CheckAnswers(c.shard, len(refusals), len(c.items)))
 		for i, item := range c.items {
 			item.failures[item.place] = err
 			if err == nil {

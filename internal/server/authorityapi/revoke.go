@@ -121,7 +121,7 @@ func (a *Server) revocations(
 	if err != nil {
 		return nil, err
 	}
-	return reply.Revocations, checkAnswers(call.To, len(reply.Revocations), want)
+	return reply.Revocations, relay.CheckAnswers(call.To, len(reply.Revocations), want)
 }
 
 // follow keeps the chunk's states up to date until all are final or the time is up.

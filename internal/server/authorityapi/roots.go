@@ -39,7 +39,7 @@ func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	services, err := scope(a.config.Caller.Map(), r.Services)
+	services, err := relay.CheckServices(a.config.Caller.Map(), r.Services)
 	if err := cmp.Or(checkRoot(r.Root), checkLabels(r.Labels), err); err != nil {
 		return nil, err
 	}

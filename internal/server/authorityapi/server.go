@@ -1,4 +1,5 @@
 // Package authorityapi serves the Authority API: roots, spawns, rebinds, revokes and certificates.
+// It passes spawns on to package spawnapi.
 //
 // The shards trust what it sends, so every role, token, name and size is checked here first. All
 // token and certificate cryptography is done here, off the groups' goroutines.
@@ -18,6 +19,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
+	"github.com/rootfence/rootfence/internal/server/spawnapi"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -56,13 +58,8 @@ type Server struct {
 	// renders has room for each of the certificates that may be made at once. Go has no priorities, and
 	// a shard's goroutine would queue for a processor behind all of a mass revoke's.
 	renders chan *[]certificate.Entry
-	// minters check and mint the tokens of spawns that were let in. They are apart from the
-	// workers that take or refuse new ones, so that neither can hold up the other.
-	minters     *relay.Workers
-	slowSpawns  chan struct{}
-	amended     amendedRoots
-	spawnQueues map[topology.GroupID]*spawnQueue
-	spawned     prometheus.Counter
+	spawns  *spawnapi.Server
+	amended amendedRoots
 	// bundling is set while a bundle is being made.
 	bundling atomic.Bool
 }
@@ -70,29 +67,38 @@ type Server struct {
 // New returns a server that is ready for calls.
 func New(config Config) *Server {
 	a := &Server{
-		config:     config,
-		renders:    make(chan *[]certificate.Entry, max(config.Processors*3/4, 1)),
-		slowSpawns: make(chan struct{}, maxSlowSpawns),
-		minters:    relay.NewWorkers(config.Processors + 1),
-		cluster:    config.Caller.Map().Proto.ClusterId,
-		spawned: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "rootfence_tokens_minted_total", Help: "Carriers' tokens that Spawn has returned.",
+		config:  config,
+		renders: make(chan *[]certificate.Entry, max(config.Processors*3/4, 1)),
+		cluster: config.Caller.Map().Proto.ClusterId,
+		spawns: spawnapi.New(spawnapi.Config{
+			Life: config.Life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring,
+			Workers: config.Workers, Processors: config.Processors,
 		}),
-		spawnQueues: map[topology.GroupID]*spawnQueue{},
 	}
 	for range cap(a.renders) {
 		a.renders <- new([]certificate.Entry)
-	}
-	for _, shard := range config.Caller.Map().Shards {
-		a.spawnQueues[shard.ID] = newSpawnQueue(func(spawns []*spawn, entered func()) {
-			a.sendSpawns(shard.ID, spawns, entered)
-		})
 	}
 	return a
 }
 
 // Metrics returns the API's own metrics.
-func (a *Server) Metrics() prometheus.Collector { return a.spawned }
+func (a *Server) Metrics() prometheus.Collector { return a.spawns.Metrics() }
+
+// Spawn implements apiv1.AuthorityServer.
+func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
+	if !a.config.Authority {
+		return nil, errNoAuthority
+	}
+	return a.spawns.Spawn(ctx, r)
+}
+
+// SpawnStream implements apiv1.AuthorityServer.
+func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
+	if !a.config.Authority {
+		return errNoAuthority
+	}
+	return a.spawns.SpawnStream(s)
+}
 
 var errNoAuthority = reason.Invalid.Errorf(
 	"this node is no authority; send Authority calls to a node whose role is \"authority\"")

@@ -290,7 +290,7 @@ func (a *Server) changeSuspensions(
 			call.Allowed = a.stillHas(ctx, access.Revoker, access.LimitedRevoker)
 		}
 		reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
-		if err := cmp.Or(err, checkAnswers(c.shard, len(reply.GetStates()), len(c.items))); err != nil {
+		if err := cmp.Or(err, relay.CheckAnswers(c.shard, len(reply.GetStates()), len(c.items))); err != nil {
 			return err
 		}
 		for i, change := range a.followSteps(ctx, reply.States, resumes, until) {

@@ -1,5 +1,5 @@
 // Package relay has what a node's APIs share: requests to the leaders of groups, with their retries;
-// page tokens for lists that span groups; batched streams; and calls to other systems.
+// page tokens for lists that span groups; batched streams; common checks; and calls to other systems.
 package relay
 
 import (

@@ -1,4 +1,4 @@
-package authorityapi
+package spawnapi
 
 import (
 	"math"

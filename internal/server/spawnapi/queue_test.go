@@ -1,4 +1,4 @@
-package authorityapi
+package spawnapi
 
 import (
 	"fmt"
@@ -15,7 +15,7 @@ import (
 // offer queues spawns under the named roots, and returns how many were refused.
 func offer(q *spawnQueue, n int, root func(i int) string) (refused int) {
 	relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
-		spawns := slab[spawn](n)
+		spawns := relay.Slab[spawn](n)
 		for i, s := range spawns {
 			s.caller, s.parent.Carrier.Birth = &spawnCaller{out: out}, ident.NewRoot(root(i), 1)
 			out.Owe(s.weight())

@@ -1,4 +1,4 @@
-package authorityapi
+package spawnapi
 
 import (
 	"io"
@@ -81,7 +81,7 @@ func streamSpawns(
 		tokens[i] = keyring.Mint(ident.Carrier{Birth: ident.NewRoot(manyRoots(i), 1)}, nil)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		a := New(Config{Caller: shard, Keyring: keyring, Workers: relay.NewWorkers(2), Authority: true})
+		a := New(Config{Caller: shard, Keyring: keyring, Workers: relay.NewWorkers(2)})
 		began, answered := time.Now(), 0
 		err := relay.Stream[[]*apiv1.SpawnCall, *apiv1.SpawnAnswer]{
 			Receive: offerEachMillisecond(tokens, uint64(length.Milliseconds())),

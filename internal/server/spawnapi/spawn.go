@@ -1,4 +1,4 @@
-package authorityapi
+package spawnapi
 
 import (
 	"cmp"
@@ -46,11 +46,8 @@ type spawnCaller struct {
 
 func (s *spawn) weight() int { return 1 + len(s.children) }
 
-// Spawn implements apiv1.AuthorityServer.
+// Spawn answers one call.
 func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
-	if !a.config.Authority {
-		return nil, errNoAuthority
-	}
 	var answer *apiv1.SpawnAnswer
 	relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
 		a.takeSpawns(&spawnCaller{ctx, out}, []*apiv1.SpawnCall{{Request: r}})
@@ -58,11 +55,8 @@ func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.Spawn
 	return &apiv1.SpawnResponse{Carriers: answer.Carriers}, reason.FromProto(answer.Error)
 }
 
-// SpawnStream implements apiv1.AuthorityServer.
+// SpawnStream answers a stream's batches of calls, until the stream or the node ends.
 func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
-	if !a.config.Authority {
-		return errNoAuthority
-	}
 	return relay.Stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
 		Conn:    connlimit.FromContext(s.Context()),
 		Receive: s.Recv,
@@ -91,7 +85,7 @@ func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
 func (a *Server) takeSpawns(caller *spawnCaller, batch []*apiv1.SpawnCall) {
 	arrived, m := time.Now(), a.config.Caller.Map()
 	for calls := range slices.Chunk(batch, spawnsPerTurn) {
-		spawns, weight := slab[spawn](len(calls)), 0
+		spawns, weight := relay.Slab[spawn](len(calls)), 0
 		for i, s := range spawns {
 			s.caller, s.children, s.answer.Id = caller, calls[i].Request.GetCarriers(), calls[i].Id
 			weight += s.weight()
@@ -114,7 +108,7 @@ func (a *Server) takeSpawns(caller *spawnCaller, batch []*apiv1.SpawnCall) {
 		a.config.Workers.Leave()
 		answer(refused, 0)
 		for shard, spawns := range byShard {
-			a.spawnQueues[shard].add(spawns, arrived)
+			a.queues[shard].add(spawns, arrived)
 		}
 	}
 }
@@ -194,10 +188,10 @@ func (a *Server) sendPassedOver(
 		}
 	}
 	go func() {
-		a.slowSpawns <- struct{}{}
+		a.slow <- struct{}{}
 		entered()
 		replies, err := a.askToSpawn(again, &call)
-		<-a.slowSpawns
+		<-a.slow
 		a.concludeSpawns(slow, replies, err, &call)
 	}()
 	return others, theirReplies
@@ -205,7 +199,7 @@ func (a *Server) sendPassedOver(
 
 func (a *Server) askToSpawn(request *pb.Spawns, call *relay.Call) ([]*pb.SpawnReply, error) {
 	reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
-	if err = cmp.Or(err, checkAnswers(call.To, len(reply.GetReplies()), len(request.Spawns))); err != nil {
+	if err = cmp.Or(err, relay.CheckAnswers(call.To, len(reply.GetReplies()), len(request.Spawns))); err != nil {
 		return nil, err
 	}
 	return reply.Replies, nil
@@ -223,99 +217,17 @@ func (a *Server) concludeSpawns(spawns []*spawn, replies []*pb.SpawnReply, err e
 	answer(spawns, call.To.ID)
 }
 
-// checkSpawns returns a request for the spawns that it does not refuse.
-func (a *Server) checkSpawns(m *topology.Map, spawns []*spawn) (sent, refused []*spawn, request *pb.Spawns) {
-	sent, request = make([]*spawn, 0, len(spawns)), &pb.Spawns{Spawns: slab[pb.Spawn](len(spawns))}
-	check := spawnCheck{Map: m, keyring: a.config.Keyring}
-	for _, s := range spawns {
-		if err := check.of(s); err != nil {
-			s.answer.Error, refused = rpc.Detail(err), append(refused, s)
-			continue
-		}
-		out := request.Spawns[len(sent)]
-		out.Parent, out.Children, sent = s.parent.Carrier.Key(), s.children, append(sent, s)
-	}
-	request.Spawns = request.Spawns[:len(sent)]
-	return sent, refused, request
-}
-
-// spawnCheck checks one request's spawns, which mostly ask for the same services.
-type spawnCheck struct {
-	*topology.Map
-	keyring *token.Keyring
-	// asked is the last list of services as it came, and checked is that list sorted and distinct.
-	asked, checked []string
-}
-
-// of leaves each child's services sorted and distinct.
-func (c *spawnCheck) of(s *spawn) error {
-	if s.caller.ctx.Err() != nil {
-		return errCallerGone
-	}
-	if err := cmp.Or(c.children(s.children), s.takeCaveats()); err != nil || s.parent.Carrier.Ordinal == 0 {
-		return err
-	}
-	// The shard knows the parent's services, but not that this token was narrowed to fewer.
-	wanted := slices.Clip(s.children[0].Services)
-	for _, child := range s.children[1:] {
-		for _, service := range child.Services {
-			if !slices.Contains(wanted, service) {
-				wanted = append(wanted, service)
-			}
-		}
-	}
-	return c.keyring.Verify(s.parent, wanted...)
-}
-
-func (c *spawnCheck) children(children []*apiv1.CarrierSpec) error {
-	if len(children) == 0 {
-		return reason.Invalid.Errorf("carriers is empty; describe at least one")
-	}
-	var names map[string]bool
-	if len(children) > 1 {
-		names = make(map[string]bool, len(children))
-	}
-	for _, child := range children {
-		services, err := c.services(child.Services)
-		err = cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind), err)
-		if err != nil {
-			return err
-		}
-		if names[child.Name] {
-			return reason.Invalid.Errorf(
-				"two carriers are named %q; give each child of a parent its own name", child.Name)
-		}
-		// Fields that this version does not know must not reach the log unchecked.
-		child.ProtoReflect().SetUnknown(nil)
-		if child.Services = services; names != nil {
-			names[child.Name] = true
-		}
-	}
-	return nil
-}
-
-func (c *spawnCheck) services(asked []string) ([]string, error) {
-	if c.checked == nil || !slices.Equal(asked, c.asked) {
-		checked, err := scope(c.Map, slices.Clone(asked))
-		if err != nil {
-			return nil, err
-		}
-		c.asked, c.checked = asked, checked
-	}
-	return c.checked, nil
-}
-
 func (a *Server) mint(spawns []*spawn, replies []*pb.SpawnReply, call *relay.Call) {
 	children := 0
 	for _, s := range spawns {
 		children += len(s.children)
 	}
-	carriers, spawned := slab[apiv1.SpawnedCarrier](children), 0
+	carriers, spawned := relay.Slab[apiv1.SpawnedCarrier](children), 0
 	for i, s := range spawns {
 		keys := replies[i].Carriers
 		refusal := reason.FromProto(replies[i].Error)
 		if refusal == nil {
-			refusal = checkAnswers(call.To, len(keys), len(s.children))
+			refusal = relay.CheckAnswers(call.To, len(keys), len(s.children))
 		}
 		if refusal != nil {
 			s.answer.Error = rpc.Detail(call.Qualify(refusal))
@@ -331,13 +243,4 @@ func (a *Server) mint(spawns []*spawn, replies []*pb.SpawnReply, call *relay.Cal
 		}
 	}
 	a.spawned.Add(float64(spawned))
-}
-
-// slab returns n new values for the price of two allocations.
-func slab[T any](n int) []*T {
-	values, pointers := make([]T, n), make([]*T, n)
-	for i := range values {
-		pointers[i] = &values[i]
-	}
-	return pointers
 }
