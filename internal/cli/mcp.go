@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard"
+	"github.com/rootfence/rootfence/guard/mcpguard/gatewaylock"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -31,8 +32,6 @@ const (
 type gatewayFlags struct {
 	mcpguard.Config
 	service, listen, certificateFile, keyFile, lockFile string
-	// stopMark is "" unless the lock is a default one.
-	stopMark string
 }
 
 func newMCPCommand() *cobra.Command {
@@ -108,20 +107,22 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 		return err
 	}
 	sink := c.Sink(f.service, client.Options{Timeout: callTimeout})
-	open, err := listOpenPermits(command.Context(), sink)
+	open, err := gatewaylock.ListOpenPermits(command.Context(), sink)
 	if err != nil {
 		return fmt.Errorf("checking the service and the key: %w", err)
 	}
-	lock, err := f.lock(c.Map().GetClusterId(), open)
+	file := gatewaylock.File{Path: f.lockFile, Service: f.service, Log: f.Log}
+	lock, err := file.Take(c.Map().GetClusterId(), open)
 	if err != nil {
 		return err
 	}
+	f.Inherit, f.Notes = file.Inherit, file.Notes
 	if lock != nil {
 		settings, err := cluster.config()
 		if err != nil {
 			return err
 		}
-		f.Store = f.formerSecrets(settings.Key)
+		f.Store = file.FormerSecrets(settings.Key)
 	}
 	effects := guard.NewUnderLock(c.GuardSink(f.service), f.Log, lock)
 	gateway, err := mcpguard.New(command.Context(), effects, f.Config)
@@ -136,7 +137,7 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	if err := errors.Join(err, effects.Close(settling)); err != nil {
 		return err
 	}
-	f.markStop()
+	file.MarkStop()
 	return nil
 }
 

@@ -1,4 +1,4 @@
-package node
+package lockfile
 
 import (
 	"os"
@@ -10,7 +10,7 @@ import (
 
 // A copy that gets the original's inode number differs from it only in when it was written.
 func TestACopyWithTheSameInodeIsAnotherLock(t *testing.T) {
-	path, text := filepath.Join(t.TempDir(), holderLockFile), []byte("random")
+	path, text := filepath.Join(t.TempDir(), "lock"), []byte("random")
 	name := func() string {
 		file := must.Get(os.Open(path))
 		defer file.Close()

@@ -1,4 +1,4 @@
-package cli
+package gatewaylock
 
 import (
 	"context"
@@ -10,18 +10,18 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/server/node"
+	"github.com/rootfence/rootfence/internal/base/lockfile"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 )
 
 // holdersSuffix names the note of the prefix that a lock last gave its holders. It only serves a warning.
 const holdersSuffix = ".holders"
 
-// openPermits are those of a gateway's service at its start. They say which lock is needed, and prove nothing.
-type openPermits []*apiv1.Permit
+// OpenPermits are those of a gateway's service at its start. They say which lock is needed, and prove nothing.
+type OpenPermits []*apiv1.Permit
 
-// listOpenPermits fails only if the first page does.
-func listOpenPermits(ctx context.Context, sink *client.Sink) (openPermits, error) {
+// ListOpenPermits fails only if the first page does.
+func ListOpenPermits(ctx context.Context, sink *client.Sink) (OpenPermits, error) {
 	page, err := sink.ListPermits(ctx, &apiv1.ListPermitsRequest{})
 	open := page.GetPermits()
 	for page.GetNextPageToken() != "" {
@@ -42,7 +42,7 @@ const (
 	neededAsProof
 )
 
-func (open openPermits) needOf(holderPrefix string) (need lockNeed) {
+func (open OpenPermits) needOf(holderPrefix string) (need lockNeed) {
 	for _, p := range open {
 		switch {
 		case !strings.HasPrefix(p.Holder, holderPrefix):
@@ -57,10 +57,10 @@ func (open openPermits) needOf(holderPrefix string) (need lockNeed) {
 
 // neediestFirst sorts lock files, and keeps the order of equals. A file can look crashed with nothing left under it,
 // as after a start that failed.
-func (open openPermits) neediestFirst(paths []string) []string {
+func (open OpenPermits) neediestFirst(paths []string) []string {
 	needs := map[string]lockNeed{}
 	for _, path := range paths {
-		if name, err := node.HolderLockName(path); err == nil {
+		if name, err := lockfile.Name(path); err == nil {
 			needs[path] = open.needOf(guard.HolderPrefix(name))
 		}
 	}
@@ -69,17 +69,17 @@ func (open openPermits) neediestFirst(paths []string) []string {
 }
 
 // warnIfChanged tells of permits for which the lock file no longer proves anything, since it may be a copy.
-func (f *gatewayFlags) warnIfChanged(open openPermits) {
-	name, err := node.HolderLockName(f.lockFile)
+func (f *File) warnIfChanged(open OpenPermits) {
+	name, err := lockfile.Name(f.Path)
 	if err != nil {
 		return
 	}
-	note, prefix := f.lockFile+holdersSuffix, guard.HolderPrefix(name)
+	note, prefix := f.Path+holdersSuffix, guard.HolderPrefix(name)
 	last, _ := os.ReadFile(note)
 	if len(last) > 0 && string(last) != prefix && open.needOf(string(last)) != notNeeded {
 		f.Log.Warn("the lock file may be a copy, so the last gateway's open permits will need a person; "+
 			"keep the host's name and the file's device the same, and do not chown, chmod or touch the file",
-			"file", f.lockFile)
+			"file", f.Path)
 	}
 	_ = os.WriteFile(note, []byte(prefix), 0o600)
 }
