@@ -8,6 +8,9 @@ import (
 // RecordFile is the name of the Record in a packed cluster.
 const RecordFile = "record.json"
 
+// ArchiveDir is the name of the archive in a packed cluster that has one.
+const ArchiveDir = "archive"
+
 // The services of a packed cluster. Payments is atomic, and Jobs takes permits.
 const (
 	Payments = "payments"

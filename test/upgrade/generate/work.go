@@ -23,6 +23,8 @@ type work struct {
 	record  upgrade.Record
 	// issuer is the key that creates the present round's roots.
 	issuer string
+	// archive is a directory, or empty.
+	archive string
 }
 
 // do makes a call that must succeed.
