@@ -111,6 +111,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newInitCommand(),
 		newBootstrapCommand(),
+		newAdoptCommand(),
 		newServeCommand(),
 		newMCPCommand(),
 		newDemoCommand(),

@@ -90,8 +90,7 @@ func (d *detours) echoesDue(now Instant) (due []way) {
 		if now-o.viaHeard > detourAfter+echoAfter {
 			o.via = 0
 		}
-		// An older node cannot read these frames.
-		if o.via == 0 && now-o.lastAsked > routeLife || m.ClusterVersion() < topology.FifthVersion {
+		if o.via == 0 && now-o.lastAsked > routeLife {
 			delete(d.doubted, to)
 			continue
 		}

@@ -25,7 +25,6 @@ const (
 	frameReply
 	frameLocate
 	frameLocation
-	// These are sent since version 5.
 	frameEchoRequest
 	frameEcho
 	framePassOn
@@ -61,9 +60,9 @@ const (
 	healthSuspect
 	// healthOutran means that it leads, and no longer has the entries that the receiver lacks.
 	healthOutran
-	// healthNearReserve is Leader.NearReserve. An earlier program neither sets nor reads it.
+	// healthNearReserve is Leader.NearReserve.
 	healthNearReserve
-	// healthResigned means that its node is stopping. An earlier program neither sets nor reads it.
+	// healthResigned means that its node is stopping.
 	healthResigned
 )
 

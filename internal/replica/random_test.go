@@ -21,11 +21,9 @@ type chaos struct {
 	damaged nodeID
 }
 
-func runChaos(t *testing.T, seed uint64) *world { return playChaos(newWorld(t, seed, 5, A, B, C)) }
-
-func playChaos(w *world) *world {
+func runChaos(t *testing.T, seed uint64) *world {
 	c := &chaos{
-		world:   w,
+		world:   newWorld(t, seed, 5, A, B, C),
 		members: []nodeID{A, B, C},
 		version: 1,
 		backups: map[nodeID]disks{},

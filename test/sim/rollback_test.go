@@ -47,14 +47,6 @@ func TestRollbackScripts(t *testing.T) {
 		{"a group changes without a note while another is down", three, changesWhileAnotherIsDown},
 		{"an idle group on old disks finds a loss", three, idleGroupOnOldDisksFindsALoss},
 	})
-	fourth := func(s script) plan {
-		p := shortlyArchived(s)
-		p.version = topology.FourthVersion
-		return p
-	}
-	runScriptsOn(t, fourth, []script{
-		{"a group of version 4 changes without a note while another is down", three, changesWhileAnotherIsDown},
-	})
 }
 
 func TestControlRollbackScripts(t *testing.T) {

@@ -28,9 +28,10 @@ type site struct {
 	record upgrade.Record
 }
 
-func startSite(t *testing.T, fixture string) *site {
+// unpackSite starts no node.
+func unpackSite(t *testing.T, fixture string) *site {
 	dir := t.TempDir()
-	unpack(t, fixture, dir)
+	unpack(t, "testdata/"+fixture+".tar.gz", dir)
 	s := &site{Cluster: must.Get(upgrade.Open(dir, localtest.Binary(t))), t: t}
 	readJSON(t, filepath.Join(dir, upgrade.RecordFile), &s.record)
 	s.takeFreePorts()
@@ -42,9 +43,12 @@ func startSite(t *testing.T, fixture string) *site {
 			}
 		}
 	})
-	must.Do(t, s.Start())
 	return s
 }
+
+func (s *site) archiveDir() string { return filepath.Join(s.Dir, upgrade.ArchiveDir) }
+
+func (s *site) dataDir(node string) string { return filepath.Join(s.Dir, "data", node) }
 
 func unpack(t *testing.T, fixture, dir string) {
 	file := must.Get(os.Open(fixture))
@@ -69,7 +73,8 @@ func readJSON(t *testing.T, path string, into any) {
 	must.Do(t, json.Unmarshal(must.Get(os.ReadFile(path)), into))
 }
 
-// takeFreePorts edits only the addresses in each node.json, since the release's ports may be in use by now.
+// takeFreePorts edits only the addresses and the archive's place in each node.json,
+// since the release's ports may be in use by now.
 func (s *site) takeFreePorts() {
 	const portsOfANode = 8
 	names := s.Names()
@@ -98,6 +103,9 @@ func (s *site) takeFreePorts() {
 	}
 	for i, name := range names {
 		all[i]["movedPeers"] = moves
+		if archive, ok := all[i]["archive"].(upgrade.Object); ok {
+			archive["location"] = s.archiveDir()
+		}
 		must.Do(s.t, os.WriteFile(s.SettingsPath(name), must.Get(json.Marshal(all[i])), 0o600))
 	}
 }

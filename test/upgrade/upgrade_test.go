@@ -21,21 +21,35 @@ import (
 
 const waitMs = 60_000
 
+// release is one whose data is in testdata.
+type release struct {
+	name          string
+	needsAdoption bool
+	// partlyChecked counts those of a root's three old rows whose certificate does not cover all fields.
+	partlyChecked uint64
+}
+
 func TestEachReleaseIsTakenOver(t *testing.T) {
 	t.Parallel()
-	// Of a root's three old rows, a certificate covers all fields only since version 2.
-	for release, partlyChecked := range map[string]uint64{"378a15c": 3, "0c5f1f9": 0, "6d30ab2": 0, "d385cbd3": 0} {
+	for _, r := range []release{
+		{"378a15c", true, 3}, {"0c5f1f9", true, 0}, {"6d30ab2", true, 0}, {"d385cbd3", true, 0}, {"d3020d9e", false, 0},
+	} {
 		for _, end := range []string{"stopped", "killed"} {
-			t.Run(release+"-"+end, func(t *testing.T) {
-				takeOver(t, "testdata/"+release+"-"+end+".tar.gz", partlyChecked)
-			})
+			t.Run(r.name+"-"+end, func(t *testing.T) { takeOver(t, r, end) })
 		}
 	}
 }
 
-func takeOver(t *testing.T, fixture string, partlyChecked uint64) {
+func takeOver(t *testing.T, r release, end string) {
 	t.Parallel()
-	s := startSite(t, fixture)
+	s := unpackSite(t, r.name+"-"+end)
+	if r.needsAdoption {
+		for _, node := range s.Names() {
+			s.expectRefusal(node, "rootfence adopt --config "+s.SettingsPath(node), "serve")
+			must.Get(s.Run("adopt", "--config", s.SettingsPath(node)))
+		}
+	}
+	must.Do(t, s.Start())
 	s.repeatExchanges()
 	// The second start replays the release's entries and this program's from one log.
 	s.restart()
@@ -46,8 +60,8 @@ func takeOver(t *testing.T, fixture string, partlyChecked uint64) {
 		must.Get(s.Run("verify", prefix+".zip", "--trust", "trust.json"))
 		s.finishLiveRoot(prefix+"-live", round)
 		s.finishPendingRevoke(prefix+"-pending", round)
-		s.checkExport(prefix+"-live", 7, partlyChecked)
-		s.checkExport(prefix+"-pending", 4, partlyChecked)
+		s.checkExport(prefix+"-live", 7, r.partlyChecked)
+		s.checkExport(prefix+"-pending", 4, r.partlyChecked)
 		s.finishRebound(prefix, round)
 		s.finishSecondEpoch(prefix+"-again", round)
 		certified = append(certified, prefix+"-done", prefix+"-moved", prefix+"-live", prefix+"-pending",

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,25 +59,61 @@ func TestTheDataOfAnotherClusterIsRefused(t *testing.T) {
 	check(t, c.startWith(func(*apiv1.ClusterMap) {}))
 }
 
-// unmark stops node 1, and makes its directory one of release 0.4.0. It returns the map that such a node's files have.
-func (c *cluster) unmark() *topology.Map {
-	c.stop(1)
-	for _, path := range append(c.glob(1, "cluster-*"), c.glob(1, "last-batch")...) {
-		check(c.t, os.Remove(path))
-	}
+// mapAt returns the cluster's map as it was at an earlier version.
+func (c *cluster) mapAt(version topology.Version) *topology.Map {
 	before := proto.CloneOf(c.m.Proto)
-	before.ClusterVersion = uint32(topology.FourthVersion)
+	before.ClusterVersion = uint32(version)
 	m, err := topology.New(before)
 	check(c.t, err)
 	return m
 }
 
-func TestDataThatNamesNoClusterIsRefusedByOneThatNeverHadSuch(t *testing.T) {
+func TestOlderDataIsRefusedUntilItIsAdopted(t *testing.T) {
+	for name, test := range map[string]struct {
+		lacks    []string
+		version  topology.Version
+		standing host.Standing
+	}{
+		"of 0.4.0":           {[]string{"cluster-*", "serves-*", "last-batch"}, topology.FourthVersion, host.Unnamed},
+		"an old backup":      {[]string{"cluster-*", "serves-*", "last-batch"}, topology.FifthVersion, host.Unnamed},
+		"of 0.5.0, in doubt": {[]string{"cluster-*", "serves-*"}, topology.FourthVersion, host.Unclaimed},
+		"of 0.5.0, held":     {[]string{"serves-*"}, topology.FourthVersion, host.HeldBack},
+		"of 0.5.0, risen":    {[]string{"serves-*"}, topology.FifthVersion, host.Usable},
+		"with a lost map":    {nil, topology.ThirdVersion, host.Usable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.append(lastValue)
+			c.stop(1)
+			for _, pattern := range test.lacks {
+				check(t, os.Remove(c.glob(1, pattern)[0]))
+			}
+			m, files := c.mapAt(test.version), c.glob(1, "*")
+			start := func() error {
+				return c.startWith(func(changed *apiv1.ClusterMap) { changed.ClusterVersion = uint32(test.version) })
+			}
+			if err := start(); test.standing == host.Usable {
+				check(t, err)
+			} else if !errors.Is(err, host.ErrNeedsAdoption) || !slices.Equal(files, c.glob(1, "*")) {
+				t.Fatalf("the start ended with %v, and left %q", err, c.glob(1, "*"))
+			}
+			check(t, host.Adopt(c.dataDir(1), m, func(standing host.Standing) error {
+				if standing != test.standing {
+					t.Errorf("the standing is %d", standing)
+				}
+				return nil
+			}))
+			check(t, start())
+			c.start(1)
+			c.expectLastValue()
+		})
+	}
+}
+
+func TestTheDataOfARunningNodeIsNotAdopted(t *testing.T) {
 	c := newCluster(t)
-	c.unmark()
-	err := c.startWith(func(*apiv1.ClusterMap) {})
-	if err == nil || !strings.Contains(err.Error(), "names no cluster") {
-		t.Errorf("the start ended with %v", err)
+	if host.Adopt(c.dataDir(1), c.m, func(host.Standing) error { return nil }) == nil {
+		t.Error("it was adopted")
 	}
 }
 
@@ -87,49 +124,6 @@ func (c *cluster) append(values ...string) {
 			return err == nil
 		})
 	}
-}
-
-func TestDataThatNamesNoClusterIsReplacedAfterTheUpgrade(t *testing.T) {
-	for name, knows := range map[string]bool{"the node's map says so": true, "only its peers do": false} {
-		t.Run(name, func(t *testing.T) {
-			other, c := newCluster(t), newCluster(t)
-			other.append("foreign", "and", "longer")
-			c.append("ours")
-			c.m = other.unmark()
-			if knows {
-				c.m = replicatest.Map(2, 3, 1, 2, 3)
-			}
-			c.stop(1)
-			check(t, os.RemoveAll(c.dataDir(1)))
-			check(t, os.Rename(other.dataDir(1), c.dataDir(1)))
-			for range 2 {
-				c.start(1)
-				c.await("node 1 to lead", func() bool {
-					s := c.hosts[1].Load().Status()
-					return len(s) > 0 && s[0].Role == replica.RoleLeader
-				})
-				if values := slices.Compact(c.read(1)); !slices.Equal(values, []string{"ours"}) {
-					t.Fatalf("the list is %q", values)
-				}
-				c.stop(1)
-			}
-			if len(c.glob(1, "cluster-*")) != 1 || len(c.glob(1, "stores-without-log-*/log")) != 1 {
-				t.Errorf("the directory has %q", c.glob(1, "*"))
-			}
-		})
-	}
-}
-
-func TestDataThatNamesNoClusterIsClaimedInTheUpgrade(t *testing.T) {
-	c := newCluster(t)
-	c.m = c.unmark()
-	c.stop(2)
-	c.stop(3)
-	for _, id := range c.m.Group(group).Members {
-		c.start(id)
-	}
-	c.awaitReady()
-	c.await("the claim", func() bool { return !c.hosts[1].Load().Unclaimed() && len(c.glob(1, "cluster-*")) == 1 })
 }
 
 const lastValue = "the last confirmed value"

@@ -40,7 +40,6 @@ type machineHost struct {
 }
 
 func (h machineHost) Map() *topology.Map     { return h.m.config.Cache.Map() }
-func (machineHost) Unclaimed() bool          { return false }
 func (machineHost) Status() []replica.Status { return nil }
 
 func (h machineHost) TryDisk(synced func()) {

@@ -9,7 +9,7 @@ import (
 
 func TestStatusSaysWhatOnlyAnOperatorCanDo(t *testing.T) {
 	for want, status := range map[string]*replica.Status{
-		"node vouch a": {Doubted: true}, "has no room": {LacksRoom: true}, "": {},
+		"has no room": {LacksRoom: true}, "": {},
 		"shard on a has lost entries": {Damaged: true},
 	} {
 		got := strings.Join(needsOperator("shard", "a", status), "\n")

@@ -125,7 +125,7 @@ func (s series) archiveLag(milliseconds uint64) {
 
 func (c collector) collectRestorePoint(out chan<- prometheus.Metric, led []*topology.Group) {
 	at := slices.IndexFunc(led, func(g *topology.Group) bool { return g.Kind == topology.KindControl })
-	if at < 0 || c.config.Archive == nil || c.cache.Map().ClusterVersion() < topology.FourthVersion {
+	if at < 0 || c.config.Archive == nil {
 		return
 	}
 	gauges, err := control.Ask(context.Background(), c.host, topology.Control, &pb.GetGauges{},

@@ -25,7 +25,10 @@ const (
 )
 
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.
-func (m *Map) ClusterVersion() Version { return max(LowestVersion, Version(m.Proto.ClusterVersion)) }
+func (m *Map) ClusterVersion() Version { return max(LowestVersion, m.RecordedVersion()) }
+
+// RecordedVersion returns the version that the map was written at. Ask it, and not ClusterVersion, of stored data.
+func (m *Map) RecordedVersion() Version { return Version(m.Proto.ClusterVersion) }
 
 // Require refuses, at a cluster of version v, what a later version has brought.
 func (v Version) Require(needed Version, what string) error {

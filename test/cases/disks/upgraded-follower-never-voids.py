@@ -1,5 +1,5 @@
-"""Each sink of an earlier release (ROOTFENCE_OLD) has one attempt open at a paused upstream. They are killed and
-upgraded one at a time, on their own disks. The upstream then goes on, and the root is revoked.
+"""Each sink of an earlier release (ROOTFENCE_OLD) has one attempt open at a paused upstream. All nodes are killed,
+adopted and upgraded. The upstream then goes on, and the root is revoked.
 --control restarts them on the earlier release. --clean stops them with SIGTERM."""
 
 import os
@@ -38,10 +38,11 @@ with tempfile.TemporaryDirectory() as record:
                 commit(name, "open-at-" + name, 0.3)
             len(permits()) == 3 or give_up("three permits should be open")
             c.program = OLD if "--control" in sys.argv else NEW
-            for name in c.sinks:
-                (c.stop if "--clean" in sys.argv else c.kill)(name)
-                c.start(name)
-                c.ready(name) or give_up(name + " is not ready")
+            (c.stop if "--clean" in sys.argv else c.kill)(*c.names)
+            for name in c.names if c.program == NEW else ():
+                subprocess.run([NEW, "adopt", "--own-data", "--config", c.node[name]["config"]], check=True)
+            c.start(*c.names)
+            c.ready(*c.names, seconds=60, leaders=True) or give_up("the nodes are not ready")
             upstream.send_signal(signal.SIGCONT)
             reason, _ = c.revoke("run", seconds=30)
             left = [(p["key"], p["holderState"]) for p in permits()]

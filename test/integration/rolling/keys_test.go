@@ -23,11 +23,9 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
-// secondRelease is the last whose roots had one upstream key for all services.
-const secondRelease = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
-
 func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
 	fromEachRelease(t, keepsUpstreamKeys)
+	// This release is the last whose roots had one upstream key for all services.
 	t.Run("from version 2, all nodes at once", func(t *testing.T) {
 		keepsUpstreamKeys(t, secondRelease, topology.SecondVersion)
 	})
@@ -87,8 +85,7 @@ func keepsUpstreamKeys(t *testing.T, release string, version topology.Version) {
 			same("after the upgrade of "+node+", a sibling", old[0].Token, first)
 		}
 	} else {
-		f.Each(f.Cluster.Terminate, nodes...)
-		f.Each(f.Cluster.Upgrade, nodes...)
+		adoptAll(f, "--own-data", "--former-keys-handled")
 	}
 	awaitNewVersion(f)
 	const youngRoot = "young"

@@ -5,15 +5,12 @@ package rolling
 import (
 	"fmt"
 	"os"
-	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
-	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -65,43 +62,6 @@ func suspensionsHold(t *testing.T, release string, released topology.Version) {
 	suspendOneMore("new")
 }
 
-// The authority's nodes are new, and a sink's old ones hold the version back.
-func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
-	archive := t.TempDir()
-	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, thirdRelease), Shards: 1, Services: fleet.StandIns("mail"), Archive: archive,
-	})
-	upgrade := func(role string) {
-		for _, node := range f.Nodes(role) {
-			f.Must(f.Cluster.Upgrade(node))
-			f.Must(f.Cluster.WaitReady(f.Ctx))
-		}
-	}
-	declare := func(d *apiv1.Declarations) error {
-		request := &apiv1.DeclareRequest{Service: "mail", Declarations: d}
-		_, err := f.Client.Cluster(client.Options{}).Declare(f.Ctx, request)
-		return err
-	}
-	upgrade("authority")
-	newRule := &apiv1.Declarations{NotProcessedStatuses: []int32{503}}
-	if err := declare(newRule); err == nil || !strings.Contains(err.Error(), "needs cluster version 4") {
-		t.Errorf("a declaration of version 4 got %v", err)
-	}
-	rotate := exec.CommandContext(f.Ctx, localtest.Binary(t), "rotate", "signing", "add", "--cluster", f.Cluster.Path)
-	if output, _ := rotate.CombinedOutput(); !strings.Contains(string(output), "needs cluster version 4") {
-		t.Errorf("a rotation that the old nodes could not read got %s", output)
-	}
-	f.Must(declare(&apiv1.Declarations{ReadsHaveNoEffects: true}))
-	f.Until("a restore would have the new map", func() bool {
-		source, err := generations.FindSource(f.Ctx, generations.Restore{Location: archive})
-		return err == nil && source.Map.Services[0].Declarations.GetReadsHaveNoEffects()
-	})
-
-	upgrade("mail")
-	awaitNewVersion(f)
-	f.Must(declare(newRule))
-}
-
 // Version 3 never uploaded the rows that a live root had before its cluster got an archive.
 func TestTheFirstRestorePointAfterTheUpgradeHasEveryRow(t *testing.T) {
 	spec := local.Spec{
@@ -117,11 +77,8 @@ func TestTheFirstRestorePointAfterTheUpgradeHasEveryRow(t *testing.T) {
 	f.Must(f.Cluster.Stop())
 	spec.Archive = t.TempDir()
 	f = fleet.Start(t, spec)
-	for _, node := range append(f.Nodes("authority"), f.Nodes("payments")...) {
-		pay()
-		f.Must(f.Cluster.Upgrade(node))
-		f.Must(f.Cluster.WaitReady(f.Ctx))
-	}
+	pay()
+	adoptAll(f, "--own-data")
 	awaitNewVersion(f)
 	pay()
 	paidMs := time.Now().UnixMilli()
