@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/base/logqueue"
+	"github.com/rootfence/rootfence/internal/base/hangup"
 	"github.com/rootfence/rootfence/internal/base/sealednote"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/admin"
@@ -91,7 +92,10 @@ type Implementation struct {
 // It applies the configuration's runtime settings to the whole process, except for
 // the timer slack. An error means that the node could not start or that its disk
 // failed, and the process should exit.
+//
+// While it runs, SIGHUP does not kill the process. The program may still handle that signal itself.
 func Run(ctx context.Context, configPath string, implement func(Service) (Implementation, error)) error {
+	defer hangup.Survive()()
 	c, err := config.Load(configPath)
 	if err != nil {
 		return err

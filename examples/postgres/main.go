@@ -31,7 +31,7 @@ func main() {
 	listen := flag.String("listen", "127.0.0.1:0", "the address to serve on")
 	slow := flag.Duration("slow", 0, "wait this long inside each transaction, to leave time for a fault")
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 	if err := serve(ctx, *listen, *slow); err != nil {
 		slog.Error("billing failed", "err", err)

@@ -59,7 +59,7 @@ func main() {
 			RunE:  a.connected(a.work),
 		},
 	)
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)

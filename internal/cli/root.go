@@ -1,18 +1,13 @@
 // Package cli holds the commands of the rootfence program, one to a file.
 //
-// A command's context ends at the first SIGINT or SIGTERM, and the command then
-// stops cleanly. A second signal ends the process at once.
+// A command's context ends at the first signal that stops it (signals.go), and the command then stops cleanly.
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -39,16 +34,18 @@ func (e ExitError) Unwrap() error { return e.Err }
 
 // Main runs the command that the arguments name, and returns its exit status.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
-
 	root := newRootCommand()
 	root.SetArgs(args)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	err := root.ExecuteContext(ctx)
+	command, _, _ := root.Find(args) // ExecuteContext reports an unknown command.
+	ctx, release := untilStopped(command)
+	defer release()
+	err := refuseFlagsAsValues(command, args)
+	if err == nil {
+		err = root.ExecuteContext(ctx)
+	}
 	if queue, ok := root.ErrOrStderr().(*logqueue.Writer); ok {
 		defer queue.Flush()
 	}

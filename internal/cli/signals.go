@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rootfence/rootfence/internal/base/hangup"
+)
+
+// servers ignore SIGHUP. Log rotation signals every machine at about the same time, so a clean stop would be an outage.
+var servers = []string{"rootfence serve", "rootfence mcp"}
+
+// untilStopped returns a context that ends at the first signal that stops the command. After that, SIGINT or SIGTERM
+// ends the process at once. SIGHUP never does, since a terminal that closes sends it more than once.
+func untilStopped(command *cobra.Command) (_ context.Context, release func()) {
+	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !slices.Contains(servers, command.CommandPath()) && !signal.Ignored(syscall.SIGHUP) {
+		stops = append(stops, syscall.SIGHUP)
+	}
+	releaseHangup := hangup.Survive()
+	ctx, stop := signal.NotifyContext(context.Background(), stops...)
+	context.AfterFunc(ctx, stop)
+	return ctx, func() {
+		stop()
+		releaseHangup()
+	}
+}
