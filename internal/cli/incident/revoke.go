@@ -38,16 +38,7 @@ func Suspend(ctx context.Context, c *client.Client, set Epochs, why string, wait
 		if err != nil {
 			return statesIn(err)
 		}
-		if len(done.Revocations) > 0 {
-			return done.Revocations, nil
-		}
-		// A node of version 3 names only the suspensions.
-		places := part.places()
-		for _, s := range done.Suspensions {
-			s.State = revocation.HoldAcknowledged
-			part[places[ident.NewRoot(s.Root, s.Epoch)]].Suspension = s
-		}
-		return part, nil
+		return done.Revocations, nil
 	})
 }
 
