@@ -23,6 +23,8 @@ const lineEndings = 16
 // Bundle is a verified evidence bundle.
 type Bundle struct {
 	Index Index `json:"index"`
+	// Completeness is the index's. A valid bundle need not be whole.
+	Completeness Completeness `json:"completeness"`
 	// Summaries is in the index's order.
 	Summaries []Summary `json:"summaries"`
 
@@ -103,7 +105,7 @@ func (b *Bundle) open(file io.ReaderAt, size int64) error {
 	if err != nil {
 		return err
 	}
-	b.Index = *index
+	b.Index, b.Completeness = *index, index.Completeness()
 	return b.checkContents()
 }
 

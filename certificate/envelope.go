@@ -91,6 +91,8 @@ func writeContent(buffer *bytes.Buffer, content any) error {
 	return json.MarshalWrite(buffer, content, json.Deterministic(true))
 }
 
+var errPayloadType = errors.New("the payload's type")
+
 // openEnvelope decodes an envelope's payload, but only once it is known to be the authority's.
 func (t *Trust) openEnvelope(data []byte, payloadType string, content any, limit int) error {
 	if t == nil {
@@ -110,7 +112,7 @@ func (t *Trust) openEnvelope(data []byte, payloadType string, content any, limit
 	case len(e.Signatures) > maxSignatures:
 		return fmt.Errorf("the envelope has %d signatures, and the limit is %d", len(e.Signatures), maxSignatures)
 	case e.PayloadType != payloadType:
-		return fmt.Errorf("the payload's type is %.160q, not %q", e.PayloadType, payloadType)
+		return fmt.Errorf("%w is %.160q, not %q", errPayloadType, e.PayloadType, payloadType)
 	}
 	if err := t.verifyAuthority(preAuth(payloadType, e.Payload), e.Signatures); err != nil {
 		return err

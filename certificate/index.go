@@ -16,14 +16,16 @@ const (
 	// MaxBundleCertificates is the most certificates that one index lists.
 	MaxBundleCertificates = 100_000
 
-	maxIndexSize     = 64 << 20
-	indexPayloadType = "application/vnd.rootfence.index.v1+json"
+	maxIndexSize = 64 << 20
+	// An index of the first version has no selection.
+	firstIndexPayloadType = "application/vnd.rootfence.index.v1+json"
+	indexPayloadType      = "application/vnd.rootfence.index.v2+json"
 )
 
-// Index is the authority's word on which certificates make up an incident.
+// Index is the authority's word on which certificates make up a bundle, and on what they stand for.
 type Index struct {
 	Cluster string `json:"cluster"`
-	// Incident says what the set is, such as a revoke's request id or its selector.
+	// Incident is a title in the caller's words. It proves nothing, and Selection says what the set is.
 	Incident string `json:"incident"`
 	// RequestedBy is the name of the key that asked for the index.
 	RequestedBy string `json:"requestedBy"`
@@ -31,6 +33,10 @@ type Index struct {
 	IssuedAt string `json:"issuedAt"`
 	// Certificates is ascending by root, then by epoch.
 	Certificates []IndexEntry `json:"certificates"`
+	// Selection is nil in an index of the first version.
+	Selection *Selection `json:"selection,omitempty"`
+	// Pending has the rest of the selection's epochs, in the same order.
+	Pending []PendingEntry `json:"pending,omitempty"`
 }
 
 // IndexEntry pins one certificate's bytes.
@@ -54,13 +60,14 @@ func EnvelopeDigest(envelope []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// IssueIndex returns the index in a signed DSSE envelope. Its certificates may come in any order.
+// IssueIndex returns the index in a signed DSSE envelope. Its epochs may come in any order.
 func IssueIndex(index Index, signer Signer) ([]byte, error) {
 	index.Certificates = slices.SortedFunc(slices.Values(index.Certificates), compareEntries)
+	index.Pending = slices.SortedFunc(slices.Values(index.Pending), comparePending)
 	if err := index.check(); err != nil {
 		return nil, fmt.Errorf("no index can be issued: %w", err)
 	}
-	envelope, err := encodeEnvelope(indexPayloadType, &index, maxIndexSize, signer.KeyID, signer.sign)
+	envelope, err := encodeEnvelope(index.payloadType(), &index, maxIndexSize, signer.KeyID, signer.sign)
 	if err != nil {
 		return nil, fmt.Errorf("signing the index: %w", err)
 	}
@@ -70,7 +77,17 @@ func IssueIndex(index Index, signer Signer) ([]byte, error) {
 // VerifyIndex checks an index's signature and form. VerifyBundle also checks what it lists.
 func VerifyIndex(envelope []byte, trust *Trust) (*Index, error) {
 	index := new(Index)
-	err := trust.openEnvelope(envelope, indexPayloadType, index, maxIndexSize)
+	signedAs := indexPayloadType
+	err := trust.openEnvelope(envelope, signedAs, index, maxIndexSize)
+	if errors.Is(err, errPayloadType) {
+		signedAs = firstIndexPayloadType
+		if first := trust.openEnvelope(envelope, signedAs, index, maxIndexSize); !errors.Is(first, errPayloadType) {
+			err = first
+		}
+	}
+	if err == nil && signedAs != index.payloadType() {
+		err = errors.New("it has the fields of another version than its type")
+	}
 	if err == nil {
 		err = cmp.Or(trust.checkCluster(index.Cluster), index.check())
 	}
@@ -84,8 +101,19 @@ func compareEntries(a, b IndexEntry) int {
 	return cmp.Or(cmp.Compare(a.Root, b.Root), cmp.Compare(a.Epoch, b.Epoch))
 }
 
+func comparePending(a, b PendingEntry) int {
+	return cmp.Or(cmp.Compare(a.Root, b.Root), cmp.Compare(a.Epoch, b.Epoch))
+}
+
+func (x *Index) payloadType() string {
+	if x.Selection == nil {
+		return firstIndexPayloadType
+	}
+	return indexPayloadType
+}
+
 func (x *Index) check() error {
-	if x.Cluster == "" || len(x.Certificates) == 0 {
+	if x.Cluster == "" || len(x.Certificates) == 0 && !x.Selection.isListedByAuthority() {
 		return errors.New("it names no cluster or no certificate")
 	}
 	if len(x.Certificates) > MaxBundleCertificates {
@@ -101,6 +129,28 @@ func (x *Index) check() error {
 			return fmt.Errorf("the entry of %q has no possible size or digest", root)
 		}
 		if i > 0 && compareEntries(x.Certificates[i-1], e) >= 0 {
+			return fmt.Errorf("%q is listed twice, or out of order", root)
+		}
+	}
+	if x.Selection != nil {
+		if err := x.Selection.check(); err != nil {
+			return err
+		}
+	}
+	return x.checkPending()
+}
+
+func (x *Index) checkPending() error {
+	if len(x.Pending) > 0 && !x.Selection.isListedByAuthority() {
+		return errors.New("it has pending epochs, although the authority did not list its epochs")
+	}
+	for i, e := range x.Pending {
+		root, err := parseRoot(e.Root, e.Epoch)
+		if err != nil {
+			return err
+		}
+		_, isCertified := slices.BinarySearchFunc(x.Certificates, IndexEntry{Root: e.Root, Epoch: e.Epoch}, compareEntries)
+		if isCertified || i > 0 && comparePending(x.Pending[i-1], e) >= 0 {
 			return fmt.Errorf("%q is listed twice, or out of order", root)
 		}
 	}

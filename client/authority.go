@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -216,10 +217,16 @@ func (c *Client) GetCertificateRevision(
 	return c.reader(request.GetRoot()).GetCertificateRevision(ctx, request)
 }
 
+// IndexTime is how much longer than other calls SignIndex and GetBundle may take.
+func IndexTime(request *apiv1.SignIndexRequest) time.Duration {
+	// An incident or a period may have as many epochs as a list.
+	return time.Duration(cmp.Or(len(request.GetRoots()), limits.RootsPerRevoke)) * IndexTimePerRoot
+}
+
 // SignIndex returns the signed list of final certificates that an evidence bundle needs.
 func (c *Client) SignIndex(ctx context.Context, request *apiv1.SignIndexRequest) (*apiv1.SignIndexResponse, error) {
 	u := c.toShardOf("")
-	u.reads, u.wait = true, time.Duration(len(request.GetRoots()))*IndexTimePerRoot
+	u.reads, u.wait = true, IndexTime(request)
 	return apiv1.NewAuthorityClient(u).SignIndex(ctx, request)
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 )
@@ -35,6 +34,6 @@ func (c *Client) GetIncident(
 // GetBundle returns the evidence bundle of final epochs, if it is small. Package certificate verifies it.
 func (c *Client) GetBundle(ctx context.Context, request *apiv1.SignIndexRequest) (*apiv1.GetBundleResponse, error) {
 	u := c.toShardOf("")
-	u.reads, u.wait = true, time.Duration(len(request.GetRoots()))*IndexTimePerRoot
+	u.reads, u.wait = true, IndexTime(request)
 	return apiv1.NewAuthorityClient(u).GetBundle(ctx, request)
 }

@@ -1552,12 +1552,20 @@ func (x *StreamedCertificate) GetEnvelope() []byte {
 	return nil
 }
 
+// It has roots, or an incident_id, or a period. For the last two, the authority lists the epochs itself, and signs
+// those that are not final as pending. They need cluster version 6.
 type SignIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each needs its epoch, and a final certificate. PENDING names those that have none yet.
+	// The index says that the caller chose them, unless they are exactly one incident.
 	Roots []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	// What the set is, in the caller's words. The index also names the caller's key.
-	Incident      string `protobuf:"bytes,2,opt,name=incident,proto3" json:"incident,omitempty"`
+	Incident string `protobuf:"bytes,2,opt,name=incident,proto3" json:"incident,omitempty"`
+	// From ListIncidents.
+	IncidentId string `protobuf:"bytes,3,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
+	// Every epoch that a key or a provider revoked in this period. An until_ms of 0 means now.
+	SinceMs       int64 `protobuf:"varint,4,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	UntilMs       int64 `protobuf:"varint,5,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,6 +1612,27 @@ func (x *SignIndexRequest) GetIncident() string {
 		return x.Incident
 	}
 	return ""
+}
+
+func (x *SignIndexRequest) GetIncidentId() string {
+	if x != nil {
+		return x.IncidentId
+	}
+	return ""
+}
+
+func (x *SignIndexRequest) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *SignIndexRequest) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
 }
 
 type SignIndexResponse struct {
@@ -2350,10 +2379,14 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x1a\n" +
-	"\benvelope\x18\x04 \x01(\fR\benvelope\"]\n" +
+	"\benvelope\x18\x04 \x01(\fR\benvelope\"\xb4\x01\n" +
 	"\x10SignIndexRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x1a\n" +
-	"\bincident\x18\x02 \x01(\tR\bincident\"/\n" +
+	"\bincident\x18\x02 \x01(\tR\bincident\x12\x1f\n" +
+	"\vincident_id\x18\x03 \x01(\tR\n" +
+	"incidentId\x12\x19\n" +
+	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x19\n" +
+	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\"/\n" +
 	"\x11SignIndexResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\tR\benvelope\"a\n" +
 	"\x16ListAcceptancesRequest\x12\x12\n" +

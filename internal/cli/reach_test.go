@@ -268,6 +268,7 @@ func aShardWithoutAMajority(s *shift) {
 	for _, node := range stopped {
 		s.must(s.cluster.Kill(m.NodeName(node)))
 	}
+	bundle := s.run("bundle", "--since", "1h", "--out", "period.zip")
 	for _, selection := range [][]string{{farPaused, nearPaused}, {"--label", "by=pause"}} {
 		s.run(append([]string{"suspend", "--reason", "x"}, selection...)...).
 			ends(1, nearPaused+"/1 is suspended", down.Name+".* are not suspended")
@@ -283,6 +284,7 @@ func aShardWithoutAMajority(s *shift) {
 	ofDeploy := []string{"revoke", "--reason", "bad deploy", "--yes", "--out", "deploy"}
 	s.run(append(ofDeploy, "--label", "by=deploy", "--wait", "0s")...).ends(1, down.Name+".* may still be live")
 	s.run(append(ofDeploy, "--from", "deploy")...).ends(1, "lacks the roots at "+down.Name)
+	bundle.ends(1, "UNAVAILABLE", "nothing was written")
 
 	for _, node := range stopped {
 		s.must(s.cluster.Restart(m.NodeName(node)))

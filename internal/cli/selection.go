@@ -46,17 +46,21 @@ func addEpochFlag(command *cobra.Command) *uint32 {
 	return command.Flags().Uint32("epoch", 0, "the epoch of a root that is given by id (default its newest)")
 }
 
-func (f *selectionFlags) read(
-	command *cobra.Command, cluster *clusterFlags, ids []string,
-) (s incident.Selection, err error) {
-	ways := 0
+// ways counts the ways in which roots are named.
+func (f *selectionFlags) ways(ids []string) (ways int) {
 	for _, used := range []bool{len(ids) > 0, f.from != "", f.incidentID != "", len(f.labels) > 0 || f.issuer != ""} {
 		if used {
 			ways++
 		}
 	}
+	return ways
+}
+
+func (f *selectionFlags) read(
+	command *cobra.Command, cluster *clusterFlags, ids []string,
+) (s incident.Selection, err error) {
 	switch {
-	case ways != 1:
+	case f.ways(ids) != 1:
 		err = fmt.Errorf("name the roots in one way: as arguments, with --from, with --incident-id, "+
 			"or with --label and --issuer; see %s --help", command.CommandPath())
 	case f.column != "" && f.from == "":

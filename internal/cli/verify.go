@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,9 +42,11 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Check a certificate or an evidence bundle against a cluster's public keys. It needs no network.
 
 It checks every signature and recomputes every carrier's bucket from the evidence.
-For a bundle it also checks the signed index and each certificate's ledger rows.
+For a bundle it also checks the signed index and each certificate's ledger rows, and says whether the
+bundle has every epoch of an incident or a period.
 
-Exit status: 0 if valid and quiescent; 3 if valid, with another verdict; 1 otherwise.`,
+Exit status: 0 if valid and quiescent; 3 if valid, with another verdict, or if a bundle says that it
+may not be whole; 1 otherwise.`,
 		Example: `  rootfence verify run-42.dsse.json --trust trust.json --tree
   rootfence verify run-42.dsse.json --trust trust.json --ledger run-42.jsonl
   rootfence verify incident.zip --trust trust.json --json`,
@@ -90,7 +93,7 @@ func (o *verifyOptions) run(path string, stdout io.Writer) error {
 		// Parsers quote parts of their input in errors.
 		return errors.New(certificate.Printable(err.Error()))
 	}
-	return withVerdict(nil, result.Quiescent)
+	return withVerdict(nil, result.Quiescent && (result.Bundle == nil || !admitsOmissions(result.Bundle)))
 }
 
 func (o *verifyOptions) check(file *os.File) (*verifyResult, error) {
@@ -142,11 +145,20 @@ func verifyBundleFile(file *os.File, trust *certificate.Trust) (*verifyResult, e
 	if err != nil {
 		return nil, err
 	}
-	result := &verifyResult{Valid: true, Quiescent: true, Bundle: bundle}
-	for _, s := range bundle.Summaries {
-		result.Quiescent = result.Quiescent && s.Verdict == certificate.VerdictQuiescent
-	}
-	return result, nil
+	return &verifyResult{Valid: true, Quiescent: isQuiescent(bundle), Bundle: bundle}, nil
+}
+
+// isQuiescent reports that every epoch that the index names is.
+func isQuiescent(bundle *certificate.Bundle) bool {
+	return len(bundle.Index.Pending) == 0 && !slices.ContainsFunc(bundle.Summaries, func(s certificate.Summary) bool {
+		return s.Verdict != certificate.VerdictQuiescent
+	})
+}
+
+// admitsOmissions is false for an index of the first version, which keeps the status that it has always had.
+func admitsOmissions(bundle *certificate.Bundle) bool {
+	return bundle.Completeness != certificate.CompletenessWhole &&
+		bundle.Completeness != certificate.CompletenessNotStated
 }
 
 // eachCertificate visits the certificate, or those of the bundle in the index's order.

@@ -51,9 +51,12 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 		}
 	}
 	writeVerifyLine(out, "valid", "the bundle holds exactly the certificates of its signed index, and each is valid")
-	writeVerifyLine(out, "incident", "%s", bundle.Index.Incident)
+	if bundle.Index.Incident != "" {
+		writeVerifyLine(out, "incident", "%s", bundle.Index.Incident)
+	}
+	writeCompleteness(out, bundle)
 	writeVerifyLine(out, "indexed", "%s for %s", bundle.Index.IssuedAt, bundle.Index.RequestedBy)
-	writeVerifyLine(out, "verdict", "%d of %d quiescent", quiescent, len(bundle.Summaries))
+	writeVerifyLine(out, "verdict", "%d of %d quiescent", quiescent, len(bundle.Summaries)+len(bundle.Index.Pending))
 	writeVerifyLine(out, "carriers", "%s", carriers)
 	writeVerifyLine(out, "ledger", "%s", describeLedger(rows))
 	if onPersonsWord+onDeclarations > 0 {
@@ -70,6 +73,35 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 			forced = ", forced"
 		}
 		writeVerifyLine(out, "look at", "%s/%d: %s%s (%s)", s.Root, s.Epoch, s.Verdict, forced, s.Counts)
+	}
+}
+
+// writeCompleteness says what the bundle stands for, and what it lacks of that.
+func writeCompleteness(out io.Writer, bundle *certificate.Bundle) {
+	index, s := &bundle.Index, bundle.Index.Selection
+	switch {
+	case s == nil:
+		writeVerifyLine(out, "covers", "completeness not stated: the index is from before cluster version 6")
+		return
+	case s.Kind == certificate.SelectionChosen:
+		writeVerifyLine(out, "covers", "a list chosen by %s, which is NOT known to be a whole incident; "+
+			"ask for a bundle by --incident-id or --since", index.RequestedBy)
+	case s.Kind == certificate.SelectionIncident:
+		writeVerifyLine(out, "covers", "every epoch that %s revoked for %q (incident %s), as of %s",
+			s.RevokedBy, s.Reason, s.IncidentID, index.IssuedAt)
+	default:
+		writeVerifyLine(out, "covers", "every epoch that was revoked from %s until %s, as of %s",
+			s.Period.Since, s.Period.Until, index.IssuedAt)
+	}
+	for _, gap := range s.Gaps {
+		writeVerifyLine(out, "except", "any revoke from %s until %s, which a restore has lost", gap.Since, gap.Until)
+	}
+	for i, e := range index.Pending {
+		if i == verifyListed {
+			writeVerifyLine(out, "pending", "%d more; --json lists them all", len(index.Pending)-i)
+			break
+		}
+		writeVerifyLine(out, "pending", "%s/%d had no final certificate, so its effects may still land", e.Root, e.Epoch)
 	}
 }
 

@@ -2,11 +2,11 @@ package incident
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,50 +17,78 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/jsonrows"
 )
 
-// WriteBundle writes the certificates of final epochs, their ledger rows and a signed
-// index. The file appears only once it has been verified, as an auditor would verify it.
+// WriteBundle writes the certificates of final epochs, their ledger rows and a signed index.
 func WriteBundle(
 	ctx context.Context, c *client.Client, trust *certificate.Trust, set Epochs, title, path string,
-) (bundle *certificate.Bundle, err error) {
+) (*certificate.Bundle, error) {
 	if err := set.CheckCut(); err != nil {
 		return nil, err
 	}
 	if pending := set.Where(IsPending); len(pending) > 0 {
-		return nil, fmt.Errorf("a bundle holds only final certificates, and some are pending (%s); "+
+		return nil, fmt.Errorf("a bundle of a list holds only final certificates, and some are pending (%s); "+
 			"`rootfence revocation` names what they wait for", pending.Some())
 	}
+	return writeVerified(trust, path, func(bundle *certificate.BundleWriter) (index []byte, _ error) {
+		both, ctx := errgroup.WithContext(ctx)
+		both.Go(func() (err error) {
+			index, err = signIndex(ctx, c, &apiv1.SignIndexRequest{Roots: set.refs(), Incident: title})
+			return err
+		})
+		both.Go(func() error { return addEvidence(ctx, c, set, bundle) })
+		err := both.Wait()
+		return index, err
+	})
+}
+
+// WriteWholeBundle is WriteBundle for an incident or a period, whose epochs the authority lists.
+func WriteWholeBundle(
+	ctx context.Context, c *client.Client, trust *certificate.Trust, request *apiv1.SignIndexRequest, path string,
+) (*certificate.Bundle, error) {
+	envelope, err := signIndex(ctx, c, request)
+	if err != nil {
+		return nil, err
+	}
+	index, err := certificate.VerifyIndex(envelope, trust)
+	if err != nil {
+		return nil, err
+	}
+	set := make(Epochs, len(index.Certificates))
+	for i, entry := range index.Certificates {
+		set[i] = &apiv1.Revocation{Root: entry.Root, Epoch: entry.Epoch}
+	}
+	return writeVerified(trust, path, func(bundle *certificate.BundleWriter) ([]byte, error) {
+		return envelope, addEvidence(ctx, c, set, bundle)
+	})
+}
+
+func signIndex(ctx context.Context, c *client.Client, request *apiv1.SignIndexRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout+client.IndexTime(request))
+	defer cancel()
+	signed, err := c.SignIndex(ctx, request)
+	return []byte(signed.GetEnvelope()), err
+}
+
+// writeVerified makes the file appear only once it has been verified, as an auditor would verify it.
+func writeVerified(
+	trust *certificate.Trust, path string, fill func(*certificate.BundleWriter) (index []byte, _ error),
+) (verified *certificate.Bundle, err error) {
 	err = atomicfile.Fill(path, 0o600, func(file *os.File) error {
-		if err := streamBundle(ctx, c, set, title, file); err != nil {
+		buffered := bufio.NewWriterSize(file, 1<<20)
+		bundle := certificate.NewBundleWriter(buffered)
+		index, err := fill(bundle)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(bundle.Close(index), buffered.Flush()); err != nil {
 			return err
 		}
 		size, err := file.Seek(0, io.SeekCurrent)
 		if err == nil {
-			bundle, err = certificate.VerifyBundle(file, size, trust)
+			verified, err = certificate.VerifyBundle(file, size, trust)
 		}
 		return err
 	})
-	return bundle, err
-}
-
-func streamBundle(ctx context.Context, c *client.Client, set Epochs, title string, file io.Writer) error {
-	buffered := bufio.NewWriterSize(file, 1<<20)
-	bundle := certificate.NewBundleWriter(buffered)
-	var index *apiv1.SignIndexResponse
-	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() (err error) {
-		ctx, cancel := context.WithTimeout(ctx, CallTimeout+time.Duration(len(set))*client.IndexTimePerRoot)
-		defer cancel()
-		index, err = c.SignIndex(ctx, &apiv1.SignIndexRequest{Roots: set.refs(), Incident: title})
-		return err
-	})
-	both.Go(func() error { return addEvidence(ctx, c, set, bundle) })
-	if err := both.Wait(); err != nil {
-		return err
-	}
-	if err := bundle.Close([]byte(index.Envelope)); err != nil {
-		return err
-	}
-	return buffered.Flush()
+	return verified, err
 }
 
 // addEvidence streams each epoch's certificate, and then its rows.

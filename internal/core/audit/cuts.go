@@ -119,7 +119,7 @@ func completeRuns(page *pb.CutRuns, request *pb.ListCuts, block []*apiv1.AuditEv
 				return errLostCut
 			}
 			cut := block[place]
-			if isTooLate(request, cut.TimeMs) {
+			if isTooLate(request, cut.TimeMs) || request.Exact && cut.TimeMs < request.SinceMs {
 				continue
 			}
 			run.Cuts, run.LastMs = run.Cuts+1, max(run.LastMs, cut.TimeMs)
@@ -146,7 +146,7 @@ func hasPlaces(page *pb.CutRuns) bool {
 // block, which is its Next.
 func (l *Log) listCuts(request *pb.ListCuts) *pb.CutRuns {
 	defer l.counts.Trim()
-	page := &pb.CutRuns{Next: uint64(len(l.newest))}
+	page := &pb.CutRuns{Next: uint64(len(l.newest)), Events: l.count}
 	if request.Before > 0 {
 		page.Next = min(page.Next, request.Before)
 	}

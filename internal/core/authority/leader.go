@@ -176,10 +176,12 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 // servedWhileSuspect has what it takes to find roots and cut them, and renewals,
 // without which healthy roots would expire.
 func servedWhileSuspect(request proto.Message) bool {
-	switch request.(type) {
+	switch request := request.(type) {
+	case *pb.ListCuts:
+		return !request.Exact
 	case *pb.Cut, *pb.Finish, *pb.CheckRoots, *pb.Pin, *pb.SelectRoots, *pb.SelectSubject, *pb.FindSignal,
 		*pb.SetBlock, *pb.BlockRecord, *pb.ListBlocks, *pb.Await, *pb.AwaitFinal, *pb.ListRoots, *pb.Inspect,
-		*pb.ListCuts, *pb.ListAudit, *pb.GetGauges, *pb.RenewRoot, *pb.GetOwners, *pb.FixSignal, *pb.ClaimSignal,
+		*pb.ListAudit, *pb.GetGauges, *pb.RenewRoot, *pb.GetOwners, *pb.FixSignal, *pb.ClaimSignal,
 		*pb.RecordEvent:
 		return true
 	}

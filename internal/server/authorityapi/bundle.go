@@ -39,6 +39,9 @@ func (a *Server) GetBundle(ctx context.Context, r *apiv1.SignIndexRequest) (*api
 	if err != nil {
 		return nil, err
 	}
+	if len(roots) > rootsPerBundle {
+		return nil, errBundleTooLarge
+	}
 	if !a.bundling.CompareAndSwap(false, true) {
 		return nil, reason.Overloaded.Errorf("this node is making another bundle; try again")
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/server/relay"
@@ -94,13 +95,13 @@ func (a *Server) pageOfIncidents(
 	request := &pb.ListCuts{
 		SinceMs: max(r.SinceMs, audit.PauseMs) - audit.PauseMs, UntilMs: r.UntilMs, Contains: r.Contains,
 	}
-	runs, completeAfter, err := a.readCuts(ctx, request, func(runs []*pb.CutRun) bool {
+	read, err := a.readCuts(ctx, request, func(runs []*pb.CutRun) bool {
 		return len(runs) > wanted && len(following(runs)) > wanted
 	})
 	if err != nil {
 		return nil, err
 	}
-	wholeFrom := r.SinceMs
+	runs, completeAfter, wholeFrom := read.runs, read.completeAfter, r.SinceMs
 	if completeAfter > 0 {
 		wholeFrom = max(wholeFrom, completeAfter+audit.PauseMs)
 	}
@@ -225,18 +226,14 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 	request := &pb.ListCuts{
 		SinceMs: whole.FirstMs, UntilMs: whole.LastMs + 1, Tag: audit.Tag(whole.Actor, whole.Reason), Epochs: true,
 	}
-	runs, _, err := a.readCuts(ctx, request, func(runs []*pb.CutRun) bool {
-		cuts := 0
-		for _, run := range runs {
-			cuts += int(run.Cuts)
-		}
-		return cuts >= limits.RootsPerRevoke
+	read, err := a.readCuts(ctx, request, func(runs []*pb.CutRun) bool {
+		return countCuts(runs) >= limits.RootsPerRevoke
 	})
 	if err != nil {
 		return nil, err
 	}
 	var epochs []*apiv1.RootEpoch
-	for _, run := range runs {
+	for _, run := range read.runs {
 		epochs = append(epochs, run.Epochs...)
 	}
 	slices.SortFunc(epochs, func(a, b *apiv1.RootEpoch) int {
@@ -264,12 +261,12 @@ func (a *Server) findIncident(ctx context.Context, id string, untilMs int64) (*p
 	from, to := at.UnixMilli(), at.Add(time.Second).UnixMilli()
 	// An id from a partial list may have a time long after the incident began.
 	for _, since := range []int64{from - audit.PauseMs, 0} {
-		runs, _, err := a.readCuts(ctx, &pb.ListCuts{SinceMs: since, UntilMs: untilMs, Tag: tag},
+		read, err := a.readCuts(ctx, &pb.ListCuts{SinceMs: since, UntilMs: untilMs, Tag: tag},
 			func([]*pb.CutRun) bool { return false })
 		if err != nil {
 			return nil, err
 		}
-		joined := joinRuns(runs)
+		joined := joinRuns(read.runs)
 		place := slices.IndexFunc(joined, func(run *pb.CutRun) bool { return run.FirstMs < to && from <= run.LastMs })
 		if place < 0 {
 			break
@@ -281,20 +278,29 @@ func (a *Server) findIncident(ctx context.Context, id string, untilMs int64) (*p
 	return nil, reason.NotFound.Errorf("there is no incident %s; `rootfence incident list` shows them", id)
 }
 
+// cutsRead is what the shards' audit logs have given.
+type cutsRead struct {
+	runs []*pb.CutRun
+	// completeAfter is the time from which no cut is missing, if a shard has more. Otherwise it is 0.
+	completeAfter int64
+	positions     []certificate.ShardPosition
+}
+
 // readCuts reads each shard's cuts, newest first, until it has enough of that shard's.
-// If any has more, completeAfter is the time from which none is missing. Otherwise it is 0.
-func (a *Server) readCuts(
-	ctx context.Context, query *pb.ListCuts, enough func([]*pb.CutRun) bool,
-) (runs []*pb.CutRun, completeAfter int64, err error) {
+func (a *Server) readCuts(ctx context.Context, query *pb.ListCuts, enough func([]*pb.CutRun) bool) (cutsRead, error) {
 	shards := a.config.Caller.Map().Shards
 	found, reached := make([][]*pb.CutRun, len(shards)), make([]int64, len(shards))
-	err = relay.LeastSettled(relay.Concurrently(len(shards), func(i int) error {
+	positions := make([]certificate.ShardPosition, len(shards))
+	err := relay.LeastSettled(relay.Concurrently(len(shards), func(i int) error {
 		for before := uint64(0); ; {
 			request := proto.CloneOf(query)
 			request.Before = before
 			page, err := relay.Ask(ctx, a.config.Caller, request, inBackground(shards[i]))
 			if err != nil {
 				return err
+			}
+			if before == 0 { // Later pages go back from here, and see no newer cut.
+				positions[i] = certificate.ShardPosition{Shard: shards[i].Name, Events: page.Events}
 			}
 			found[i], before = append(found[i], page.Runs...), page.Next
 			if before == 0 {
@@ -306,7 +312,14 @@ func (a *Server) readCuts(
 			}
 		}
 	}))
-	return slices.Concat(found...), slices.Max(reached), err
+	return cutsRead{slices.Concat(found...), slices.Max(reached), positions}, err
+}
+
+func countCuts(runs []*pb.CutRun) (cuts int) {
+	for _, run := range runs {
+		cuts += int(run.Cuts)
+	}
+	return cuts
 }
 
 func byFirstCut(a, b *pb.CutRun) int { return cmp.Compare(a.FirstMs, b.FirstMs) }

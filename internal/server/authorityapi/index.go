@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -32,44 +33,95 @@ func (a *Server) SignIndex(ctx context.Context, r *apiv1.SignIndexRequest) (*api
 	return &apiv1.SignIndexResponse{Envelope: string(envelope)}, nil
 }
 
-// beginIndex checks the request, and returns its index with no certificates yet.
-func (a *Server) beginIndex(
-	ctx context.Context, r *apiv1.SignIndexRequest,
-) (index certificate.Index, roots []ident.Root, err error) {
+// beginIndex checks the request. It returns its index with no certificates yet, and the epochs that will have one.
+func (a *Server) beginIndex(ctx context.Context, r *apiv1.SignIndexRequest) (certificate.Index, []ident.Root, error) {
 	actor, err := a.authorizeReadOf(ctx, r.Roots...)
-	err = cmp.Or(err, checkEpochs(r.Roots), limits.OptionalText("incident", r.Incident, limits.Reason))
-	if err != nil {
-		return index, nil, err
-	}
-	if !allHaveEpochs(r.Roots) {
-		return index, nil, errNoEpoch
-	}
-	roots = distinct(rootsOf(r.Roots))
-	index = certificate.Index{
+	index := certificate.Index{
 		Cluster: a.cluster, Incident: r.Incident, RequestedBy: actor, IssuedAt: time.Now().UTC().Format(time.RFC3339),
 	}
-	return index, roots, a.checkFinal(ctx, roots)
+	err = cmp.Or(err, checkEpochs(r.Roots), limits.OptionalText("incident", r.Incident, limits.Reason))
+	var roots []ident.Root
+	switch isList, isIncident, isPeriod := len(r.Roots) > 0, r.IncidentId != "", r.SinceMs != 0 || r.UntilMs != 0; {
+	case err != nil:
+	case isList && !isIncident && !isPeriod:
+		roots, err = a.takeList(ctx, r, &index)
+	case !isList && isIncident != isPeriod:
+		roots, err = a.takeWhole(ctx, r, &index)
+	default:
+		err = reason.Invalid.Errorf("send exactly one of roots, an incidentId, and a period")
+	}
+	return index, roots, err
 }
 
-func (a *Server) checkFinal(ctx context.Context, roots []ident.Root) error {
+// takeList returns the epochs that the caller named, which must all be final.
+func (a *Server) takeList(
+	ctx context.Context, r *apiv1.SignIndexRequest, index *certificate.Index,
+) ([]ident.Root, error) {
+	if !allHaveEpochs(r.Roots) {
+		return nil, errNoEpoch
+	}
+	roots := distinct(rootsOf(r.Roots))
+	states, err := a.statesToIndex(ctx, roots)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(states, func(s *apiv1.Revocation) bool { return !isFinal(s) }) {
+		_, err = concludeRevoke(states, false)
+		return nil, err
+	}
+	if a.config.Caller.Map().ClusterVersion() >= topology.SixthVersion {
+		index.Selection = a.recognize(ctx, index.RequestedBy, roots, states[0])
+	}
+	return roots, nil
+}
+
+// takeWhole returns the final epochs of an incident or a period, and puts the others into the index as pending.
+func (a *Server) takeWhole(
+	ctx context.Context, r *apiv1.SignIndexRequest, index *certificate.Index,
+) (final []ident.Root, err error) {
+	var whole wholeList
+	switch err = a.config.Caller.Map().ClusterVersion().Require(topology.SixthVersion, "a whole bundle"); {
+	case err != nil:
+	case r.IncidentId != "":
+		whole, err = a.listIncident(ctx, r.IncidentId)
+	default:
+		whole, err = a.listPeriod(ctx, r.SinceMs, r.UntilMs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	states, err := a.statesToIndex(ctx, whole.roots)
+	if err != nil {
+		return nil, err
+	}
+	index.Selection, index.Incident = whole.selection, cmp.Or(r.Incident, whole.selection.Reason)
+	for i, root := range whole.roots {
+		if isFinal(states[i]) {
+			final = append(final, root)
+		} else {
+			index.Pending = append(index.Pending, certificate.PendingEntry{Root: root.Name(), Epoch: root.Epoch()})
+		}
+	}
+	return final, nil
+}
+
+// statesToIndex returns the confirmed states of epochs that must all have been cut.
+func (a *Server) statesToIndex(ctx context.Context, roots []ident.Root) ([]*apiv1.Revocation, error) {
 	states, err := a.look(ctx, roots)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if at := slices.IndexFunc(states, func(s *apiv1.Revocation) bool { return s.State == stateLive }); at >= 0 {
-		return reason.Invalid.Errorf("%s is live and has no certificate; revoke it, or leave it out", roots[at])
+		return nil, reason.Invalid.Errorf("%s is live and has no certificate; revoke it, or leave it out", roots[at])
 	}
 	for i, state := range states {
 		if state.Unconfirmed {
 			if states[i], err = a.confirmedState(ctx, state); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	if slices.ContainsFunc(states, func(s *apiv1.Revocation) bool { return !isFinal(s) }) {
-		_, err = concludeRevoke(states, false)
-	}
-	return err
+	return states, nil
 }
 
 // signIndex renders each certificate itself: the authority never signs a digest that a caller supplies.

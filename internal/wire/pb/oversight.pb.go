@@ -89,7 +89,10 @@ type ListCuts struct {
 	// With their epochs.
 	Epochs bool `protobuf:"varint,6,opt,name=epochs,proto3" json:"epochs,omitempty"`
 	// Not those of epochs that finished or expired. An earlier release ignores it.
-	ByKeys        bool `protobuf:"varint,7,opt,name=by_keys,json=byKeys,proto3" json:"by_keys,omitempty"`
+	ByKeys bool `protobuf:"varint,7,opt,name=by_keys,json=byKeys,proto3" json:"by_keys,omitempty"`
+	// For a list that is signed as whole. It has no cut from before since_ms, and a shard that may be on old disks
+	// refuses it. From version 6.
+	Exact         bool `protobuf:"varint,8,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,12 +176,21 @@ func (x *ListCuts) GetByKeys() bool {
 	return false
 }
 
+func (x *ListCuts) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
 // CutRuns is a reply, and what the audit log stores for each block of events.
 type CutRuns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*CutRun              `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// 0 at the end.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// In a reply only: how many events the log had. From version 6.
+	Events        uint64 `protobuf:"varint,3,opt,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +235,13 @@ func (x *CutRuns) GetRuns() []*CutRun {
 func (x *CutRuns) GetNext() uint64 {
 	if x != nil {
 		return x.Next
+	}
+	return 0
+}
+
+func (x *CutRuns) GetEvents() uint64 {
+	if x != nil {
+		return x.Events
 	}
 	return 0
 }
@@ -695,7 +714,7 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"%rootfence/internal/v1/oversight.proto\x12\x15rootfence.internal.v1\x1a\x19rootfence/v1/common.proto\";\n" +
 	"\vGetActivity\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
-	"\acarrier\x18\x02 \x01(\tR\acarrier\"\xb7\x01\n" +
+	"\acarrier\x18\x02 \x01(\tR\acarrier\"\xcd\x01\n" +
 	"\bListCuts\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12\x19\n" +
@@ -703,10 +722,12 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"\bcontains\x18\x04 \x01(\tR\bcontains\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\tR\x03tag\x12\x16\n" +
 	"\x06epochs\x18\x06 \x01(\bR\x06epochs\x12\x17\n" +
-	"\aby_keys\x18\a \x01(\bR\x06byKeys\"P\n" +
+	"\aby_keys\x18\a \x01(\bR\x06byKeys\x12\x14\n" +
+	"\x05exact\x18\b \x01(\bR\x05exact\"h\n" +
 	"\aCutRuns\x121\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.CutRunR\x04runs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xc7\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06events\x18\x03 \x01(\x04R\x06events\"\xc7\x01\n" +
 	"\x06CutRun\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
