@@ -1,7 +1,6 @@
 package mcpguard
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,7 +14,6 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
-	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
@@ -179,7 +177,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	var first *answer
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
-		sent.HoldsRevoke = declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
+		sent.Stake = stakeOf(effect, attempt)
 		if q.takesTask() {
 			defer g.starts.begin(q.client.Carrier.Birth)()
 		}
@@ -188,12 +186,11 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 			return guard.Classify(
 				guard.Observation{Kind: seen.Kind, Status: seen.Status, Read: effect.Read}, attempt.Declarations).Holds
 		}
-		sent.FinishedWithin = declared.Time(attempt.Declarations)
 		reply, route, err := g.send(ctx, q, sent)
 		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) {
 			return guard.Result{}, guard.NotDone(err)
 		}
-		if errors.Is(err, toolserver.ErrHelpersLeft) || err != nil && reply.MayLeaveHelpers {
+		if errors.Is(err, toolserver.ErrHelpersLeft) {
 			return guard.Result{ExternalRef: externalref.HelpersLeft}, err
 		}
 		if err != nil {
@@ -203,9 +200,6 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		first = newAnswer(reply, seen.Kind)
 		if seen.Kind == guard.Started {
 			seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route)
-		}
-		if reply.MayLeaveHelpers {
-			seen.ExternalRef = externalref.HelpersLeft
 		}
 		// A task's replay lets any gateway learn whose it is.
 		if !q.keyless || seen.Kind == guard.Started {

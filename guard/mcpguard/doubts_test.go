@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -28,18 +27,92 @@ func TestACallInDoubtMayYetStartAHelper(t *testing.T) {
 	forEach(t, cluster, "after its timeout", setups, helperAfterATimeout)
 	forEach(t, cluster, "after an error, at a shared process", setups, sharedHelperAfterAnError)
 	forEach(t, cluster, "if it starts none, it costs no process and no effect", setups, doubtWithoutAHelper)
-	forEach(t, cluster, "its settled hold covers no later call", setups, helperAfterAnEmptyHoldIsSettled)
+	forEach(t, cluster, "its spare cannot be settled before it", setups, helperAfterARefusedSettlement)
+	forEach(t, cluster, "a fence ends the helper before the call is settled", setups, helperOfAFencedDoubt)
 	forEach(t, cluster, "a resumed root keeps its later helpers", setups, helperAfterAResume)
 	// This one declares a time, so it comes last.
 	forEach(t, cluster, "after its fence, at a shared process", setups, func(t *testing.T, r *rig) {
-		a := r.failAfterFence(t, "")
+		later := filepath.Join(t.TempDir(), "later")
+		a := r.failAfterFence(t, fmt.Sprintf(`"leaveAfter":%q,`, later))
+		helper := r.leaveHelper(t, later)
+		// This ends the call's permit, and says nothing of the helper.
 		guardtest.Declare(t, cluster, service, &apiv1.Declarations{FinishedWithinMs: 1})
-		for range 5 {
+		for range 8 {
 			a.RevokeAndBeHeldUp()
 		}
-		a.settleCall()
+		must.Do(t, syscall.Kill(helper, syscall.SIGKILL))
 		a.Revoke()
 	})
+}
+
+func TestACallThatFailsAfterAFenceCostsNoProcess(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a process adopt a daemon")
+	}
+	cluster, setups := startCluster(t), []setup{stdioStateless}
+	for _, noHelpers := range []bool{false, true} {
+		name := fmt.Sprintf("with NoHelpers %v, ", noHelpers)
+		begin := func(t *testing.T, r *rig) (a *agent, server int) {
+			r.config.NoHelpers = noHelpers
+			r.restart(t)
+			a = r.agent(t, r.version)
+			return a, a.pid()
+		}
+		forEach(t, cluster, name+"of a rebound sibling", setups, func(t *testing.T, r *rig) {
+			a, server := begin(t, r)
+			sibling := a.sibling().warm()
+			sibling.rebind()
+			a.failAfter(t, a.RevokeAndBeHeldUp, "")
+			a.settleCall()
+			a.Revoke()
+			if sibling.pid() != server {
+				t.Error("the rebound carrier has lost its process")
+			}
+		})
+		forEach(t, cluster, name+"of a suspended root", setups, func(t *testing.T, r *rig) {
+			a, server := begin(t, r)
+			a.failAfter(t, func() { a.suspendAndBeHeldUp(t) }, "")
+			a.settleCall()
+			must.Do(t, a.Suspend(time.Minute))
+			a.Resume()
+			if a.pid() != server {
+				t.Error("the root has lost its process")
+			}
+		})
+	}
+}
+
+func TestADeclaredReadHasNoSpare(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	guardtest.Declare(t, cluster, service, &apiv1.Declarations{ReadsHaveNoEffects: true})
+	forEach(t, cluster, "while it runs", []setup{stdioStateless}, func(t *testing.T, r *rig) {
+		a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
+		localtest.Eventually(t, func() error {
+			if open := a.OpenPermits(); len(open) > 0 {
+				return errors.New("the start's permit is still open")
+			}
+			return nil
+		})
+		read := a.start(t.Context(), "prompts/get", fmt.Sprintf(
+			`{"name":"p","arguments":{"say":[%s],"waitForFile":%q},"_meta":{"progressToken":7}}`, progress, goOn))
+		<-read.messages
+		// A declaration ends the read's permit if the gateway is lost, and only a person could end a spare.
+		if open := a.OpenPermits(); len(open) != 1 {
+			t.Errorf("%d permits are open, want only the read's", len(open))
+		}
+		must.Do(t, os.WriteFile(goOn, nil, 0o600))
+		read.finish()
+		a.expectOutcomes("committed", "read")
+	})
+}
+
+func (a *agent) suspendAndBeHeldUp(t *testing.T) {
+	t.Helper()
+	if err := a.Suspend(time.Second); !errors.Is(err, reason.Pending) {
+		t.Fatalf("with a call open, Suspend said %v", err)
+	}
 }
 
 // settleCall is a person's word that the tool has finished. It waits until the gateway has given up on the call.
@@ -71,15 +144,21 @@ func (r *rig) leaveHelper(t *testing.T, file string) int {
 // failAfterFence returns an agent whose call a shared process has answered with an error, while its revoke waited.
 func (r *rig) failAfterFence(t *testing.T, moreOrders string) *agent {
 	r.shareProcess(t)
-	a, goOn := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "go-on")
+	a := r.agent(t, r.version).warm()
+	a.failAfter(t, a.RevokeAndBeHeldUp, moreOrders)
+	return a
+}
+
+// failAfter makes a call that is under way during stop, and then ends in doubt.
+func (a *agent) failAfter(t *testing.T, stop func(), moreOrders string) {
+	goOn := filepath.Join(t.TempDir(), "go-on")
 	orders := fmt.Sprintf(`{%s"say":[%s],"waitForFile":%q,"error":%s}`, moreOrders, progress, goOn, rpcError(-32603))
 	call := a.start(t.Context(), "tools/call", toolCall("", orders))
 	<-call.messages
-	a.RevokeAndBeHeldUp()
+	stop()
 	must.Do(t, os.WriteFile(goOn, nil, 0o600))
 	answer, _ := call.finish()
 	answer.expect(t, "").failsWith(t, -32603)
-	return a
 }
 
 func helperAfterATimeout(t *testing.T, r *rig) {
@@ -137,16 +216,19 @@ func doubtWithoutAHelper(t *testing.T, r *rig) {
 	a.expectOutcomes("committed", "committed", "committed")
 }
 
-// A person may end a hold while no helper runs, and nothing tells the gateway.
-func helperAfterAnEmptyHoldIsSettled(t *testing.T, r *rig) {
-	a, operator := r.agent(t, r.version), localtest.Connect(t, r.cluster.File)
+// The helper would otherwise act for as long as nobody settles the call.
+func helperOfAFencedDoubt(t *testing.T, r *rig) {
+	a, later := r.agent(t, r.version).warm(), filepath.Join(t.TempDir(), "later")
+	a.failAfter(t, func() { a.suspendAndBeHeldUp(t) }, fmt.Sprintf(`"leaveAfter":%q,`, later))
+	awaitEnd(t, r.leaveHelper(t, later))
+	a.settleCall()
+	must.Do(t, a.Suspend(time.Minute))
+}
+
+func helperAfterARefusedSettlement(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
 	a.call("", `{"error":`+rpcError(-32603)+`}`, "")
-	open := must.Get(operator.ListPermits(t.Context(), &apiv1.ListPermitsRequest{Root: a.Name})).GetPermits()
-	at := slices.IndexFunc(open, func(p *apiv1.Permit) bool { return p.Operation == "helper processes" })
-	if at < 0 {
-		t.Fatalf("the call in doubt has no hold: %v", open)
-	}
-	r.endHoldEarly(t, open[at].AttemptId)
+	r.expectHoldToStay(t, a.awaitHold())
 	helper := helperOf(a)
 	a.settleCall()
 	must.Do(t, a.Suspend(time.Minute))

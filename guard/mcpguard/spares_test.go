@@ -1,7 +1,6 @@
 package mcpguard_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,9 +12,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
@@ -59,7 +56,7 @@ func TestAStartIsCoveredWhateverItIsFor(t *testing.T) {
 		a := r.agent(t, r.version)
 		note, answer := a.meetStart(t)
 		// Without a hold, the gateway might kill the helper just in time.
-		a.awaitHold("")
+		a.awaitHold()
 		a.Revoke()
 		expectGone(t, int(note.Int("pid")))
 		<-answer
@@ -99,7 +96,7 @@ func TestAPersonsSettlementUncoversNoHelper(t *testing.T) {
 		a := r.agent(t, r.version).warm()
 		helper := a.getTaskAfterAFence(t)
 		// Without a hold, the gateway might kill the helper just in time.
-		a.awaitHold("")
+		a.awaitHold()
 		a.settleCall()
 		a.Revoke()
 		expectGone(t, helper)
@@ -141,13 +138,13 @@ func expectGone(t *testing.T, helper int) {
 	}
 }
 
-// awaitHold returns the attempt of an open hold of the root's, other than this one.
-func (a *agent) awaitHold(except string) (attempt string) {
+// awaitHold returns the attempt of an open hold of the root's.
+func (a *agent) awaitHold() (attempt string) {
 	operator := localtest.Connect(a.t, a.rig.cluster.File)
 	localtest.Eventually(a.t, func() error {
 		page, err := operator.ListPermits(a.t.Context(), &apiv1.ListPermitsRequest{Root: a.Name})
 		at := slices.IndexFunc(page.GetPermits(), func(p *apiv1.Permit) bool {
-			return p.Operation == "helper processes" && p.AttemptId != except
+			return p.Operation == "helper processes"
 		})
 		if at < 0 {
 			return errors.Join(err, errors.New("no hold has been opened"))
@@ -259,15 +256,8 @@ func (a *agent) expectWaitFor(t *testing.T, helper int) {
 	a.Revoke()
 }
 
-// findsEnded is a resolver that settles whatever it is given.
-type findsEnded struct{}
-
-func (findsEnded) Resolve(context.Context, guard.Attempt) (guard.Resolution, error) {
-	return guard.Resolution{Outcome: ident.Committed}, nil
-}
-
-// endHoldEarly ends a hold whose call is open, as a person can at a sink of 0.4.0. This sink refuses the person.
-func (r *rig) endHoldEarly(t *testing.T, attempt string) {
+// expectHoldToStay tries to settle a hold whose call is open.
+func (r *rig) expectHoldToStay(t *testing.T, attempt string) {
 	t.Helper()
 	operator := localtest.Connect(t, r.cluster.File)
 	_, err := operator.SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
@@ -276,21 +266,12 @@ func (r *rig) endHoldEarly(t *testing.T, attempt string) {
 	if !errors.Is(err, reason.Invalid) {
 		t.Fatalf("settling the hold before its call gave %v", err)
 	}
-	g := operator.Guard(service)
-	open := must.Get(g.VoidableAttempts(t.Context()))
-	at := slices.IndexFunc(open, func(a guard.Attempt) bool { return a.ID == attempt })
-	if at < 0 {
-		t.Fatal("the hold is not open any more")
-	}
-	must.Do(t, g.ResolveNow(t.Context(), findsEnded{}, open[at]))
 }
 
 func holdIsSettledFirst(t *testing.T, r *rig, orders string) {
 	a, later := r.agent(t, r.version), filepath.Join(t.TempDir(), "later")
 	a.call("", fmt.Sprintf(`{"leaveAfter":%q,%s`, later, orders[1:]), "")
-	first := a.awaitHold("")
-	r.endHoldEarly(t, first)
-	a.awaitHold(first)
+	r.expectHoldToStay(t, a.awaitHold())
 	helper := r.leaveHelper(t, later)
 	a.settleCall()
 	must.Do(t, a.Suspend(time.Minute))

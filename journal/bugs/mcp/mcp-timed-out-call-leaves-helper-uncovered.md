@@ -1,6 +1,6 @@
 # A helper that a timed-out MCP call started had no hold
 
-Status: fixed.
+Status: fixed. The hold that is described here has since given way to [the call's spare](../../mcp-one-spare-for-each-call.md).
 
 Found by a tester of the connectors. A tool ran past `--timeout`, started a helper, and answered. A true `--finished-within` ended the call's permit. The helper acted after the acknowledgement, and all through a suspension.
 

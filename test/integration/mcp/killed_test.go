@@ -10,15 +10,18 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/guardtest"
@@ -132,6 +135,7 @@ func TestARestartEndsTheHelpersPermitWithNoLockFile(t *testing.T) {
 func TestARestartMakesUpNoHelper(t *testing.T) {
 	r := newRig(t)
 	const server = `
+[ -e "$0/slow" ] && : >"$0/starting" && while read -r line; do :; done
 while read -r line; do
   [[ $line =~ \"id\":([0-9]+) ]] || continue
   answer='"result":{"supportedVersions":["2026-07-28"],"capabilities":{"tools":{}},"tools":[]}'
@@ -142,31 +146,47 @@ while read -r line; do
   esac
   echo '{"jsonrpc":"2.0","id":'${BASH_REMATCH[1]}','$answer'}'
 done`
-	dir, inDoubt, withTask := t.TempDir(), r.root(t), r.root(t)
+	dir, inDoubt, withTask, starting := t.TempDir(), r.root(t), r.root(t), r.root(t)
 	flags := []string{"--lock-file", filepath.Join(dir, "lock"), "--", "bash", "-c", server, dir}
 	g := r.runGateway(t, flags...)
 	callUntilOpen(t, g, withTask, "task")
 	callUntilOpen(t, g, inDoubt, "fail")
-	_, _ = g.Process.Kill(), g.Wait()
+	must.Do(t, os.WriteFile(filepath.Join(dir, "slow"), nil, 0o600))
+	go func() {
+		for pause.For(t.Context(), 10*time.Millisecond) {
+			if _, err := os.Stat(filepath.Join(dir, "starting")); err == nil {
+				_ = g.Process.Kill()
+				return
+			}
+		}
+	}()
+	callUntilOpen(t, g, starting, "do")
+	_ = g.Wait()
+	must.Do(t, os.Remove(filepath.Join(dir, "slow")))
 	must.Do(t, os.WriteFile(filepath.Join(dir, "done"), nil, 0o600))
 	r.runGateway(t, flags...)
 	withTask.Revoke()
 	withTask.CheckCertified(1)
 
+	// Each call's own permit stays open. A spare is no effect, and only the dead gateway knew what a start had left.
 	operator := localtest.Connect(t, r.File)
-	inDoubt.RevokeAndBeHeldUp()
-	localtest.Eventually(t, func() error {
-		page, err := operator.ListAcceptances(t.Context(), &apiv1.ListAcceptancesRequest{Root: inDoubt.Name, Epoch: 1})
-		for _, row := range page.GetAcceptances() {
-			if row.Operation == "helper processes" {
-				if row.Outcome != "unknown" {
-					t.Errorf("a hold under which no helper ran is %s", row.Outcome)
-				}
-				return nil
+	for root, want := range map[*guardtest.Root][]string{inDoubt: nil, starting: {"helper processes: unknown"}} {
+		localtest.Eventually(t, func() error {
+			if root.RevokeAndBeHeldUp(); len(root.OpenPermits()) > 1 {
+				return errors.New("the helpers' permit has not ended")
 			}
+			return nil
+		})
+		root.RevokeAndBeHeldUp()
+		var rows []string
+		request := &apiv1.ListAcceptancesRequest{Root: root.Name, Epoch: 1}
+		for _, row := range must.Get(operator.ListAcceptances(t.Context(), request)).Acceptances {
+			rows = append(rows, row.Operation+": "+row.Outcome)
 		}
-		return errors.Join(err, errors.New("the hold has not ended"))
-	})
+		if !slices.Equal(rows, want) {
+			t.Errorf("the ledger has %q, want %q", rows, want)
+		}
+	}
 }
 
 func TestARestartAfterAnOverlappingDeployTakesTheDeadGatewaysLock(t *testing.T) {

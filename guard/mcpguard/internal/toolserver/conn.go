@@ -29,12 +29,10 @@ type Request struct {
 	Params mcpwire.Object
 	// Attempt is the id of the fenced attempt, if this is one.
 	Attempt string
-	// HoldsRevoke means that a revoke waits for this call, and so must wait for the helpers that it leaves.
-	HoldsRevoke bool
-	// StaysOpen reports an answer that leaves the call's permit open. It is needed with HoldsRevoke.
+	// Stake says how far the helpers that it leaves are covered.
+	Stake Stake
+	// StaysOpen reports an answer that leaves the call's permit open. It is needed with MayAct.
 	StaysOpen func(Reply) bool
-	// FinishedWithin is how long the tool may work on after the call has ended, by its owner's word. It may be 0.
-	FinishedWithin time.Duration
 	// own means that the answer is for the gateway, which reads it whole.
 	own bool
 	// root pays for the room of any other large answer.

@@ -19,6 +19,21 @@ import (
 // ErrHelpersLeft ends a call whose permit is all that covers the helpers. No declared time may end that.
 var ErrHelpersLeft = fmt.Errorf("%w: some of its helper processes may still run", ErrNoAnswer)
 
+// Stake is what a request may do, by its owner's declarations.
+type Stake int
+
+// The stakes.
+const (
+	// NoEffects holds no revoke.
+	NoEffects Stake = iota
+	// DeclaredRead changes nothing, but a revoke waits for its answer. Helpers that run then get a hold.
+	DeclaredRead
+	// MayAct also has a spare, for the helpers that may come while its permit is open.
+	MayAct
+)
+
+func (r Request) holdsRevoke() bool { return r.Stake != NoEffects }
+
 // HoldKind is what is known of a hold as it opens, which is all that is left of it if the gateway dies.
 type HoldKind int
 
@@ -26,10 +41,10 @@ type HoldKind int
 const (
 	// HasHelpers means that some have been seen.
 	HasHelpers HoldKind = iota
-	// MayGetHelpers means that none has yet.
+	// MayGetHelpers is a start's, where none has been seen yet.
 	MayGetHelpers
-	// BesideATask means that another permit stands for all that happens under it.
-	BesideATask
+	// BesideACall is a spare. The call's own permit stands for all that happens under it.
+	BesideACall
 )
 
 // HoldEnd is how a hold's work has ended.
@@ -44,33 +59,18 @@ const (
 	NoHelpersCame
 )
 
-// Fence tells a hold that it is waited for.
-type Fence interface {
-	// Attempt is the id of the hold's attempt.
-	Attempt() string
-	// Context ends when a revoke or a suspension waits.
-	Context() context.Context
-	// Lifted reports whether it is sure that none waits any more. Context then tells of the next.
-	Lifted(ctx context.Context) bool
-}
+// Fence tells a hold that it is waited for. Its context ends when a revoke or a suspension waits.
+// Each call begins to watch anew, so that a suspension that is over does not count.
+type Fence func() context.Context
 
 // hold is one carrier's permit for a process's helpers.
 type hold struct {
-	// decided is closed once safe is set: the permit is open, or nothing is left to cover.
+	// decided is closed once the next two are set.
 	decided chan struct{}
-	safe    bool
+	// opened means that it has got its permit, and safe also that nothing is left to cover.
+	opened, safe bool
 	// over is closed once the helpers have ended by themselves.
 	over chan struct{}
-
-	// The table's lock guards the rest.
-	// attempt is "" until its permit is open.
-	attempt string
-	// doubts has the attempts of the carrier's calls that may yet start a helper. See doubts.go.
-	doubts map[string]bool
-	// refused means that it has no permit at a shared process, so that its calls' own permits must not wait for it.
-	refused bool
-	// sawHelpers is false for as long as it has been open only for doubts.
-	sawHelpers bool
 }
 
 // coverCall returns a call's answer once no helper of it can act after the acknowledgement of the carrier's revoke.
@@ -78,66 +78,34 @@ type hold struct {
 func (t *rootProcesses) coverCall(
 	p *rootProcess, client Client, request Request, reply Reply, err error,
 ) (Reply, error) {
-	if !request.HoldsRevoke || !p.started() {
+	if !request.holdsRevoke() || !p.started() {
 		return reply, err
 	}
-	cover := func(doubt string) *hold {
-		h := t.holdFor(p, client.Carrier, client.Token, request.Fenced, doubt)
-		if h != nil {
-			<-h.decided
+	if h := t.holdFor(p, client.Carrier, client.Token, request.Fenced); h != nil {
+		if <-h.decided; !h.safe {
+			reply.Text.Release()
+			return Reply{}, ErrHelpersLeft
 		}
-		return h
-	}
-	doubt := ""
-	if !p.link.unseen && request.isInDoubt(reply, err) {
-		doubt = request.Attempt
-	}
-	h := cover(doubt)
-	if doubt != "" && p.shared && h.safe && !t.waitsFor(h, doubt) {
-		// Its root is fenced, so only its own permit can cover the helpers that are still to come.
-		if request.FinishedWithin == 0 && p.life.Err() == nil {
-			reply.MayLeaveHelpers = true
-			return reply, err
-		}
-		pause.For(p.life, request.FinishedWithin)
-		h = cover("")
-	}
-	if h != nil && !h.safe {
-		reply.Text.Release()
-		return Reply{}, ErrHelpersLeft
 	}
 	return reply, err
 }
 
-// holdFor returns nil if the process has no helpers, unless it is given the attempt of a call in doubt.
+// holdFor returns nil if the process has no helpers.
 // fenced belongs to a permit of the carrier's that is open until the hold is decided.
-func (t *rootProcesses) holdFor(
-	p *rootProcess, carrier ident.Carrier, token string, fenced func() context.Context, doubt string,
-) *hold {
+func (t *rootProcesses) holdFor(p *rootProcess, carrier ident.Carrier, token string, fenced Fence) *hold {
 	t.mu.Lock()
 	h := p.holds[carrier]
 	t.mu.Unlock()
-	if h != nil && doubt == "" {
+	if h != nil || !p.link.process.command.HasHelpers() {
 		return h
-	}
-	hasHelpers := p.link.process.command.HasHelpers()
-	if !hasHelpers && doubt == "" {
-		return nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if h = p.holds[carrier]; h == nil {
-		h = &hold{decided: make(chan struct{}), over: make(chan struct{}), doubts: map[string]bool{}}
+		h = &hold{decided: make(chan struct{}), over: make(chan struct{})}
 		p.holds[carrier] = h
 		awaited := fenced()
 		t.server.workers.Go(func() { t.runHold(awaited, p, h, carrier, token) })
-	}
-	h.sawHelpers = h.sawHelpers || hasHelpers
-	if doubt != "" {
-		// It may now be open with no helper, so a person may truthfully settle it. No later call can rely on it.
-		p.setAside(h)
-		h.doubts[doubt] = true
-		t.server.workers.Go(func() { t.outlastDoubt(p, h, carrier, token, doubt) })
 	}
 	return h
 }
@@ -156,32 +124,21 @@ func (p *rootProcess) setAside(h *hold) {
 func (t *rootProcesses) runHold(
 	awaited context.Context, p *rootProcess, h *hold, carrier ident.Carrier, token string,
 ) {
-	for held := false; p.life.Err() == nil && !p.link.broken(); {
-		kind := MayGetHelpers
-		if t.sawHelpers(h) {
-			kind = HasHelpers
-		}
-		err := t.server.sink.Hold(p.life, token, kind, func(fence Fence) HoldEnd {
-			t.mu.Lock()
-			h.attempt, h.refused = fence.Attempt(), false
-			t.mu.Unlock()
-			held, h.safe = true, true
+	for p.life.Err() == nil && !p.link.broken() {
+		err := t.server.sink.Hold(p.life, token, HasHelpers, func(fence Fence) HoldEnd {
+			h.opened, h.safe = true, true
 			close(h.decided)
-			switch {
-			case !t.outlastFences(fence, p, h):
+			if !t.outlastFence(fence, p, h) {
 				return HelpersLeft
-			case t.sawHelpers(h):
-				return HelpersEnded
 			}
-			return NoHelpersCame
+			return HelpersEnded
 		})
-		if held {
+		if h.opened {
 			return
 		}
 		why := reason.Of(err)
 		if why == reason.Suspended && p.shared {
 			// Nothing is killed here, so the call waits for the resume, or for the helpers' end.
-			t.setRefused(h, true)
 			select {
 			case <-h.over:
 			case <-p.life.Done():
@@ -205,7 +162,6 @@ func (t *rootProcesses) runHold(
 	}
 	if p.shared {
 		// The caller's own permit stays open meanwhile.
-		t.setRefused(h, true)
 		h.safe = t.outlastShared(p, h)
 	} else {
 		h.safe = t.endWithCalls(p, h, carrier) || t.kill(p)
@@ -241,26 +197,18 @@ func (t *rootProcesses) helpersEnded(p *rootProcess, h *hold) bool {
 	}
 }
 
-// outlastFences returns when the helpers have ended, by themselves or because of a fence.
-func (t *rootProcesses) outlastFences(fence Fence, p *rootProcess, h *hold) (over bool) {
-	for {
-		select {
-		case <-fence.Context().Done():
-			if p.shared {
-				return t.outlastShared(p, h)
-			}
-			if t.endsWithoutHelpers(p, h) {
-				return true
-			}
-			// The first helper may have come long after a resume.
-			if !fence.Lifted(p.life) {
-				return t.kill(p)
-			}
-		case <-p.life.Done():
-			return p.outlastHelpers(h)
-		case <-h.over:
-			return true
+// outlastFence returns when the helpers have ended, by themselves or because of a fence.
+func (t *rootProcesses) outlastFence(fence Fence, p *rootProcess, h *hold) (over bool) {
+	select {
+	case <-fence().Done():
+		if p.shared {
+			return t.outlastShared(p, h)
 		}
+		return t.helpersEnded(p, h) || t.kill(p)
+	case <-p.life.Done():
+		return p.outlastHelpers(h)
+	case <-h.over:
+		return true
 	}
 }
 
@@ -278,37 +226,26 @@ func (p *rootProcess) outlastHelpers(h *hold) (over bool) {
 	}
 }
 
-// endHoldsIfDone ends the holds of a process that has no helper left, unless one may still come.
+// endHoldsIfDone ends the holds of a process that has no helper left.
 // It looks a second time under the lock, so that no call that has left a helper relies on a hold that ends.
 func (t *rootProcesses) endHoldsIfDone(p *rootProcess) {
 	t.mu.Lock()
 	held := len(p.holds)+len(p.holdsAside) > 0
 	t.mu.Unlock()
 	command := p.link.process.command
-	if !held {
+	if !held || command.HasHelpers() {
 		return
 	}
-	hasHelpers := command.HasHelpers()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.link.broken() {
+	if p.link.broken() || command.HasHelpers() {
 		return
 	}
-	all := slices.AppendSeq(slices.Clone(p.holdsAside), maps.Values(p.holds))
-	if hasHelpers || slices.ContainsFunc(all, (*hold).mayEnd) && command.HasHelpers() {
-		for _, h := range all {
-			h.sawHelpers = true
-		}
-		return
+	for _, h := range slices.AppendSeq(p.holdsAside, maps.Values(p.holds)) {
+		close(h.over)
 	}
-	for _, h := range all {
-		if h.mayEnd() {
-			clear(h.doubts)
-			close(h.over)
-		}
-	}
-	maps.DeleteFunc(p.holds, func(_ ident.Carrier, h *hold) bool { return h.mayEnd() })
-	p.holdsAside = slices.DeleteFunc(p.holdsAside, (*hold).mayEnd)
+	clear(p.holds)
+	p.holdsAside = nil
 }
 
 // kill ends the process once its calls and tasks are over, whose outcomes would otherwise be lost.
@@ -354,7 +291,7 @@ func (t *rootProcesses) coverTask(ctx context.Context, task Task, carrier ident.
 	if awaited {
 		giveUp()
 	}
-	h := t.holdFor(p, carrier, token, func() context.Context { return asking }, "")
+	h := t.holdFor(p, carrier, token, func() context.Context { return asking })
 	if h == nil {
 		return nil
 	}

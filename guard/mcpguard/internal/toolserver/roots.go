@@ -47,7 +47,7 @@ type rootProcess struct {
 	// effects counts each carrier's calls under way that hold a revoke, and holds has its permit for helpers.
 	effects map[ident.Carrier]int
 	holds   map[ident.Carrier]*hold
-	// holdsAside cover no later call: those of calls in doubt, and those that a fence has met at a shared process.
+	// holdsAside are those that a fence has met at a shared process. They cover no later call.
 	holdsAside []*hold
 	// ending means that its helpers have lost their authority. It takes no more calls, and is killed after the last.
 	ending bool
@@ -97,10 +97,10 @@ type rootProcesses struct {
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.
 func (t *rootProcesses) call(ctx context.Context, client Client, request Request) (reply Reply, _ Route, err error) {
-	p, err := t.take(client, request.HoldsRevoke, t.server.noHelpers)
+	p, err := t.take(client, request.holdsRevoke(), t.server.noHelpers)
 	var looked <-chan struct{}
 	if errors.Is(err, errStartNeedsHold) {
-		p, looked, err = t.takeUnderHold(ctx, client, request.HoldsRevoke)
+		p, looked, err = t.takeUnderHold(ctx, client, request.holdsRevoke())
 	}
 	if p == nil {
 		return Reply{SessionLost: err == nil}, Route{}, err
@@ -108,7 +108,7 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	mayWork, task := false, ""
 	var s *spare
 	defer func() {
-		t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task)
+		t.release(p, client.Carrier, request.holdsRevoke(), mayWork, task)
 		reply, err = t.afterCall(s, p, client, request, reply, err)
 	}()
 	if err := t.awaitStart(ctx, p, request); err != nil {
@@ -137,7 +137,7 @@ func (t *rootProcesses) awaitStart(ctx context.Context, p *rootProcess, request 
 	if request.Fenced != nil {
 		fenced = request.Fenced().Done()
 	}
-	if !request.HoldsRevoke {
+	if !request.holdsRevoke() {
 		givenUp = ctx.Done()
 	}
 	select {
@@ -148,7 +148,7 @@ func (t *rootProcesses) awaitStart(ctx context.Context, p *rootProcess, request 
 	case <-givenUp:
 	case <-fenced:
 	}
-	if !request.HoldsRevoke {
+	if !request.holdsRevoke() {
 		return ErrNotSent
 	}
 	t.mu.Lock()

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-
-	"github.com/rootfence/rootfence/reason"
 )
 
 // Only the gateway can tell that no helper runs. So wherever helpers may come under a permit that others may end,
@@ -61,7 +58,7 @@ func (t *rootProcesses) takeUnderHold(
 func (t *rootProcesses) coverStart(
 	ctx context.Context, p *rootProcess, client Client, fence Fence, endLook func(),
 ) HoldEnd {
-	err := t.awaitStart(ctx, p, Request{HoldsRevoke: true, Fenced: fence.Context})
+	err := t.awaitStart(ctx, p, Request{Stake: MayAct, Fenced: fence})
 	sawHelpers := p.started() && p.link.process.command.HasHelpers() && !p.link.broken()
 	t.release(p, client.Carrier, true, false, "")
 	switch {
@@ -71,18 +68,18 @@ func (t *rootProcesses) coverStart(
 		return NoHelpersCame
 	}
 	endLook()
-	return t.handOver(p, client, fence.Context, sawHelpers)
+	return t.handOver(p, client, fence, sawHelpers)
 }
 
 // handOver returns a spare's end, once the process's helpers need it no more.
 // With isEffect, it is the helpers' row in the ledger if they get no hold of their own.
-func (t *rootProcesses) handOver(p *rootProcess, client Client, fenced func() context.Context, isEffect bool) HoldEnd {
+func (t *rootProcesses) handOver(p *rootProcess, client Client, fenced Fence, isEffect bool) HoldEnd {
 	safe := true
 	if p.life.Err() != nil {
 		safe = p.outlastHelpers(&hold{})
-	} else if h := t.holdFor(p, client.Carrier, client.Token, fenced, ""); h != nil {
+	} else if h := t.holdFor(p, client.Carrier, client.Token, fenced); h != nil {
 		<-h.decided
-		safe, isEffect = h.safe, isEffect && h.attempt == ""
+		safe, isEffect = h.safe, isEffect && !h.opened
 	}
 	switch {
 	case !safe:
@@ -93,114 +90,116 @@ func (t *rootProcesses) handOver(p *rootProcess, client Client, fenced func() co
 	return NoHelpersCame
 }
 
-// spare is the one for a call, and for its task if it becomes one.
+// afterlife is why a call's permit stays open once the gateway is done with the request.
+type afterlife int
+
+const (
+	// asTask is for a call that has become a task. AfterTask sees to its helpers.
+	asTask afterlife = iota
+	// asDoubt is for one that got no answer, or an error after which the tool may work on and start a helper.
+	asDoubt
+)
+
+// spare is the one for a call. It lasts until that call's permit has ended, or has seen to the helpers itself.
 type spare struct {
 	attempt string
-	// isTask is closed once the call has become one, or stays open as one does.
-	// released is closed once the call's own permit has seen to the helpers.
-	isTask, released chan struct{}
-	// ended is closed once it is settled.
-	ended chan struct{}
+	// staysOpen gets one value, if the call's permit does.
+	staysOpen chan afterlife
+	// released is closed once the call's own permit has seen to the helpers, and ended once the spare is settled.
+	released, ended chan struct{}
 }
 
-// spareBefore opens one before a call is sent, since a fence may come before the answer. A root's own process needs
+// spareBefore opens one before a call is sent, since a fenced root gets no new permit. A root's own process needs
 // it too: other calls there put off its kill, and meanwhile a person may settle this one. It may return nil.
 func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Request) (*spare, error) {
 	// A process that is unseen is served only if helpers are ruled out.
-	if !request.HoldsRevoke || t.server.noHelpers {
+	if request.Stake != MayAct || t.server.noHelpers {
 		return nil, nil
 	}
-	s, err := t.openSpare(p, client, request.Attempt)
-	if err != nil {
-		t.releaseSpare(p.life, s.attempt)
-		return nil, noSpareError{err}
+	s := &spare{
+		attempt: request.Attempt, staysOpen: make(chan afterlife, 1),
+		released: make(chan struct{}), ended: make(chan struct{}),
 	}
-	return s, nil
+	opened := make(chan struct{})
+	var refusal error
+	t.server.workers.Go(func() {
+		defer close(s.ended)
+		refusal = t.server.sink.Hold(p.life, client.Token, BesideACall, func(fence Fence) HoldEnd {
+			t.spares.Store(s.attempt, s)
+			defer t.spares.Delete(s.attempt)
+			close(opened)
+			return t.outlastCall(p, client, s, fence)
+		})
+	})
+	select {
+	case <-opened:
+		return s, nil
+	case <-s.ended:
+		return nil, noSpareError{refusal}
+	}
 }
 
-// afterCall covers the helpers that a call has left, or those of its task. s may be nil.
+// afterCall covers the helpers that a call has left, or may yet start. s may be nil.
 func (t *rootProcesses) afterCall(
 	s *spare, p *rootProcess, client Client, request Request, reply Reply, err error,
 ) (Reply, error) {
-	task := reply.Result().AnnouncedTask().Text("taskId")
-	if task == "" {
+	isTask := reply.Result().AnnouncedTask().Text("taskId") != ""
+	if !isTask {
 		reply, err = t.coverCall(p, client, request, reply, err)
-		if s != nil && reply.MayLeaveHelpers {
-			close(s.isTask) // It has got no hold, and a person may settle it.
-		} else if s != nil {
-			t.releaseSpare(p.life, s.attempt)
-		}
-		return reply, err
 	}
-	if s != nil {
-		close(s.isTask)
+	switch {
+	case s == nil:
+	case isTask:
+		s.staysOpen <- asTask
+	case request.isInDoubt(reply, err):
+		s.staysOpen <- asDoubt
+	default:
+		t.releaseSpare(p.life, s.attempt)
 	}
 	return reply, err
 }
 
-// openSpare returns once the sink has answered. If that is with an error, the spare goes on asking.
-func (t *rootProcesses) openSpare(p *rootProcess, client Client, attempt string) (*spare, error) {
-	s := &spare{
-		attempt: attempt, isTask: make(chan struct{}), released: make(chan struct{}), ended: make(chan struct{}),
+// isInDoubt is false once the process is gone and has left helpers, for which the call's own permit stays open.
+func (r Request) isInDoubt(reply Reply, err error) bool {
+	if err == nil {
+		return r.StaysOpen(reply)
 	}
-	t.spares.Store(attempt, s)
-	first := make(chan error, 1)
-	var once sync.Once
-	t.server.workers.Go(func() {
-		defer close(s.ended)
-		defer t.spares.Delete(attempt)
-		t.runSpare(p, client, s, func(err error) { once.Do(func() { first <- err }) })
-	})
-	return s, <-first
+	return errors.Is(err, ErrNoAnswer) && !errors.Is(err, ErrHelpersLeft)
 }
 
-// runSpare keeps a permit open until the task's has ended. If a person settles it before, it opens another.
-func (t *rootProcesses) runSpare(p *rootProcess, client Client, s *spare, answered func(error)) {
-	for over, mayAsk := false, true; !over; {
-		held := false
-		if mayAsk {
-			err := t.server.sink.Hold(p.life, client.Token, BesideATask, func(fence Fence) (end HoldEnd) {
-				held = true
-				answered(nil)
-				end, over = t.outlastTask(p, client, s, fence.Attempt(), fence.Context)
-				return end
-			})
-			answered(err)
-			why := reason.Of(err)
-			mayAsk = held || why == reason.Suspended || why.Temporary() || why.Uncertain()
-		}
-		if !held {
-			_, over = t.outlastTask(p, client, s, "", context.Background)
-		}
-	}
-}
-
-// outlastTask also returns, with over false, when the spare's own attempt is not open.
-func (t *rootProcesses) outlastTask(
-	p *rootProcess, client Client, s *spare, own string, fenced func() context.Context,
-) (_ HoldEnd, over bool) {
-	for isTask, listed := s.isTask, (chan func(string) bool)(nil); ; {
+// outlastCall is a spare's work. The sink lets no person end a spare while its carrier has a call open.
+func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, fence Fence) HoldEnd {
+	var state afterlife
+	for callIsOpen := make(chan bool, 1); ; {
 		select {
 		case <-s.released:
-			return NoHelpersCame, true
+			return NoHelpersCame
 		case <-p.life.Done():
-			return t.handOver(p, client, fenced, false), true
-		case <-isTask:
-			isTask, listed = nil, make(chan func(string) bool, 1)
-		case isOpen := <-listed:
-			if !isOpen(s.attempt) {
-				return t.handOver(p, client, fenced, false), true
-			} else if !isOpen(own) {
-				return NoHelpersCame, false
+			return t.handOver(p, client, fence, false)
+		case state = <-s.staysOpen:
+		case open := <-callIsOpen:
+			if !open {
+				return t.handOver(p, client, fence, false)
+			}
+			// A doubt may last until a person comes, and a fence must not leave its helpers running for so long.
+			// While calls are under way, a subprocess may be only theirs, and they would put off a kill anyway.
+			if state == asDoubt && t.isQuiet(p) && t.handOver(p, client, fence, false) == HelpersLeft {
+				return HelpersLeft
 			}
 		}
 		// A listing takes up to a second, for which a release must not wait.
 		t.server.workers.Go(func() {
 			if isOpen, ok := t.server.sink.ListOpen(p.life); ok {
-				listed <- isOpen
+				callIsOpen <- isOpen(s.attempt)
 			}
 		})
 	}
+}
+
+func (t *rootProcesses) isQuiet(p *rootProcess) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(p.effects) == 0
 }
 
 // releaseSpare ends the attempt's spare, if it has one. The helpers must have a hold by now, or be gone.

@@ -30,9 +30,6 @@ type Reply struct {
 	SessionLost bool
 	// Withheld says why no agent may be given the answer, or is nil.
 	Withheld error
-	// MayLeaveHelpers means that the tool may still start some, and that only the call's open permit would cover them.
-	// It may come with an error.
-	MayLeaveHelpers bool
 
 	// session is the id that the server gave in its answer to initialize.
 	session string

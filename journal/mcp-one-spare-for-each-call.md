@@ -1,0 +1,50 @@
+# One spare covers a call until its permit ends
+
+**The problem.** A stdio server's tool can start a helper process at any time while its call's permit is open. The gateway had two mechanisms for that.
+A *spare* permit was opened before each call, and kept if the call became a task. If the call instead ended *in doubt*, with a timeout or an error such as -32603,
+the gateway released the spare and asked for another permit, an empty *hold*.
+
+A fenced or suspended root gets no new permit. So a call that failed after a fence gave up the permit that it had, was refused the next, and the gateway killed the process to be safe.
+A rebound carrier, or every carrier of a resumed root, lost the server's memory, although the server had never started a process. `--no-helpers` did not prevent it.
+
+**How we knew.** A tester's script showed it in 3 runs of 3. Check 17 of the [independent check](bugs/mcp/independent-check-fails-at-the-gateway.md) had shown it before:
+5 rows in a run of 7,956 effects, each a rebound carrier's call that was refused after its first root's cut. It was a wrong guess that the checker was out of date there.
+
+**The cause** is the order of two fixes. [The hold for a doubt](bugs/mcp/mcp-timed-out-call-leaves-helper-uncovered.md) came first.
+[The spare for every call](bugs/mcp/mcp-settled-call-beside-rebound-sibling.md) made it needless, and it stayed.
+
+## Options
+
+| option | gain | cost |
+|---|---|---|
+| Keep the spare only if the hold is refused | Mends the script, in about ten lines | A third special case, with both mechanisms still there |
+| **Keep the spare for every doubt, as for a task** | Mends it, and deletes the second mechanism | The gateway lists the service's permits once a second while a doubt lasts, as it did before |
+| One permit with a part that only the gateway can close | Saves one admission and one settlement for each call, and one line in `permit list` | See below |
+
+The third was designed on paper and not built. The call's row must be written, and its key answered, while the part stays open. So the part needs its own place in
+the partition's indexes, lists, checkpoints and restores, its own id for a person, and its own row. That is a second permit in all but name, inside the code that decides acknowledgements.
+It would not delete the gateway's side either: the gateway must still learn that the call's half has ended, look for helpers, and hand them to a hold. Starts still need their own permit.
+And a gateway is upgraded apart from the nodes, so it would need both ways until every cluster is at version 6.
+If the two round trips ever matter, the cheap way is to send a call's admission and its spare's in one batch, which needs no new state.
+
+## What it is now
+
+The spare stays open until the call's permit has ended, whatever keeps that open. Then the gateway looks for helpers once more.
+During a doubt it also looks once a second while no call is under way, so that a fence does not leave a helper running until a person comes.
+It does not look beside other calls, since a subprocess may be only theirs.
+
+That deleted `toolserver/doubts.go`, the hold's three fields for doubts, its check that a suspension had been lifted, and the loop that opened a new spare
+after a person had settled one, which only sinks before version 5 allowed.
+At a shared process, a call that fails after a fence no longer waits out the declared time twice, and a time that is declared later ends it too.
+
+A doubt no longer leaves an `unknown` row for helpers when its gateway is killed. The call's own permit is still open then, and stands for all that the call did.
+
+## A declared read has no spare
+
+A spare is ended by its gateway, by the next holder of that gateway's lock file, or by a person. So the spare of a read under `--reads-have-no-effects`
+held a revoke for a person when the gateway was lost, although the read's own permit ended by the declaration. A read that changes nothing starts no helper that acts, so it now gets no spare.
+The gateway still looks for helpers before it answers such a read.
+
+**Tests,** in guard/mcpguard. `TestACallThatFailsAfterAFenceCostsNoProcess` and `TestADeclaredReadHasNoSpare` fail without the change.
+`TestACallInDoubtMayYetStartAHelper` and `TestAPersonsSettlementUncoversNoHelper` show that no helper is uncovered.
+The first version of the rebound case failed with the fix too: its sibling had never called the server, so the process rightly ended with its only user.
