@@ -32,6 +32,8 @@ type adapters struct {
 	// holders has two gateways for each MCP server, and two River workers.
 	holders    [][]*node
 	personsKey string
+	// kills has those of the stdio server's gateways. One goroutine strikes these.
+	kills []gatewayKill
 	// declaredAt is when the owner of crm began to declare its facts.
 	declaredAt atomic.Int64
 }
@@ -78,7 +80,8 @@ func (a *adapters) start(ctx context.Context, s *site) error {
 					s.binary, "mcp", "--cluster", s.cluster.Path, "--service", service, "--listen", listen,
 					"--timeout", toolTimeout.String(), "--lock-file", filepath.Join(s.dir, n.name+".lock"),
 				}, servers[service]...)
-				a.endpoints[service] = append(a.endpoints[service], "http://"+listen+"/mcp")
+				n.url = "http://" + listen + "/mcp"
+				a.endpoints[service] = append(a.endpoints[service], n.url)
 			}
 			if err := s.run(n); err != nil {
 				return err
@@ -162,7 +165,7 @@ func (a *adapters) injectFaults(ctx context.Context, s *site, log func(string, .
 					errs[i] = a.restartUpstream(b)
 				} else {
 					b.victim = pick(b.random, a.holders[i])
-					name, errs[i] = b.strikeHolder()
+					name, errs[i] = a.strikeHolder(b)
 				}
 				log("%s to %s  %s", clock(began), clock(now()), name)
 				s.count(faultsCount, 1)
@@ -174,7 +177,7 @@ func (a *adapters) injectFaults(ctx context.Context, s *site, log func(string, .
 	return errors.Join(errs...)
 }
 
-func (b *blow) strikeHolder() (name string, err error) {
+func (a *adapters) strikeHolder(b *blow) (name string, err error) {
 	n := b.victim
 	service, _, _ := strings.Cut(n.name, "-")
 	if !n.running() {
@@ -187,6 +190,9 @@ func (b *blow) strikeHolder() (name string, err error) {
 	switch kind {
 	case "kill":
 		n.end(syscall.SIGKILL)
+		if service == files {
+			a.kills = append(a.kills, gatewayKill{n.url, now()})
+		}
 		err = b.run(n)
 	case "stop":
 		n.end(syscall.SIGTERM)

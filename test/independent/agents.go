@@ -94,13 +94,13 @@ var answerPattern = regexp.MustCompile(answerPrefix + `\d+\.`)
 
 // send makes one attempt.
 func (s *adapterStory) send(ctx context.Context, r *request) *agentCall {
-	c, position := &agentCall{sent: now()}, 0
+	c, position := &agentCall{sent: now(), endpoint: pick(s.random, s.endpoints[r.service])}, 0
 	s.locked(func() { position, r.calls = len(r.calls), append(r.calls, c) })
 	build, parse := proxyRequest, parseProxyAnswer
 	if !isProxy(r.service) {
 		build, parse = toolRequest, parseToolAnswer
 	}
-	call, err := build(ctx, pick(s.random, s.endpoints[r.service]), r, position)
+	call, err := build(ctx, c.endpoint, r, position)
 	if err != nil {
 		panic(err)
 	}

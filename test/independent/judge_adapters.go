@@ -16,6 +16,7 @@ type clusterRecord struct {
 	restarts []instant
 	// crowded is the first time at which a gateway may have had to stop one root's stdio server for another's.
 	crowded instant
+	kills   []gatewayKill
 }
 
 // adapterJudgement holds one story against the guides. It does no I/O.
@@ -40,6 +41,9 @@ func judgeAdapters(base *judgement, h *adapterHistory, cluster clusterRecord) {
 		} else if !r.got.Temporary() && !r.got.Uncertain() && (r.got != reason.Revoked || !r.afterRevoke) {
 			j.flag(r.breaks, "%s got %q, not %s", r.what, r.got, r.want)
 		}
+	}
+	for _, r := range h.holdRefusals {
+		j.judgeHoldRefusal(r)
 	}
 	j.judgeAuthority()
 	for _, e := range j.epochs {
@@ -83,6 +87,8 @@ func (j *adapterJudgement) matchRows() {
 			switch {
 			case r == nil && (found.standsOnAWord() || receipt.Outcome == notProcessed):
 				// A call with no key, which never reached the upstream.
+			case r == nil && j.isHoldOfAKilledGateway(found):
+				j.count("holds that a killed gateway left unknown", 1)
 			case r == nil || r.carrier.id != receipt.Carrier || r.service != receipt.Service,
 				r.digest != nil && !bytes.Equal(r.digest, receipt.PayloadDigest):
 				j.flag(ledgerWasAskedFor, "%s has a row that nobody sent: %v", e, receipt)

@@ -19,13 +19,23 @@ func (s *adapterStory) settleDue(ctx context.Context, e *epoch) {
 		page) != nil {
 		return
 	}
-	var settling sync.WaitGroup
-	for _, permit := range page.Permits {
+	// The guide has a carrier's calls settled before its holds.
+	var calls, holds sync.WaitGroup
+	for _, permit := range slices.DeleteFunc(slices.Clone(page.Permits), isHold) {
 		if outcome := s.findOut(permit); outcome != "" {
-			settling.Go(func() { s.settleOnWord(ctx, permit, outcome) })
+			calls.Go(func() { s.settleOnWord(ctx, permit, outcome) })
 		}
 	}
-	settling.Wait()
+	calls.Wait()
+	for _, permit := range page.Permits {
+		if !isHold(permit) {
+			continue
+		}
+		if outcome := s.findOut(permit); outcome != "" {
+			holds.Go(func() { s.settleHold(ctx, permit, outcome) })
+		}
+	}
+	holds.Wait()
 }
 
 // findOut returns the outcome to settle with, or "" to leave the permit alone.
@@ -73,7 +83,7 @@ func (s *adapterStory) stopJob(p *apiv1.Permit) string {
 	return unknown
 }
 
-func (s *adapterStory) settleOnWord(ctx context.Context, p *apiv1.Permit, outcome string) {
+func (s *adapterStory) settleOnWord(ctx context.Context, p *apiv1.Permit, outcome string) (waitsForACall bool) {
 	var said *settlement
 	s.locked(func() {
 		said = s.settlements[p.AttemptId]
@@ -91,12 +101,16 @@ func (s *adapterStory) settleOnWord(ctx context.Context, p *apiv1.Permit, outcom
 		err := s.askWithKey(ctx, s.personsKey, "SettlePermit", request, receipt)
 		if err == nil {
 			s.locked(func() { said.receipt, said.got = receipt, min(said.got, now()) })
+		} else if isHold(p) && isRefusedForACall(err) {
+			waitsForACall = true
+			return nil
 		} else if outcome == failed && errors.Is(err, reason.Invalid) {
 			s.count(aliveRefusalCount, 1)
 			return nil
 		}
 		return err
 	})
+	return waitsForACall
 }
 
 // amendEarly amends an answer's row at once, which is usually before its root is revoked.

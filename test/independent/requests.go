@@ -13,8 +13,9 @@ type adapterHistory struct {
 	// settlements is by attempt.
 	settlements map[string]*settlement
 	// amendments has those that were asked for, by attempt.
-	amendments map[string]amendment
-	refusals   []refusal
+	amendments   map[string]amendment
+	refusals     []refusal
+	holdRefusals []holdRefusal
 }
 
 // request is one key of one carrier, one call with no key, or one job.
@@ -41,6 +42,8 @@ func (r *request) String() string {
 // agentCall is one attempt by an agent.
 type agentCall struct {
 	sent, got instant
+	// endpoint is the URL of the proxy or the gateway that it went to.
+	endpoint string
 	// broken says that no whole answer came.
 	broken bool
 	// reason is set if the adapter answered by itself.
