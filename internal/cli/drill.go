@@ -16,6 +16,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/dev/drill"
 	"github.com/rootfence/rootfence/internal/dev/drill/hostile"
+	"github.com/rootfence/rootfence/internal/dev/drill/operator"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 )
 
@@ -111,7 +112,8 @@ only if every promise and each of the file's limits holds.`,
 		"start timed traffic at `TIME` (RFC 3339 or Unix seconds), and keep what \"drill merge\" needs")
 	command.MarkFlagsMutuallyExclusive("rate", "in-flight")
 	set.StringVar(&flags.report, "report", "", reportUsage)
-	command.AddCommand(newDrillMergeCommand(), newDrillDrawCommand(), newDrillHostileCommand())
+	command.AddCommand(newDrillMergeCommand(), newDrillDrawCommand(), newDrillHostileCommand(),
+		newDrillOperatorCommand())
 	return command
 }
 
@@ -271,6 +273,19 @@ func newDrillHostileCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return hostile.Serve(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}
+
+func newDrillOperatorCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    operator.Command,
+		Short:  "Run a drill's operator, which the drill starts by itself",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			defer paceCollector()()
+			return operator.Serve(command.Context(), command.InOrStdin(), command.OutOrStdout())
 		},
 	}
 }

@@ -57,10 +57,12 @@ func implementBuiltIn(s sinknode.Service) (sinknode.Implementation, error) {
 		return implementProxy(s)
 	case s.Handler == "":
 		return sinknode.Implementation{}, nil
-	case s.Handler == standin.HandlerUpstream && s.Upstream == "":
+	case standin.CallsUpstream(s.Handler) && s.Upstream == "":
 		return sinknode.Implementation{}, fmt.Errorf("the handler %q has no upstream; set its address", s.Handler)
 	case s.Handler == standin.HandlerUpstream:
 		return sinknode.Implementation{Upstream: standin.Upstream(s.Upstream)}, nil
+	case s.Handler == standin.HandlerUnresolved:
+		return sinknode.Implementation{Upstream: standin.UnresolvedUpstream(s.Upstream)}, nil
 	}
 	if atomic := standin.Atomic(s.Handler); atomic != nil {
 		return sinknode.Implementation{Atomic: atomic}, nil

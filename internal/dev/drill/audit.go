@@ -57,7 +57,7 @@ func (r *run) judge(ctx context.Context) (check.Findings, error) {
 }
 
 // awaitPermits waits for the run's permits to settle.
-// Each service has a resolver, so one that never does is a complaint.
+// Each service has a resolver or a declared time, so one that never does is a complaint.
 func (r *run) awaitPermits(ctx context.Context) {
 	if len(r.upstreams) == 0 || r.permitsStuck {
 		return

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/internal/dev/drill"
+	"github.com/rootfence/rootfence/internal/dev/drill/measure"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -166,7 +168,9 @@ func TestGeneratorsShareARunningCluster(t *testing.T) {
 		Colocate: true, Services: []local.Service{local.StandIn("mail"), local.StandIn("payments")},
 	})
 	w := parse(t, `"duration_s": 2, "external_services": [1], "storms": [{"at_s": 1, "roots": 6, "pick": "random"}]`)
-	options := drill.Options{Cluster: cluster.Path, StartAt: time.Now().Add(12 * time.Second), Log: logTo(t)}
+	options := drill.Options{
+		Cluster: cluster.Path, Binary: localtest.Binary(t), StartAt: time.Now().Add(12 * time.Second), Log: logTo(t),
+	}
 	paths := []string{filepath.Join(t.TempDir(), "1.json"), filepath.Join(t.TempDir(), "2.json")}
 	parts := make([]*drill.Report, len(paths))
 	var generators errgroup.Group
@@ -192,7 +196,9 @@ func TestGeneratorsShareARunningCluster(t *testing.T) {
 		t.Error("a report was merged with itself")
 	}
 
-	report, err := drill.Run(t.Context(), w, drill.Options{Cluster: cluster.Path, InFlight: 32, Log: logTo(t)})
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Cluster: cluster.Path, Binary: localtest.Binary(t), InFlight: 32, Log: logTo(t),
+	})
 	requireClean(t, report, err, map[string]int64{"certificates": 6, "live_confirmed": 32})
 
 	w.ExternalServices = nil
@@ -256,4 +262,39 @@ func TestManyClientsAndProxiesThroughAFault(t *testing.T) {
 		Binary: localtest.Binary(t), Dir: t.TempDir(), Log: logTo(t),
 	})
 	requireClean(t, report, err, map[string]int64{"ledger_rows": 1000, "certificates": 12, "replays": 50})
+}
+
+func TestThinCallersThroughALostHostAndAReconnection(t *testing.T) {
+	w := parse(t, `"duration_s": 10, "connections": 60, "json_fraction": 0.25, "clients": 3, "one_shot_fraction": 0.5,
+		"proxy_services": [1], "reconnections": [{"at_s": 2}],
+		"storms": [{"at_s": 1, "roots": 12, "over_s": 8, "pick": "random", "replace_after_s": 0.1},
+			{"at_s": 1, "roots": 4, "over_s": 8, "pick": "busiest", "replace_after_s": 0.1}],
+		"faults": [{"at_s": 7, "for_s": 2, "kind": "kill", "target": "host"}]`)
+	report, err := drill.Run(t.Context(), w, drill.Options{Binary: localtest.Binary(t), Dir: t.TempDir(), Log: logTo(t)})
+	requireClean(t, report, err, map[string]int64{
+		"ledger_rows": 1000, "timed_spawns_confirmed": 300, "finishes": 5, "revokes": 16,
+	})
+	if n := report.Counts; n["certificates"] != n["revokes"]+n["finishes"] || len(report.Storms) != 2 {
+		t.Errorf("the counts are %v, with the storms %v", n, report.Storms)
+	}
+	if what := report.Faults[0].What; !regexp.MustCompile(`^kill: authority-\d, sink-\d$`).MatchString(what) {
+		t.Errorf("the fault was %q", what)
+	}
+	if back := report.Measures["reconnect_ms"]; back <= 0 || back >= measure.Infinite {
+		t.Errorf("the callers were back after %v ms", back)
+	}
+}
+
+func TestRootsWithSomeOfTheServicesAndNoResolver(t *testing.T) {
+	w := parse(t, `"duration_s": 6, "connections": 12, "one_shot_fraction": 0.2,
+		"overloads": [{"at_s": 1, "for_s": 1, "effects_per_second": 50, "spawns_per_second": 50}],
+		"storms": [{"at_s": 1, "roots": 20, "over_s": 4, "pick": "random", "replace_after_s": 0.1}],
+		"faults": [{"at_s": 3, "for_s": 1, "kind": "kill", "target": "sink"}]`)
+	w.Services, w.ServicesPerRoot = 5, &workload.Pair[int]{Low: 1, High: 3}
+	w.ExternalServices, w.SlowServices, w.ResolverFraction = []int{1, 2, 3}, []int{1}, new(0.3)
+	w.SlowEffect = workload.Pair[workload.Millis]{Low: 100, High: 200}
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Partitions: 1, Log: logTo(t),
+	})
+	requireClean(t, report, err, map[string]int64{"ledger_rows": 500, "revokes": 20, "rebinds_confirmed": 1})
 }

@@ -1,9 +1,7 @@
 package drill
 
 import (
-	"cmp"
 	"context"
-	"os"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,17 +38,10 @@ func (r *run) holdPort(ctx context.Context, event workload.Hostile, node, url st
 		return nil
 	}
 	job := hostile.Job{
-		Kind: event.Kind, URL: url, Cluster: r.Cluster, For: event.For.Duration(),
+		Kind: event.Kind, URL: url, Cluster: r.path, For: event.For.Duration(),
 		Connections: event.Connections, Streams: event.Streams, Bytes: event.Bytes,
 	}
-	if r.local != nil {
-		job.Cluster = r.local.Path
-	}
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	counts, err := job.Run(ctx, cmp.Or(r.Binary, self))
+	counts, err := job.Run(ctx, r.Binary)
 	r.Log.Info("hostile clients end", "kind", job.Kind, "node", node, "opened", counts.Opened, "closed", counts.Closed)
 	if counts.NoAttack != "" {
 		r.rec.Complaints.Add(record.Progress, noAttack, func() string { return node + ": " + counts.NoAttack })

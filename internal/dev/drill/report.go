@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	reportVersion  = 1
+	reportVersion  = 2
 	maxReportBytes = 256 << 20
 )
 
@@ -25,18 +25,22 @@ type Report struct {
 	Workload string `json:"workload"`
 	// Drawn is the whole workload, if it came from a seed and not from a file.
 	Drawn *workload.Workload `json:"drawn,omitempty"`
-	// Passed says that there is no violation, and that every limit is met.
-	Passed     bool                     `json:"passed"`
+	// Passed says that there is no violation, that every limit is met, and that no limit on speed rests on a late run.
+	Passed bool `json:"passed"`
+	// Late says that the generator or the operator fell behind, so the figures prove nothing about speed.
+	Late       bool                     `json:"late"`
 	Violations []record.Complaint       `json:"violations"`
 	Limits     map[string]float64       `json:"limits"`
 	Missed     []string                 `json:"limits_missed"`
 	Measures   map[string]measure.Value `json:"measures"`
-	Counts     map[string]int64         `json:"counts"`
-	Runs       []RunInfo                `json:"runs"`
-	Faults     []FaultInfo              `json:"faults"`
-	Upgrade    *FaultInfo               `json:"upgrade,omitempty"`
-	Growths    []FaultInfo              `json:"growths,omitempty"`
-	Archive    *ArchiveInfo             `json:"archive,omitempty"`
+	// Storms has the revoke's measures for each storm. Measures has the worst of their p99s.
+	Storms  []map[string]measure.Value `json:"storms"`
+	Counts  map[string]int64           `json:"counts"`
+	Runs    []RunInfo                  `json:"runs"`
+	Faults  []FaultInfo                `json:"faults"`
+	Upgrade *FaultInfo                 `json:"upgrade,omitempty"`
+	Growths []FaultInfo                `json:"growths,omitempty"`
+	Archive *ArchiveInfo               `json:"archive,omitempty"`
 	// Groups has each group's busy share, the busiest first. Refusals says why live effects were refused.
 	Groups   []measure.Group   `json:"groups"`
 	Refusals []measure.Refusal `json:"refusals"`
@@ -109,7 +113,15 @@ func (r *Report) conclude(samples *measure.Samples) {
 			r.Missed = append(r.Missed, name)
 		}
 	}
-	r.Passed = len(r.Violations) == 0 && len(r.Missed) == 0
+	r.Storms = samples.ByStorm()
+	for _, name := range []string{measure.GeneratorLateness, measure.OperatorLateness} {
+		if allowed := workload.AllowedLateness(r.Limits); float64(r.Measures[name]) > allowed {
+			r.Late = true
+			r.Caveats = append(r.Caveats, fmt.Sprintf(
+				"%s is %v, above %v, so this run proves nothing about speed", name, r.Measures[name], allowed))
+		}
+	}
+	r.Passed = len(r.Violations) == 0 && len(r.Missed) == 0 && (!r.Late || !workload.LimitsSpeed(r.Limits))
 }
 
 // nonNil makes JSON spell an empty list as one.

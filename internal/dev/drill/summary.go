@@ -60,6 +60,15 @@ func (s *summary) writeTraffic() {
 		s.line("certified", "p50 %v ms, p99 %v ms (net %v), max %v ms",
 			m["certificate_p50_ms"], m["certificate_p99_ms"], m["certificate_net_p99_ms"], m["certificate_max_ms"])
 	}
+	for i, storm := range s.Storms {
+		if len(s.Storms) > 1 {
+			s.line(fmt.Sprint("storm ", i+1), "%v revokes; acknowledged in p99 %v ms; certified in p50 %v ms, p99 %v ms",
+				storm["revokes"], storm["ack_p99_ms"], storm["certificate_p50_ms"], storm["certificate_p99_ms"])
+		}
+	}
+	if n["finishes"] > 0 {
+		s.line("finished", "%d roots ended by themselves, in p99 %v ms", n["finishes"], m["finish_p99_ms"])
+	}
 	if paced := m["paced_certificate_net_p99_ms"]; paced > 0 && paced != m["certificate_net_p99_ms"] {
 		s.line("", "net p99 %v ms without the roots that were all due at once", paced)
 	}
@@ -79,6 +88,9 @@ func (s *summary) writeEvents() {
 	if m["refusal_p99_ms"] > 0 {
 		s.line("excess", "refused in p50 %v ms, p99 %v ms; the nodes would not read %s of it",
 			m["refusal_p50_ms"], m["refusal_p99_ms"], percent(m["excess_held_back_fraction"]))
+	}
+	if m["reconnect_ms"] > 0 {
+		s.line("reconnected", "every thin caller was back within %v ms", m["reconnect_ms"])
 	}
 	if m[measure.LeaderChanges] > 0 {
 		s.line("leaders", "changed %v times", m[measure.LeaderChanges])
@@ -152,6 +164,9 @@ func (s *summary) writeLastLine() {
 	verdict, busiest := "passed", "not exported"
 	if !s.Passed {
 		verdict = fmt.Sprintf("FAILED: %d violations, %d limits missed", len(s.Violations), len(s.Missed))
+	}
+	if s.Late {
+		verdict += ", TOO LATE TO PROVE SPEED"
 	}
 	if len(s.Groups) > 0 {
 		busiest = fmt.Sprintf("%s %s, worst 5 s of any %s", s.Groups[0].Name,

@@ -74,7 +74,8 @@ type Service struct {
 	// Command runs its nodes in place of "rootfence serve --config". The path of the configuration is appended.
 	Command []string
 
-	standIn bool
+	// standIn marks a proxy whose upstream is started with it. That is its resolver too, unless unresolved is set.
+	standIn, unresolved bool
 }
 
 // StandIn returns the stand-in of that name or, for any other name, an external service that serves
@@ -99,8 +100,16 @@ func ProtectedStandIn(name string) Service {
 	return s
 }
 
+// WithoutResolver returns an external stand-in whose upstream nobody asks about open permits.
+func (s Service) WithoutResolver() Service {
+	if s.unresolved = true; s.Handler == standin.HandlerUpstream {
+		s.Handler = standin.HandlerUnresolved
+	}
+	return s
+}
+
 func (s *Service) needsUpstream() bool {
-	return s.standIn || s.Handler == standin.HandlerUpstream && s.Upstream == ""
+	return s.standIn || standin.CallsUpstream(s.Handler) && s.Upstream == ""
 }
 
 // ports returns at least as many as the cluster will listen on.
@@ -136,6 +145,8 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		}
 		if service.standIn {
 			service.Upstream = "http://" + service.Upstream
+		}
+		if service.standIn && !service.unresolved {
 			service.Resolver = service.Upstream + standin.ResolvePath
 		}
 		described := config.ServiceDescription{

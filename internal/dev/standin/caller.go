@@ -35,6 +35,17 @@ func Upstream(address string) guard.Upstream {
 	return c
 }
 
+// UnresolvedUpstream is Upstream without guard.Resolver.
+func UnresolvedUpstream(address string) guard.Upstream {
+	type unresolved interface {
+		guard.Upstream
+		guard.BatchUpstream
+		guard.Keyless
+		io.Closer
+	}
+	return struct{ unresolved }{Upstream(address).(unresolved)}
+}
+
 type caller struct {
 	address string
 	now     func() time.Time

@@ -19,7 +19,14 @@ const (
 	HandlerTickets  = "tickets"
 	HandlerGeneric  = "generic"
 	HandlerUpstream = "upstream"
+	// HandlerUnresolved is HandlerUpstream with no resolver.
+	HandlerUnresolved = "upstream-unresolved"
 )
+
+// CallsUpstream reports whether the handler acts on an upstream process.
+func CallsUpstream(handler string) bool {
+	return handler == HandlerUpstream || handler == HandlerUnresolved
+}
 
 // Names lists the stand-in services.
 var Names = []string{

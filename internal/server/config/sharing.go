@@ -18,7 +18,7 @@ const PartitionsPerTrio = 3
 const PartitionsOfALoneService = 2 * PartitionsPerTrio
 
 // StockHandlers are those that `rootfence serve` implements. Its atomic ones are all service.Partitionable.
-var StockHandlers = []string{"http", "upstream", "payments", "tickets", "generic"}
+var StockHandlers = []string{"http", "upstream", "upstream-unresolved", "payments", "tickets", "generic"}
 
 // ownCode reports whether only a program that embeds the node can run the service.
 func (s ServiceDescription) ownCode() bool {

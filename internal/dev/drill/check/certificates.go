@@ -178,6 +178,8 @@ func (j *judge) judgeFinal(root record.RootID, c *claims, tallies map[string]tal
 		j.breach(record.BucketsTrue, "a certificate has the wrong verdict",
 			"%s: final %v, verdict %q, with %d indeterminate carriers", name, c.Final, c.Verdict, unknowns)
 	}
+	revoke := j.Roots.At(root).Revoke
+	revoke.Carriers, revoke.Indeterminate = len(c.Carriers), unknowns
 	j.certificates.Add(1)
 	j.carriers.Add(int64(len(c.Carriers)))
 	j.indeterminate.Add(int64(unknowns))

@@ -85,6 +85,10 @@ func (in *Injector) Prepare(ctx context.Context) error {
 	var chosen []*node
 	for _, f := range in.Workload.ProcessFaults() {
 		candidates := in.candidates(f)
+		if hosts := len(in.hosts()); f.Target == workload.Host && f.Count > hosts {
+			return fmt.Errorf("a host fault has a count of %d, and the cluster has only %d hosts; lower it",
+				f.Count, hosts)
+		}
 		if f.Target != workload.Product && f.Target != workload.Machine && f.Count > len(candidates) {
 			return fmt.Errorf("a %s fault has a count of %d, and the cluster has only %d such processes; lower it",
 				f.Target, f.Count, len(candidates))

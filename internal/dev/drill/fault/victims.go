@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -27,7 +29,7 @@ func Supported(faults []workload.Fault, program string) error {
 	var problems []error
 	for _, f := range faults {
 		everyCopy := f.Target == workload.Product || f.Target == workload.Machine ||
-			f.Target == workload.Authority && f.Count >= replicas
+			(f.Target == workload.Authority || f.Target == workload.Host) && f.Count >= replicas
 		if losesDisk(f.Kind) && everyCopy {
 			problems = append(problems,
 				fmt.Errorf(
@@ -59,6 +61,25 @@ func (in *Injector) candidates(f workload.Fault) []*node {
 	})
 }
 
+// hosts returns the nodes that would share a machine, the busiest host first: the first node of the
+// authority with the first of each set of sinks, and so on. Their names end in the same number.
+func (in *Injector) hosts() [][]*node {
+	byNumber := map[string][]*node{}
+	for _, n := range in.nodes {
+		number := n.Name[strings.LastIndexByte(n.Name, '-')+1:]
+		byNumber[number] = append(byNumber[number], n)
+	}
+	load := func(host []*node) (sum float64) {
+		for _, n := range host {
+			sum += n.load
+		}
+		return sum
+	}
+	return slices.SortedFunc(maps.Values(byNumber), func(a, b []*node) int {
+		return cmp.Or(len(b)-len(a), cmp.Compare(load(b), load(a)), cmp.Compare(a[0].Name, b[0].Name))
+	})
+}
+
 func (in *Injector) hostedBy(n *node) (services []int) {
 	for i, service := range in.Record.Services {
 		if n.Hosts(service.Name) {
@@ -73,6 +94,9 @@ func (in *Injector) choose(f workload.Fault, leaders map[uint32]*node) (victims 
 	candidates := in.candidates(f)
 	if f.Target == workload.Product || f.Target == workload.Machine {
 		return candidates
+	}
+	if f.Target == workload.Host {
+		return slices.Concat(in.hosts()[:f.Count]...)
 	}
 	groups, shardsLed := in.Client.Map().Groups, map[*node]int{}
 	for _, group := range groups {

@@ -104,7 +104,8 @@ func (g *Generator) startOverload(n int, o workload.Overload) {
 			g.unplaced.Add(1)
 			return
 		}
-		service := g.serviceRanks.Draw(ahead.rng, cmp.Or(o.Services, len(g.services)))
+		reach := s.root.reach
+		service := reach.services[reach.ranks.Draw(ahead.rng, cmp.Or(o.Services, len(reach.services)))]
 		id, e := g.newEffectAt(service, ahead.rng, record.Excess, s.root, s.worker, due)
 		g.offerEffect(s.root, id, e)
 	})

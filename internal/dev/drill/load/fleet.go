@@ -22,6 +22,7 @@ type root struct {
 	slot  ident.Slot
 	rank  int
 	token string
+	reach *reach
 	// workers are the carriers that send live traffic, by rank. The list is never changed in place.
 	workers atomic.Pointer[[]record.CarrierID]
 	// surges counts the surges that it is part of now.
@@ -75,6 +76,7 @@ func (g *Generator) adopt(successor *root, carrier record.CarrierID) {
 }
 
 // Populate creates the roots and their carriers, and an empty successor for each storm revoke that may need one.
+// Where roots differ in their services, a successor is created only once its predecessor is picked.
 func (g *Generator) Populate() error {
 	successors := 0
 	for _, storm := range g.w.Storms {
@@ -93,17 +95,21 @@ func (g *Generator) Populate() error {
 	group, ctx := errgroup.WithContext(g.ctx)
 	group.SetLimit(min(max(runtime.GOMAXPROCS(0)*carriersPerCore/(g.w.StartCarriers.High+20), 4), 1024))
 	for n := 0; n < len(g.ranks.holders) && ctx.Err() == nil; n++ {
-		id, _ := g.rec.Roots.Add()
-		rank, carriers := n, 0
-		if n < g.w.Roots {
-			rank, carriers = rankOf[n], g.w.StartCarriers.Low+rng.IntN(g.w.StartCarriers.High-g.w.StartCarriers.Low+1)
+		if n >= g.w.Roots {
+			successor := &root{rank: n}
+			g.successors[n-g.w.Roots] = successor
+			if g.w.ServicesPerRoot == nil {
+				g.number(successor)
+				group.Go(func() error { return g.create(ctx, successor, 0) })
+			}
+			continue
 		}
+		r := g.number(&root{rank: rankOf[n]})
+		carriers := g.w.StartCarriers.Low + rng.IntN(g.w.StartCarriers.High-g.w.StartCarriers.Low+1)
 		group.Go(func() error {
-			r, err := g.newRoot(ctx, id, rank, carriers)
-			if n >= g.w.Roots {
-				g.successors[n-g.w.Roots] = r
-			} else if err == nil {
-				g.ranks.swap(rank, nil, r)
+			err := g.create(ctx, r, carriers)
+			if err == nil {
+				g.ranks.swap(r.rank, nil, r)
 			}
 			return err
 		})
@@ -117,19 +123,37 @@ func (g *Generator) Populate() error {
 // replace gives a vacant rank to a new root with the fewest carriers.
 func (g *Generator) replace(rank int) {
 	g.busy.Go(func() {
-		id, _ := g.rec.Roots.Add()
-		r, err := g.newRoot(g.ctx, id, rank, g.w.StartCarriers.Low)
-		if err == nil {
+		if r := g.number(&root{rank: rank}); g.createInTraffic(r, g.w.StartCarriers.Low) {
 			g.ranks.swap(rank, nil, r)
-		} else if g.ctx.Err() == nil {
-			g.rec.Complaints.Add(record.Progress, "a new root could not be set up", err.Error)
 		}
 	})
 }
 
-func (g *Generator) newRoot(ctx context.Context, id record.RootID, rank, carriers int) (*root, error) {
+func (g *Generator) createInTraffic(r *root, carriers int) (created bool) {
+	err := g.create(g.ctx, r, carriers)
+	if err != nil && g.ctx.Err() == nil {
+		g.rec.Complaints.Add(record.Progress, "a new root could not be set up", err.Error)
+	}
+	return err == nil
+}
+
+// number adds a root to the record, and draws its services unless it has them.
+func (g *Generator) number(r *root) *root {
+	g.numbering.Lock()
+	r.id, _ = g.rec.Roots.Add()
+	_, kept := g.reaches.Add()
+	g.numbering.Unlock()
+	if r.reach == nil {
+		r.reach = g.drawReach(g.random(streamServices, int(r.id)))
+	}
+	*kept = r.reach
+	return r
+}
+
+// create has the product create a root that has its number, and that root's first carriers.
+func (g *Generator) create(ctx context.Context, r *root, carriers int) error {
 	request := &apiv1.CreateRootRequest{
-		Root: g.rec.RootName(id), Services: g.serviceNames, Labels: map[string]string{"drill": g.rec.Prefix},
+		Root: g.rec.RootName(r.id), Services: r.reach.names, Labels: map[string]string{"drill": g.rec.Prefix},
 	}
 	var grant *apiv1.RootGrant
 	err := g.insist(ctx, func(ctx context.Context) (err error) {
@@ -137,15 +161,13 @@ func (g *Generator) newRoot(ctx context.Context, id record.RootID, rank, carrier
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("create the root %s: %w", request.Root, err)
+		return fmt.Errorf("create the root %s: %w", request.Root, err)
 	}
-	g.rec.Roots.At(id).Created = g.rec.Now()
-	r := &root{
-		id: id, slot: ident.SlotOf(request.Root), rank: rank, token: grant.Token, created: carriers,
-		parents: []record.CarrierID{record.NoCarrier},
-	}
+	g.rec.Roots.At(r.id).Created = g.rec.Now()
+	r.slot, r.token, r.created = ident.SlotOf(request.Root), grant.Token, carriers
+	r.parents = []record.CarrierID{record.NoCarrier}
 
-	rng, first := g.random(streamRoot, int(id)), g.tokens.addCarriers(g.rec, carriers)
+	rng, first := g.random(streamRoot, int(r.id)), g.tokens.addCarriers(g.rec, carriers)
 	children := map[record.CarrierID][]record.CarrierID{}
 	for carrier := first; carrier < first+record.CarrierID(carriers); carrier++ {
 		parent := r.parents[rng.IntN(len(r.parents))]
@@ -154,12 +176,12 @@ func (g *Generator) newRoot(ctx context.Context, id record.RootID, rank, carrier
 		children[parent] = append(children[parent], carrier)
 	}
 	if err := g.spawnTree(r, children); err != nil {
-		return nil, fmt.Errorf("create the carriers of %s: %w", request.Root, err)
+		return fmt.Errorf("create the carriers of %s: %w", request.Root, err)
 	}
 	workers := slices.Clone(r.carriers)
 	rng.Shuffle(len(workers), func(i, j int) { workers[i], workers[j] = workers[j], workers[i] })
 	r.workers.Store(&workers)
-	return r, nil
+	return nil
 }
 
 // describeCarrier describes a carrier that is about to be asked for.

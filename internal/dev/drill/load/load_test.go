@@ -183,3 +183,42 @@ func BenchmarkCollect(b *testing.B) {
 		})
 	}
 }
+
+func TestRootsDrawTheirServicesBySkew(t *testing.T) {
+	for _, skew := range []float64{1, 20} {
+		g := idle(t, 1)
+		g.w.ServiceSkew, g.w.ServicesPerRoot = skew, &workload.Pair[int]{Low: 5, High: 50}
+		g.services, g.serviceRanks = make([]service, 1000), NewZipf(1000, skew)
+		rng, roots, sizes := rand.New(rand.NewPCG(1, 1)), make([]int, 1000), map[int]bool{}
+		for range 1000 {
+			r := g.drawReach(rng)
+			if len(slices.Compact(slices.Clone(r.services))) != len(r.services) ||
+				!slices.Contains(r.services, r.draw(rng)) {
+				t.Fatalf("a root has the services %v", r.services)
+			}
+			sizes[len(r.services)] = true
+			for _, service := range r.services {
+				roots[service]++
+			}
+		}
+		if len(sizes) != 46 || !sizes[5] || !sizes[50] || roots[0] < 10*roots[999] {
+			t.Errorf("skew %v: %d sizes; the first service has %d roots, and the last %d",
+				skew, len(sizes), roots[0], roots[999])
+		}
+	}
+}
+
+func TestThinCallersCarryNineTenths(t *testing.T) {
+	// Faults of the workers go by an id's remainder, so every remainder must get its share.
+	for remainder := range record.EffectID(100) {
+		thin := 0.0
+		for n := range record.EffectID(10_000) {
+			if byThinCaller(100*n + remainder) {
+				thin++
+			}
+		}
+		if !near(thin, 9000) {
+			t.Fatalf("they carry %v of 10,000 with the remainder %d", thin, remainder)
+		}
+	}
+}

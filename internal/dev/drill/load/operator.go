@@ -3,23 +3,12 @@ package load
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/drill/operator"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
-	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/reason"
-)
-
-const (
-	// An operator wants early word of a revoke that is held up, and then asks less often.
-	firstWait, laterWait = 250 * time.Millisecond, time.Second
-	// answerTimeout is how much longer than its wait a call may take before it is made again.
-	answerTimeout = 3 * time.Second
-	operatorPause = 20 * time.Millisecond
-	// A fetch waits until its root is final, so a few at a time would all wait for the slowest roots.
-	concurrentFetches = 2048
 )
 
 // job is one operator's revoke of one root.
@@ -37,108 +26,65 @@ func (g *Generator) newJob(r *root, storm int, due record.Time) *job {
 	return j
 }
 
-func (g *Generator) epochOf(j *job) *apiv1.RootEpoch {
-	return &apiv1.RootEpoch{Root: g.rec.RootName(j.root.id), Epoch: record.Epoch}
-}
-
-// revoke asks until every root is acknowledged, and fetches each certificate as soon as it exists.
-func (g *Generator) revoke(jobs []*job, why string) {
+// operate has the operator revoke the roots in one call, at their common due time.
+func (g *Generator) operate(jobs []*job) {
+	order := operator.Order{Due: jobs[0].Due, Repeat: jobs[0].second}
 	for _, j := range jobs {
-		j.Sent = g.rec.Now()
-	}
-	for wait := firstWait; len(jobs) > 0 && g.ctx.Err() == nil; {
-		states, err := g.askRevoke(jobs, why, wait)
-		now, pending := g.rec.Now(), errors.Is(err, reason.Pending)
-		if callersMistake(err) && !pending {
-			g.unexpected("revoke", err)
-			g.stop(errGaveUp)
-			return
-		}
-		var acknowledged []*job
-		jobs = slices.DeleteFunc(jobs, func(j *job) bool {
-			state := states[j.root.id]
-			if err == nil || state.GetAcknowledged() {
-				acknowledged = append(acknowledged, j)
-				return true
-			}
-			if len(state.GetWaitingOn()) > 0 && j.Reported == 0 {
-				j.Reported = now
-			}
-			return false
-		})
-		g.certify(acknowledged)
-		for _, j := range acknowledged {
-			g.acknowledged(j, now)
-		}
-		if pending && len(jobs) == 1 {
-			wait = laterWait
-			g.fetchProvisional(jobs[0])
-		} else if len(jobs) > 0 {
-			g.pause(operatorPause)
-		}
-	}
-}
-
-func (g *Generator) askRevoke(
-	jobs []*job, why string, wait time.Duration,
-) (map[record.RootID]*apiv1.Revocation, error) {
-	request := &apiv1.RevokeRequest{Reason: why, WaitMs: new(uint32(wait.Milliseconds()))}
-	for _, j := range jobs {
-		request.Roots = append(request.Roots, g.epochOf(j))
-	}
-	ctx, cancel := context.WithTimeout(g.ctx, wait+answerTimeout)
-	defer cancel()
-	_, err := g.Client.Revoke(ctx, request)
-	refusal, ok := errors.AsType[*reason.Error](err)
-	if !ok {
-		return nil, err
-	}
-	states := map[record.RootID]*apiv1.Revocation{}
-	for _, state := range refusal.Revocations {
-		states[g.rec.RootNamed(state.Root, state.Epoch)] = state
-	}
-	return states, err
-}
-
-// fetchProvisional keeps one certificate of a revoke that is held up, for the checker to hold against the final one.
-func (g *Generator) fetchProvisional(j *job) {
-	if j.Provisional != "" || j.second {
-		return
-	}
-	ctx, cancel := context.WithTimeout(g.ctx, firstWait)
-	defer cancel()
-	if response, err := g.Client.GetCertificate(ctx, g.epochOf(j)); err == nil && !response.Final {
-		j.Provisional, j.Reported = response.Envelope, min(record.OrNever(j.Reported), g.rec.Now())
-	}
-}
-
-// certify fetches the certificates of acknowledged roots. It asks for the first by itself,
-// since only such a call could show a certificate that is wrongly provisional.
-func (g *Generator) certify(jobs []*job) {
-	keep := func(j *job, envelope string) {
-		j.Final, j.Certified = envelope, g.rec.Now()
-		j.Reported = min(record.OrNever(j.Reported), j.Certified)
-	}
-	if len(jobs) > 0 {
-		g.busy.Go(func() {
-			if envelope, err := g.fetchFinal(jobs[0].root); err == nil {
-				keep(jobs[0], envelope)
-			}
-		})
-	}
-	if len(jobs) < 2 {
-		return
+		order.Roots = append(order.Roots, g.rec.RootName(j.root.id))
 	}
 	g.busy.Go(func() {
-		var epochs []*apiv1.RootEpoch
-		byRoot := map[record.RootID]*job{}
-		for _, j := range jobs[1:] {
-			epochs, byRoot[j.root.id] = append(epochs, g.epochOf(j)), j
+		if err := g.Operator.CarryOut(g.ctx, order, func(e operator.Event) { g.hear(jobs, e) }); err != nil {
+			g.stop(err)
 		}
-		g.complainOfFetch(g.Client.Certificates(g.ctx, epochs, func(c *apiv1.StreamedCertificate) error {
-			keep(byRoot[g.rec.RootNamed(c.Root, c.Epoch)], codec.View(c.Envelope))
-			return nil
-		}))
+	})
+}
+
+func (g *Generator) hear(jobs []*job, e operator.Event) {
+	j := jobs[e.Root]
+	switch e.Kind {
+	case operator.Sent:
+		for _, j := range jobs {
+			j.Sent = e.At
+		}
+	case operator.Acknowledged:
+		g.acknowledged(j, e.At)
+	case operator.Provisional:
+		j.Provisional = e.Text
+	case operator.Final:
+		j.Final, j.Certified = e.Text, e.At
+	case operator.Refused:
+		g.unexpected("revoke", errors.New(e.Text))
+		g.stop(errGaveUp)
+	case operator.FetchFailed:
+		g.complainOfFetch(errors.New(e.Text))
+	}
+	if e.Kind == operator.Held || e.Kind == operator.Provisional || e.Kind == operator.Final {
+		j.Reported = min(record.OrNever(j.Reported), e.At)
+	}
+}
+
+// finishWait is how long a Finish waits for its acknowledgement before it is sent again.
+const finishWait = time.Second
+
+// finish ends a run as its own agent does, with the root's token. Nobody asks for its certificate before the audit.
+func (g *Generator) finish(r *root) {
+	j := g.newJob(r, record.NoStorm, g.rec.Now())
+	request := &apiv1.FinishRequest{Token: r.token, WaitMs: new(uint32(finishWait.Milliseconds()))}
+	g.busy.Go(func() {
+		j.Sent = g.rec.Now()
+		for ; g.ctx.Err() == nil; g.pause(firstPause) {
+			ctx, cancel := context.WithTimeout(g.ctx, patientTimeout)
+			_, err := g.agentOf(r.id).Client.Finish(ctx, request)
+			cancel()
+			if err == nil {
+				g.acknowledged(j, g.rec.Now())
+				return
+			}
+			if why := reason.Of(err); why != reason.Pending && !why.Temporary() && !why.Uncertain() {
+				g.unexpected("finish", err)
+				return
+			}
+		}
 	})
 }
 
@@ -161,8 +107,6 @@ func (g *Generator) acknowledged(j *job, at record.Time) {
 
 // fetchFinal returns the certificate of an acknowledged root. It is the checker's business if that is not final.
 func (g *Generator) fetchFinal(r *root) (envelope string, err error) {
-	g.fetching <- struct{}{}
-	defer func() { <-g.fetching }()
 	err = g.insist(g.ctx, func(ctx context.Context) error {
 		response, err := g.Client.GetCertificate(ctx, &apiv1.RootEpoch{Root: g.rec.RootName(r.id), Epoch: record.Epoch})
 		envelope = response.GetEnvelope()

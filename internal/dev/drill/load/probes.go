@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 )
@@ -16,7 +17,7 @@ func (g *Generator) Probe(node string, service int) (record.EffectID, bool) {
 	carrier := record.NoCarrier
 	r := g.ranks.any(rng, func(r *root) bool {
 		carrier = r.anyCarrier(rng)
-		return carrier != record.NoCarrier
+		return carrier != record.NoCarrier && slices.Contains(r.reach.services, service)
 	})
 	if r == nil {
 		return 0, false
@@ -45,7 +46,7 @@ const oldestReplays, spreadReplays = 200, 2000
 func (g *Generator) Recheck() error {
 	if cause := context.Cause(g.ctx); errors.Is(cause, errGaveUp) {
 		g.rec.Complaints.Add(record.Progress, "requests were still under way long after the load", cause.Error)
-		g.Close()
+		g.timers.wait()
 		g.begin()
 	} else if cause != nil {
 		return cause
@@ -81,6 +82,9 @@ func (g *Generator) Recheck() error {
 		take()
 		g.busy.Go(func() {
 			defer release()
+			if g.rec.Roots.At(r.id).Revoke.Storm == record.NoStorm {
+				g.refetch(r) // This is its first fetch.
+			}
 			g.refetch(r)
 		})
 	}
@@ -91,7 +95,7 @@ func (g *Generator) refetch(r *root) {
 	revoke := g.rec.Roots.At(r.id).Revoke
 	switch again, err := g.fetchFinal(r); {
 	case err != nil:
-	case revoke.Final == "": // The first fetch has been complained of, or given up.
+	case revoke.Final == "": // The root finished by itself, or the operator's fetch failed.
 		revoke.Final, revoke.Certified = again, g.rec.Now()
 	case again != revoke.Final:
 		g.rec.Complaints.Add(record.CertificateComplete, "a final certificate changed", func() string {

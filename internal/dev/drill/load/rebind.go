@@ -24,6 +24,7 @@ type move struct {
 	rng      *rand.Rand
 	carrier  record.CarrierID
 	from, to *root
+	due      record.Time
 }
 
 // moves has the rebinds that are due and not yet sent.

@@ -15,6 +15,8 @@ const (
 	repeatWithin = 50 * time.Millisecond
 	// planningTime is how long before it is needed each root's revoke is planned.
 	planningTime = 20 * time.Microsecond
+	// leastLead is the least by which an order reaches the operator, or a successor is created, before it is needed.
+	leastLead = 100 * time.Millisecond
 	// spawnShare of racing attempts create a child first.
 	spawnShare = 0.1
 )
@@ -27,7 +29,11 @@ func (g *Generator) runStorm(index int, successors []*root) {
 		together = storm.Roots
 	}
 	// A root is picked early, because its carriers start racing and rebinding before the revoke is due.
-	lead := max(g.w.RaceWindow, g.w.RebindWindow).Duration() + time.Millisecond + time.Duration(together)*planningTime
+	lead := max(g.w.RaceWindow, g.w.RebindWindow).Duration() + time.Millisecond
+	if g.w.ServicesPerRoot != nil && len(successors) > 0 {
+		lead += leastLead
+	}
+	lead = max(lead, leastLead) + time.Duration(together)*planningTime
 	for first := 0; first < storm.Roots; first += together {
 		due := g.rec.Start + storm.Due(first)
 		if !g.rec.SleepUntil(g.ctx, max(due-lead, g.rec.Start)) {
@@ -43,17 +49,9 @@ func (g *Generator) runStorm(index int, successors []*root) {
 		}
 		g.unpicked.Add(int64(together - len(jobs)))
 		for call := range slices.Chunk(jobs, rootsPerCall) {
-			g.operate(due, call)
+			g.operate(call)
 		}
 	}
-}
-
-// operate has its own timer, since an operator does not queue behind the agents' tasks.
-func (g *Generator) operate(at record.Time, jobs []*job) {
-	g.busy.Go(func() {
-		g.rec.SleepUntil(g.ctx, at)
-		g.revoke(jobs, "drill storm")
-	})
 }
 
 // pick takes up to n live roots to revoke.
@@ -99,7 +97,7 @@ func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due reco
 			root: r, second: true, Revoke: &record.Revoke{Storm: index, Due: due + between(rng, 0, repeatWithin)},
 		}
 		g.rec.Roots.At(r.id).Repeat = repeat.Revoke
-		g.operate(repeat.Due, []*job{repeat})
+		g.operate([]*job{repeat})
 	}
 	around := func(window workload.Millis) record.Time {
 		return due + between(rng, -window.Duration(), window.Duration())
@@ -107,6 +105,7 @@ func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due reco
 	r.mu.Lock()
 	carriers := r.carriers
 	r.mu.Unlock()
+	var moves []*move
 	for _, carrier := range carriers {
 		if chance(rng, g.w.RaceFraction) {
 			at, own := around(g.w.RaceWindow), fork(rng)
@@ -116,11 +115,34 @@ func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due reco
 			g.retryAsZombie(fork(rng), r, carrier, due+between(rng, 0, g.w.ZombieRetry.Duration()))
 		}
 		if chance(rng, g.w.RebindFraction) {
-			m := &move{rng: fork(rng), carrier: carrier, from: r, to: successor}
-			g.later(around(g.w.RebindWindow), func() { g.rebind(m) })
+			moves = append(moves, &move{
+				rng: fork(rng), carrier: carrier, from: r, to: successor, due: around(g.w.RebindWindow),
+			})
 		}
 	}
+	g.planMoves(moves)
 	return j
+}
+
+// planMoves schedules the rebinds of one root's carriers. It first creates a successor that does not exist yet.
+func (g *Generator) planMoves(moves []*move) {
+	schedule := func() {
+		for _, m := range moves {
+			g.later(m.due, func() { g.rebind(m) })
+		}
+	}
+	if len(moves) == 0 || g.w.ServicesPerRoot == nil {
+		schedule()
+		return
+	}
+	successor := moves[0].to
+	successor.reach = moves[0].from.reach
+	g.number(successor)
+	g.busy.Go(func() {
+		if g.createInTraffic(successor, 0) {
+			schedule()
+		}
+	})
 }
 
 // retryAsZombie makes an attempt at the given time, and again at the zombies' interval until the run ends.

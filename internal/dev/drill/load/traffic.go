@@ -72,7 +72,7 @@ func (g *Generator) closedLoop(
 func (g *Generator) newEffect(
 	rng *rand.Rand, class record.Class, r *root, carrier record.CarrierID, due record.Time,
 ) (record.EffectID, *record.Effect) {
-	return g.newEffectAt(g.serviceRanks.Draw(rng, len(g.services)), rng, class, r, carrier, due)
+	return g.newEffectAt(r.reach.draw(rng), rng, class, r, carrier, due)
 }
 
 func (g *Generator) newEffectAt(
@@ -158,7 +158,7 @@ func (g *Generator) sendLive(rng *rand.Rand, s sender, due record.Time, then fun
 			return
 		case r == nil:
 			time.Sleep(time.Millisecond)
-		case oneShot || !hasWorkers(r):
+		case oneShot && !g.awaitsStormWhenFull(r) || !hasWorkers(r):
 			if g.sendOneShot(rng, r, due, replayAt, then) {
 				return
 			}
@@ -209,6 +209,17 @@ func (g *Generator) replay(id record.EffectID, under record.RootID, node string,
 	g.deliver(id, &replay.Reply, attempts, node, then)
 }
 
+// awaitsStormWhenFull reports whether a storm has picked the root, which has no room for another carrier.
+// Such a root goes on with the carriers that it has. Or the busiest roots would be idle by their revokes.
+func (g *Generator) awaitsStormWhenFull(r *root) bool {
+	if !r.revoking.Load() || !hasWorkers(r) {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.created >= g.w.CarriersPerRoot && !r.retired
+}
+
 // sendOneShot creates a carrier and uses it once. It returns false if the root has no room for it.
 func (g *Generator) sendOneShot(rng *rand.Rand, r *root, due, replayAt record.Time, then func()) bool {
 	r.mu.Lock()
@@ -219,7 +230,7 @@ func (g *Generator) sendOneShot(rng *rand.Rand, r *root, due, replayAt record.Ti
 	}
 	full, parent := r.created >= g.w.CarriersPerRoot, r.parents[rng.IntN(len(r.parents))]
 	r.mu.Unlock()
-	if full && g.retire(r) {
+	if full && !g.awaitsStormWhenFull(r) && g.retire(r) {
 		g.replace(r.rank)
 	}
 	if !room {
@@ -260,7 +271,6 @@ func (g *Generator) endOneShots(r *root, n int) {
 	finished := r.open == 0 && r.created >= g.w.CarriersPerRoot
 	r.mu.Unlock()
 	if finished && r.revoking.CompareAndSwap(false, true) {
-		j := g.newJob(r, record.NoStorm, g.rec.Now())
-		g.busy.Go(func() { g.revoke([]*job{j}, "the run has finished") })
+		g.finish(r)
 	}
 }

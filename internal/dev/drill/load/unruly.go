@@ -182,7 +182,7 @@ func (p rawSpawns) Encode(calls []raw.Call, first uint64) ([]byte, error) {
 	}, len(calls))
 	for i, call := range calls {
 		part := &parts[i]
-		p.specify(&part.spec, record.CarrierID(call))
+		specify(&part.spec, record.CarrierID(call), *p.reaches.At(p.carrier(call).Root))
 		part.specs[0], part.request.Token, part.request.Carriers = &part.spec, tokens[i], part.specs[:]
 		part.call.Id, part.call.Request, batch.Calls[i] = first+uint64(i), &part.request, &part.call
 	}

@@ -142,6 +142,22 @@ func TestMeasures(t *testing.T) {
 			r.fault(25*sec, 26*sec).Product = true
 			r.revoke(1, 12*sec, 4200*ms, 4300*ms)
 		}, map[string]Value{"recovery_ms": 300, "ack_net_p99_ms": 200}},
+		{"many quick revokes do not hide another storm's slow one", func(r run) {
+			r.w.Storms = append(r.w.Storms, workload.Storm{At: 12})
+			for range 500 {
+				root, _ := r.Roots.Add()
+				r.revoke(root, 11*sec, ms, 2*ms).Carriers = 100
+			}
+			busy := r.revoke(1, 12*sec, 70*ms, 90*ms)
+			busy.Storm, busy.Carriers, busy.Indeterminate = 1, 4, 1
+		}, map[string]Value{
+			"ack_p99_ms": 70, "certificate_p99_ms": 90, "certificate_net_p99_ms": 90, "certificate_p50_ms": 2,
+			"indeterminate_fraction": 0.25,
+		}},
+		{"a root that finishes is no revoke", func(r run) {
+			r.revoke(1, 12*sec, 7*ms, 9*ms)
+			r.revoke(2, 12*sec, 300*ms, 20*sec).Storm = record.NoStorm
+		}, map[string]Value{"ack_max_ms": 7, "certificate_max_ms": 9, "finish_p99_ms": 300}},
 		{"a revoke that never ends", func(r run) {
 			r.fault(11*sec, 14*sec)
 			v := r.revoke(1, 12*sec, 0, 250*ms)

@@ -1,37 +1,34 @@
 package measure
 
 import (
-	"fmt"
 	"slices"
 )
 
+// calmFloor is the least that calm counts as, in milliseconds.
+const calmFloor = 10
+
+// The measures of how late the drill's own processes were.
 const (
-	// calmFloor is the least that calm counts as, in milliseconds.
-	calmFloor = 10
-	// lateEnoughToMatter is the generator's own p99, in milliseconds, above which the report points it out.
-	lateEnoughToMatter = 5
+	GeneratorLateness = "generator_lateness_p99_ms"
+	OperatorLateness  = "operator_lateness_p99_ms"
 )
 
 // Measures returns every figure of the run, by its name in the report.
 func (s *Samples) Measures() map[string]Value {
 	whole := sum(s.Seconds)
-	live, ack, certificate := whole.Live, whole.Ack, whole.Certificate
+	live := whole.Live
 	count := func(name string) Value { return Value(s.Counts[name]) }
 	duration, cpu := Value(s.DurationS), s.Peaks[CPUSeconds]
 	calmP99, stormP99 := s.Waits[calm].Percentile(99), s.Waits[stormy].Percentile(99)
 	m := map[string]Value{
-		"ack_p50_ms":             ack.Percentile(50),
-		"ack_p99_ms":             ack.Percentile(99),
-		"ack_max_ms":             ack.Percentile(100),
-		"ack_net_p99_ms":         s.Waits[ackNet].Percentile(99),
-		"certificate_p50_ms":     certificate.Percentile(50),
-		"certificate_p99_ms":     certificate.Percentile(99),
-		"certificate_max_ms":     certificate.Percentile(100),
-		"certificate_net_p99_ms": s.Waits[certificateNet].Percentile(99),
-		"first_report_p99_ms":    s.Waits[firstReport].Percentile(99),
-		"obstacle_fraction":      ratio(count(obstructed), count(revokes)),
-		"indeterminate_fraction": ratio(count(IndeterminateCarriers), count(CertifiedCarriers)),
-		DuplicateCommits:         count(DuplicateCommits),
+		"ack_p50_ms":          whole.Ack.Percentile(50),
+		"ack_max_ms":          whole.Ack.Percentile(100),
+		"certificate_p50_ms":  whole.Certificate.Percentile(50),
+		"certificate_max_ms":  whole.Certificate.Percentile(100),
+		"finish_p99_ms":       s.Waits[finish].Percentile(99),
+		"obstacle_fraction":   ratio(count(obstructed), count(revokes)),
+		indeterminateFraction: ratio(count(IndeterminateCarriers), count(CertifiedCarriers)),
+		DuplicateCommits:      count(DuplicateCommits),
 
 		"live_p50_ms":          live.Percentile(50),
 		"live_p99_ms":          s.worstWindow(),
@@ -51,15 +48,17 @@ func (s *Samples) Measures() map[string]Value {
 		"effects_per_cpu_second":      ratio(count(timedEffects), cpu),
 		"disk_bytes_per_effect":       ratio(s.Peaks[DiskBytes], count(LedgerRows)),
 		"generator_cpu_us_per_effect": ratio(s.Peaks[GeneratorCPUSeconds]*1e6, count(timedEffects)),
-		"generator_lateness_p99_ms":   whole.Late.Percentile(99),
+		GeneratorLateness:             whole.Late.Percentile(99),
+		OperatorLateness:              s.Waits[operatorLate].Percentile(99),
 	}
 	for _, name := range []string{
-		stormDrain, recovery, certificateBytes, flooderAck, LeaderChanges, SlowestList, CallsBusy,
+		stormDrain, recovery, certificateBytes, flooderAck, reconnect, LeaderChanges, SlowestList, CallsBusy,
 		MemoryGiB, SetupSeconds, AuditSeconds,
 	} {
 		m[name] = s.Peaks[name]
 	}
 	m["paced_certificate_net_p99_ms"] = s.Waits[pacedNet].Percentile(99)
+	s.addWorstStorm(m)
 	s.addGroups(m)
 	s.addExcess(m, max(calmP99, calmFloor))
 	return m
@@ -80,10 +79,6 @@ func (s *Samples) Caveats() (notes []string) {
 	if s.Counts[liveOffered] > 0 && len(s.undisturbedWindows()) == 0 {
 		notes = append(notes,
 			"live_p99_ms is 0 because every window touches a fault; see live_overall_p99_ms and the series")
-	}
-	if late := sum(s.Seconds).Late.Percentile(99); late > lateEnoughToMatter {
-		notes = append(notes, fmt.Sprintf(
-			"the generator sent 1%% of live effects at least %v ms late, and that counts in their waits", late))
 	}
 	return notes
 }

@@ -12,6 +12,8 @@ type Samples struct {
 	Seconds []Second `json:"seconds"`
 	// Waits has the histograms that do not follow the seconds, by the names below.
 	Waits map[string]Histogram `json:"waits"`
+	// Storms has one item for each of the workload's storms.
+	Storms []StormSamples `json:"storms"`
 	// Overloads has the seconds of each overload, without its ramp.
 	Overloads []Span `json:"overloads,omitempty"`
 	// Counts add up when samples are merged, and Peaks keep the largest.
@@ -63,14 +65,13 @@ func sum(seconds []Second) Second {
 
 // Names in Samples.Waits.
 const (
-	ackNet         = "ack_net"
-	certificateNet = "certificate_net"
-	pacedNet       = "paced_certificate_net"
-	firstReport    = "first_report"
-	calm           = "live_calm"
-	stormy         = "live_storm"
-	flooded        = "live_flood"
-	refusal        = "refusal"
+	pacedNet     = "paced_certificate_net"
+	finish       = "finish"
+	operatorLate = "operator_late"
+	calm         = "live_calm"
+	stormy       = "live_storm"
+	flooded      = "live_flood"
+	refusal      = "refusal"
 )
 
 // Names in Samples.Counts. The exported ones are for the caller of Take to fill in.
@@ -87,6 +88,7 @@ const (
 	replays       = "replays"
 	rebinds       = "rebinds_confirmed"
 	revokes       = "revokes"
+	finishes      = "finishes"
 	obstructed    = "revokes_with_obstacle"
 	faults        = "faults"
 	leaseProbes   = "lease_probes"
@@ -104,6 +106,7 @@ const (
 	stormDrain       = "storm_drain_ms"
 	recovery         = "recovery_ms"
 	certificateBytes = "certificate_bytes"
+	reconnect        = "reconnect_ms"
 	flooderAck       = "flooder_ack_max_ms"
 
 	LeaderChanges       = "leader_changes"
@@ -123,7 +126,7 @@ func newSamples(seconds int) *Samples {
 		Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{},
 		Confirmations: map[string]map[int]activity{}, Refused: map[string]Refusal{},
 	}
-	for _, name := range []string{ackNet, certificateNet, pacedNet, firstReport, calm, stormy, flooded, refusal} {
+	for _, name := range []string{pacedNet, finish, operatorLate, calm, stormy, flooded, refusal} {
 		s.Waits[name] = Histogram{}
 	}
 	s.extend(seconds)
@@ -148,6 +151,10 @@ func Merge(parts ...*Samples) *Samples {
 		}
 		for name := range s.Waits {
 			s.Waits[name].Merge(part.Waits[name])
+		}
+		s.extendStorms(len(part.Storms))
+		for i, storm := range part.Storms {
+			s.Storms[i].merge(storm)
 		}
 		s.Groups = append(s.Groups, part.Groups...)
 		for _, refusal := range part.Refused {

@@ -67,6 +67,7 @@ func Take(r *record.Record, w *workload.Workload) *Samples {
 func (t *taker) blank() *Samples {
 	duration := (t.End - t.Start).Seconds()
 	s := newSamples(max(int(math.Ceil(duration)), 1))
+	s.extendStorms(len(t.w.Storms))
 	s.DurationS, s.Overloads = duration, overloads(t.w)
 	for i := range s.Seconds {
 		from := t.Start + time.Duration(i)*time.Second
@@ -106,6 +107,9 @@ func (t *taker) takeCounts(s *Samples) {
 			rebound++
 		}
 	}
+	for _, r := range t.Reconnections {
+		s.Peaks[reconnect] = max(s.Peaks[reconnect], millis(since(r.Sent, r.Done)))
+	}
 	for _, isolation := range t.Isolations {
 		probes += int64(len(isolation.Probes))
 	}
@@ -115,7 +119,7 @@ func (t *taker) takeCounts(s *Samples) {
 
 func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 	s := t.blank()
-	calmWaits, stormWaits := s.Waits[calm], s.Waits[stormy]
+	calmWaits, stormyWaits := s.Waits[calm], s.Waits[stormy]
 	calmEnd := t.Start + t.w.FirstEvent()
 	confirmations := make([][]activity, len(t.Services))
 	for n := range t.Services {
@@ -155,7 +159,7 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 			calmWaits.Add(wait)
 		}
 		if e.Due >= t.stormFrom && e.Due <= t.stormEnd {
-			stormWaits.Add(wait)
+			stormyWaits.Add(wait)
 		}
 		if t.inFlood(e.Due) {
 			s.Waits[flooded].Add(wait)
@@ -215,28 +219,30 @@ func (t *taker) takeRevokes(s *Samples) {
 		if v == nil {
 			continue
 		}
+		s.Peaks[certificateBytes] = max(s.Peaks[certificateBytes], Value(len(v.Final)))
+		if v.Storm == record.NoStorm {
+			s.Counts[finishes]++
+			s.Waits[finish].Add(since(v.Due, v.Acked))
+			continue
+		}
 		all = append(all, v)
 		s.Counts[revokes]++
 		t.second(s, v.Due).Ack.Add(since(v.Due, v.Acked))
 		t.second(s, v.Due).Certificate.Add(since(v.Due, v.Certified))
-		s.Waits[firstReport].Add(since(v.Due, v.Reported))
+		s.Waits[operatorLate].Add(since(v.Due, v.Sent))
 		unobstructed := max(v.Due, obstacles[id])
 		if unobstructed > v.Due {
 			s.Counts[obstructed]++
 		}
-		s.Waits[ackNet].Add(since(unobstructed, v.Acked))
-		s.Waits[certificateNet].Add(since(unobstructed, v.Certified))
-		if v.Storm == record.NoStorm || t.w.Storms[v.Storm].Over > 0 {
+		s.Storms[v.Storm].add(v, unobstructed)
+		if t.w.Storms[v.Storm].Over > 0 {
 			s.Waits[pacedNet].Add(since(unobstructed, v.Certified))
 		}
-		s.Peaks[certificateBytes] = max(s.Peaks[certificateBytes], Value(len(v.Final)))
-		if v.Storm != record.NoStorm {
-			if t.w.Storms[v.Storm].Pick == workload.Surging {
-				s.Peaks[flooderAck] = max(s.Peaks[flooderAck], millis(since(unobstructed, v.Acked)))
-			}
-			storm := &storms[v.Storm]
-			*storm = span{max(storm.lastDue, v.Due), max(storm.certified, record.OrNever(v.Certified))}
+		if t.w.Storms[v.Storm].Pick == workload.Surging {
+			s.Peaks[flooderAck] = max(s.Peaks[flooderAck], millis(since(unobstructed, v.Acked)))
 		}
+		storm := &storms[v.Storm]
+		*storm = span{max(storm.lastDue, v.Due), max(storm.certified, record.OrNever(v.Certified))}
 	}
 	t.stormFrom = record.Never
 	for i, storm := range storms {

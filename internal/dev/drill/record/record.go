@@ -70,8 +70,10 @@ type Record struct {
 	Rebinds  Slab[uint32, Rebind]
 	Calls    Slab[uint32, UpstreamCall]
 
-	Faults     []Fault
-	Isolations []Isolation
+	// Reconnections has the start of each mass reconnection, and when the last caller was back.
+	Reconnections []Request
+	Faults        []Fault
+	Isolations    []Isolation
 	// Complaints are answers that no correct product gives to the drill's requests.
 	Complaints Complaints
 	Refusals   Refusals
@@ -102,7 +104,7 @@ type Root struct {
 	Revoke, Repeat *Revoke
 }
 
-// NoStorm marks the revoke of a root that finished its run.
+// NoStorm marks the end of a root that finished its run.
 const NoStorm = -1
 
 // Revoke is one operator's work on one root.
@@ -112,6 +114,8 @@ type Revoke struct {
 	Due, Sent, Reported, Acked, Certified Time
 	// Provisional is a certificate from before the acknowledgement, if there was a wait.
 	Provisional, Final string
+	// Carriers and Indeterminate are the checker's counts of the final certificate.
+	Carriers, Indeterminate int
 }
 
 // Answer is how a request ended, after all of its attempts.
@@ -195,19 +199,29 @@ type Effect struct {
 	shape uint32
 }
 
-// Describe sets what the effect is. Size is at most 2^20, and service below 2^6.
+// exactSizes is where sizes begin to be kept as multiples of four, which leaves ten bits for the service.
+const exactSizes = 1 << 18
+
+// Describe sets what the effect is. Size is at most 2^20, and service below 2^10.
+// A size above 2^18 is rounded down to a multiple of four.
 func (e *Effect) Describe(class Class, service, size int) {
-	e.shape = uint32(size)<<9 | uint32(service)<<3 | uint32(class)
+	if size > exactSizes {
+		size = exactSizes + (size-exactSizes)/4
+	}
+	e.shape = uint32(size)<<13 | uint32(service)<<3 | uint32(class)
 }
 
 // Class returns why the effect was sent.
 func (e *Effect) Class() Class { return Class(e.shape & 7) }
 
 // Service returns a position in Record.Services.
-func (e *Effect) Service() int { return int(e.shape >> 3 & 63) }
+func (e *Effect) Service() int { return int(e.shape >> 3 & 1023) }
 
 // Size returns the length of the payload.
-func (e *Effect) Size() int { return int(e.shape >> 9) }
+func (e *Effect) Size() int {
+	size := int(e.shape >> 13)
+	return size + 3*max(size-exactSizes, 0)
+}
 
 // Replay is a further delivery of an effect.
 type Replay struct {

@@ -43,8 +43,8 @@ func TestNamesReadBack(t *testing.T) {
 
 func TestAnEffectIsSmallAndHoldsItsLargestValues(t *testing.T) {
 	var e Effect
-	e.Describe(Probe, 63, 1<<20)
-	if e.Class() != Probe || e.Service() != 63 || e.Size() != 1<<20 || unsafe.Sizeof(e) > 48 {
+	e.Describe(Probe, 999, 1<<20)
+	if e.Class() != Probe || e.Service() != 999 || e.Size() != 1<<20 || unsafe.Sizeof(e) > 48 {
 		t.Errorf("class %d, service %d, size %d, in %d bytes", e.Class(), e.Service(), e.Size(), unsafe.Sizeof(e))
 	}
 }

@@ -108,6 +108,9 @@ func checkKeys(d *json.Decoder, t reflect.Type, path string) error {
 	if token == nil {
 		return fmt.Errorf("%s is null; give a value or leave the key out", describe(path))
 	}
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
 	opening, nested := token.(json.Delim)
 	if !nested {
 		return nil

@@ -14,15 +14,16 @@ import (
 // Bounds on a workload. They keep a run inside what the record can number and
 // what the product takes in one call.
 const (
-	maxRoots    = 10_000_000
-	maxCarriers = 1_000_000_000
-	maxEffects  = 2_000_000_000
-	maxServices = 64
-	maxSinks    = 999
-	maxClients  = 100_000
-	maxSeconds  = 86_400
-	maxMillis   = maxSeconds * 1000
-	maxSkew     = 20
+	maxRoots       = 10_000_000
+	maxCarriers    = 1_000_000_000
+	maxEffects     = 2_000_000_000
+	maxServices    = 1000
+	maxSinks       = 999
+	maxClients     = 100_000
+	maxConnections = 1_000_000
+	maxSeconds     = 86_400
+	maxMillis      = maxSeconds * 1000
+	maxSkew        = 20
 	// maxPayloadP99 is a quarter of the product's largest payload, since sizes reach four times the p99.
 	maxPayloadP99 = 1 << 18
 )
@@ -61,6 +62,8 @@ func oneOf[T ~string](p *problems, key string, value T, allowed ...T) {
 func (w *Workload) Validate() error {
 	p := new(problems)
 	w.validateFleet(p)
+	w.validateServices(p)
+	w.validateCallers(p)
 	w.validateTraffic(p)
 	w.validateRevokes(p)
 	w.validateArchive(p)
@@ -124,6 +127,32 @@ func (w *Workload) validateFleet(p *problems) {
 	within(p, "history_effects", w.HistoryEffects, 0, maxEffects)
 	p.require(w.HistoryEffects == 0 || w.StartCarriers.High > 0,
 		"history_effects needs carriers to make them; raise start_carriers")
+}
+
+func (w *Workload) validateServices(p *problems) {
+	if w.ResolverFraction != nil {
+		within(p, "resolver_fraction", *w.ResolverFraction, 0, 1)
+	}
+	if w.ServicesPerRoot == nil {
+		p.require(w.Services <= limits.ServicesPerRoot,
+			"services is %d, and a root can have only %d; set services_per_root", w.Services, limits.ServicesPerRoot)
+		return
+	}
+	ordered(p, "services_per_root", *w.ServicesPerRoot, min(w.Services, limits.ServicesPerRoot))
+	p.require(w.ServicesPerRoot.Low > 0, "services_per_root starts at 0, and a root needs a service; raise it")
+	p.require(!slices.ContainsFunc(w.Floods, func(f Flood) bool { return f.Service != nil }) &&
+		!slices.ContainsFunc(w.Overloads, func(o Overload) bool { return o.Services > 0 }),
+		"a flood or an overload names services that its roots may lack; leave out those, or services_per_root")
+}
+
+func (w *Workload) validateCallers(p *problems) {
+	within(p, "connections", w.Connections, 0, maxConnections)
+	within(p, "json_fraction", w.JSONFraction, 0, 1)
+	p.require(w.Connections > 0 || w.JSONFraction == 0 && len(w.Reconnections) == 0,
+		"json_fraction and reconnections are about thin callers, and there are none; set connections")
+	for i, r := range w.Reconnections {
+		within(p, fmt.Sprintf("reconnections[%d].at_s", i), r.At, 0, w.Duration)
+	}
 }
 
 func (w *Workload) validateTraffic(p *problems) {
@@ -240,7 +269,7 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	within(p, key+"at_s", f.At, 0, w.Duration)
 	within(p, key+"for_s", f.For, 0, maxSeconds)
 	oneOf(p, key+"kind", f.Kind, Pause, Kill, PowerLoss, Wipe, Rollback, Partition, SlowDisk, ClockStep)
-	oneOf(p, key+"target", f.Target, Sink, Authority, Ledger, Machine, Product, Workers)
+	oneOf(p, key+"target", f.Target, Sink, Authority, Ledger, Host, Machine, Product, Workers)
 	within(p, key+"redeliver_s", f.Redeliver, 0, maxSeconds)
 	if f.Service != nil {
 		within(p, key+"service", *f.Service, 0, w.Services-1)

@@ -5,6 +5,7 @@
 package workload
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -27,19 +28,22 @@ func (m Millis) Duration() time.Duration {
 
 // Workload is one file. docs/development/drill.md describes every key.
 type Workload struct {
-	Name            string    `json:"name"`
-	Seed            int64     `json:"seed"`
-	Machines        int       `json:"machines"`
-	RoundTrip       Millis    `json:"round_trip_ms"`
-	Roots           int       `json:"roots"`
-	CarriersPerRoot int       `json:"carriers_per_root"`
-	StartCarriers   Pair[int] `json:"start_carriers"`
-	DelegationDepth int       `json:"delegation_depth"`
-	Services        int       `json:"services"`
-	SinksPerService int       `json:"sinks_per_service"`
-	Clients         int       `json:"clients"`
-	HistoryEffects  int       `json:"history_effects"`
-	DeadRoots       int       `json:"dead_roots"`
+	Name            string     `json:"name"`
+	Seed            int64      `json:"seed"`
+	Machines        int        `json:"machines"`
+	RoundTrip       Millis     `json:"round_trip_ms"`
+	Roots           int        `json:"roots"`
+	CarriersPerRoot int        `json:"carriers_per_root"`
+	StartCarriers   Pair[int]  `json:"start_carriers"`
+	DelegationDepth int        `json:"delegation_depth"`
+	Services        int        `json:"services"`
+	ServicesPerRoot *Pair[int] `json:"services_per_root,omitempty"`
+	SinksPerService int        `json:"sinks_per_service"`
+	Clients         int        `json:"clients"`
+	Connections     int        `json:"connections,omitempty"`
+	JSONFraction    float64    `json:"json_fraction,omitempty"`
+	HistoryEffects  int        `json:"history_effects"`
+	DeadRoots       int        `json:"dead_roots"`
 
 	Duration          Seconds       `json:"duration_s"`
 	EffectsPerSecond  float64       `json:"effects_per_second"`
@@ -53,6 +57,7 @@ type Workload struct {
 	ExternalServices  []int         `json:"external_services,omitempty"`
 	SlowServices      []int         `json:"slow_services,omitempty"`
 	ProxyServices     []int         `json:"proxy_services,omitempty"`
+	ResolverFraction  *float64      `json:"resolver_fraction,omitempty"`
 	SlowEffect        Pair[Millis]  `json:"slow_effect_ms"`
 	LostReplyFraction float64       `json:"lost_reply_fraction"`
 
@@ -66,15 +71,16 @@ type Workload struct {
 	ArchiveAfter   Seconds  `json:"archive_after_s,omitempty"`
 	ArchiveOutages []Outage `json:"archive_outages,omitempty"`
 
-	Peaks     []Peak             `json:"peaks,omitempty"`
-	Storms    []Storm            `json:"storms,omitempty"`
-	Surges    []Surge            `json:"surges,omitempty"`
-	Floods    []Flood            `json:"floods,omitempty"`
-	Overloads []Overload         `json:"overloads,omitempty"`
-	Faults    []Fault            `json:"faults,omitempty"`
-	Growths   []Growth           `json:"growths,omitempty"`
-	Hostile   []Hostile          `json:"hostile,omitempty"`
-	Limits    map[string]float64 `json:"limits,omitempty"`
+	Peaks         []Peak             `json:"peaks,omitempty"`
+	Storms        []Storm            `json:"storms,omitempty"`
+	Surges        []Surge            `json:"surges,omitempty"`
+	Floods        []Flood            `json:"floods,omitempty"`
+	Overloads     []Overload         `json:"overloads,omitempty"`
+	Faults        []Fault            `json:"faults,omitempty"`
+	Growths       []Growth           `json:"growths,omitempty"`
+	Hostile       []Hostile          `json:"hostile,omitempty"`
+	Reconnections []Reconnection     `json:"reconnections,omitempty"`
+	Limits        map[string]float64 `json:"limits,omitempty"`
 }
 
 // Peak is more live traffic for a while, from the whole fleet.
@@ -82,6 +88,11 @@ type Peak struct {
 	At               Seconds `json:"at_s"`
 	For              Seconds `json:"for_s"`
 	EffectsPerSecond float64 `json:"effects_per_second"`
+}
+
+// Reconnection breaks the connection of every thin caller at once.
+type Reconnection struct {
+	At Seconds `json:"at_s"`
 }
 
 // Outage is a time in which the archive fails every request.
@@ -202,6 +213,7 @@ const (
 	Sink      Target = "sink"
 	Authority Target = "authority"
 	Ledger    Target = "ledger"
+	Host      Target = "host"
 	Machine   Target = "machine"
 	Product   Target = "product"
 	Workers   Target = "workers"
@@ -227,6 +239,35 @@ var LimitNames = []string{
 	"live_failed_fraction", "live_outage_ms", "duplicate_commits", "certificate_bytes", "memory_gib",
 	"flood_p99_ratio", "flooder_ack_max_ms", "overload_loss_fraction", "refusal_p99_ms", "back_to_normal_ms",
 	"leader_changes", "ack_max_ms", "list_max_ms", "leader_busy_share", "follower_busy_share",
+	"cpu_us_per_effect", LatenessLimit, "partition_outage_ms", "reconnect_ms", "finish_p99_ms",
+}
+
+// LatenessLimit is the limit that says how late the generator may be. It is defaultLateness if the file has none.
+const (
+	LatenessLimit   = "generator_lateness_p99_ms"
+	defaultLateness = 5
+)
+
+// AllowedLateness returns the p99, in milliseconds, by which the generator or the operator may be late.
+func AllowedLateness(limits map[string]float64) float64 {
+	if allowed, set := limits[LatenessLimit]; set {
+		return allowed
+	}
+	return defaultLateness
+}
+
+// LimitsSpeed reports whether any of the limits is on a time or a rate, which a late generator would falsify.
+func LimitsSpeed(limits map[string]float64) bool {
+	counts := []string{
+		"indeterminate_fraction", "live_failed_fraction", "duplicate_commits", "certificate_bytes", "leader_changes",
+		"memory_gib",
+	}
+	for name := range limits {
+		if !slices.Contains(counts, name) {
+			return true
+		}
+	}
+	return false
 }
 
 // Slow reports whether the service's stand-in takes time.
@@ -238,6 +279,20 @@ func (w *Workload) Proxied(service int) bool { return slices.Contains(w.ProxySer
 // External reports whether the service commits with permits.
 func (w *Workload) External(service int) bool {
 	return w.Slow(service) || w.Proxied(service) || slices.Contains(w.ExternalServices, service)
+}
+
+// HasResolver reports whether an external service has a resolver. Those that do are spread evenly over the ranks.
+func (w *Workload) HasResolver(service int) bool {
+	if w.ResolverFraction == nil {
+		return true
+	}
+	before := 0.0
+	for other := range service {
+		if w.External(other) {
+			before++
+		}
+	}
+	return math.Round((before+1)**w.ResolverFraction) > math.Round(before**w.ResolverFraction)
 }
 
 // LongestEffect returns the most time that the service's stand-in takes.
@@ -275,6 +330,9 @@ func (w *Workload) FirstEvent() time.Duration {
 	for _, h := range w.Hostile {
 		first = min(first, h.At)
 	}
+	for _, r := range w.Reconnections {
+		first = min(first, r.At)
+	}
 	return first.Duration()
 }
 
@@ -300,6 +358,7 @@ func (w *Workload) Share(i, n int) *Workload {
 	part.Seed += int64(i)
 	part.Roots, part.HistoryEffects = of(w.Roots), of(w.HistoryEffects)
 	part.DeadRoots, part.Clients = of(w.DeadRoots), max(of(w.Clients), 1)
+	part.Connections = max(of(w.Connections), min(w.Connections, 1))
 	part.EffectsPerSecond /= float64(n)
 	part.Peaks = slices.Clone(w.Peaks)
 	for k := range part.Peaks {

@@ -1,0 +1,180 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/dev/drill/thin"
+	"github.com/rootfence/rootfence/internal/dev/standin"
+)
+
+const (
+	// ProxyConnections is the most that the thin callers of all proxied services have together.
+	ProxyConnections = 2048
+	callersPatience  = 2 * time.Minute
+)
+
+// callers are the workload's thin callers. All of it is empty until Connect, and without the key "connections".
+type callers struct {
+	pools []*thin.Pool
+	// spawns and each service's effects go to one of the pools.
+	spawns  *thin.Pool
+	effects []*thin.Pool
+}
+
+// byThinCaller chooses nine in ten of the effects or of the carriers, without regard to any pattern in their ids.
+func byThinCaller[ID ~uint32](id ID) bool { return (uint64(id)*0x9e3779b97f4a7c15>>32)%10 != 0 }
+
+// destination is a set of addresses that serve the same calls, and the share of the calls that go there.
+type destination struct {
+	backends []thin.Backend
+	stream   thin.Protocol
+	share    float64
+	services []int
+}
+
+// destinations divides the calls by who serves them, since a caller has only one connection.
+func (g *Generator) destinations() (direct, proxied []*destination) {
+	m := g.Client.Map()
+	backends := func(names []string, proxies map[string]string) (list []thin.Backend) {
+		for _, n := range m.Nodes {
+			if slices.Contains(names, n.Name) {
+				b := thin.Backend{URL: n.Url, Health: n.Url + "/readyz"}
+				if proxies != nil {
+					b.URL = proxies[n.Name]
+				}
+				list = append(list, b)
+			}
+		}
+		return list
+	}
+	if g.w.OneShotFraction > 0 {
+		direct = append(direct, &destination{
+			backends: backends(nodesOf(m, isShard), nil), stream: thin.SpawnStream, share: g.w.OneShotFraction,
+		})
+	}
+	for i, s := range g.services {
+		share := weight(i, g.w.ServiceSkew) / g.serviceRanks[len(g.serviceRanks)-1]
+		if len(s.proxies) > 0 {
+			proxied = append(proxied, &destination{
+				backends(slices.Collect(maps.Keys(s.proxies)), s.proxies), thin.Proxied, share, []int{i},
+			})
+			continue
+		}
+		nodes := backends(s.nodes, nil)
+		at := slices.IndexFunc(direct, func(d *destination) bool {
+			return d.stream == thin.SinkStream && slices.Equal(d.backends, nodes)
+		})
+		if at < 0 {
+			at, direct = len(direct), append(direct, &destination{backends: nodes, stream: thin.SinkStream})
+		}
+		direct[at].share, direct[at].services = direct[at].share+share, append(direct[at].services, i)
+	}
+	return direct, proxied
+}
+
+func isShard(group *apiv1.Group) bool { return group.Kind == "authority" }
+
+// Connect opens the thin callers' connections. From then on they carry their share of the calls.
+func (g *Generator) Connect() error {
+	if g.w.Connections == 0 {
+		return nil
+	}
+	g.callers.effects = make([]*thin.Pool, len(g.services))
+	direct, proxied := g.destinations()
+	if err := g.openPools(direct, g.w.Connections, g.w.JSONFraction); err != nil {
+		return err
+	}
+	if err := g.openPools(proxied, min(g.w.Connections, ProxyConnections), 0); err != nil {
+		return err
+	}
+	return g.awaitCallers()
+}
+
+// openPools gives each destination callers in proportion to its calls, and at least one.
+func (g *Generator) openPools(destinations []*destination, connections int, jsonFraction float64) error {
+	total := 0.0
+	for _, d := range destinations {
+		total += d.share
+	}
+	for _, d := range destinations {
+		count := max(int(math.Round(float64(connections)*d.share/total)), 1)
+		speakJSON := int(math.Round(float64(count) * jsonFraction))
+		pool, err := thin.Open(g.life, thin.Config{
+			Backends: d.backends, TLS: g.TLS,
+			Callers: map[thin.Protocol]int{d.stream: count - speakJSON, thin.JSON: speakJSON},
+		})
+		if err != nil {
+			return err
+		}
+		g.callers.pools = append(g.callers.pools, pool)
+		if d.stream == thin.SpawnStream {
+			g.callers.spawns = pool
+		}
+		for _, service := range d.services {
+			g.callers.effects[service] = pool
+		}
+	}
+	return nil
+}
+
+func (g *Generator) awaitCallers() error {
+	ctx, cancel := context.WithTimeout(g.ctx, callersPatience)
+	defer cancel()
+	for _, pool := range g.callers.pools {
+		if err := pool.AwaitConnected(ctx); err != nil {
+			return fmt.Errorf("connecting the thin callers: %w", err)
+		}
+	}
+	return nil
+}
+
+// startReconnections breaks every thin caller's connection at each of the workload's times.
+func (g *Generator) startReconnections() {
+	g.rec.Reconnections = make([]record.Request, len(g.w.Reconnections))
+	for i, event := range g.w.Reconnections {
+		g.busy.Go(func() {
+			if !g.rec.SleepUntil(g.ctx, g.rec.Start+event.At.Duration()) {
+				return
+			}
+			g.rec.Reconnections[i].Sent = g.rec.Now()
+			for _, pool := range g.callers.pools {
+				pool.Disconnect()
+			}
+			if g.awaitCallers() == nil {
+				g.rec.Reconnections[i].Done = g.rec.Now()
+			}
+		})
+	}
+}
+
+// thinPool returns the callers that make this delivery, or nil if a Go client does. Only a client can name a node.
+func (d *delivery) thinPool() *thin.Pool {
+	if d.g.callers.effects == nil || d.node != "" || len(d.service.proxies) == 0 && !byThinCaller(d.id) {
+		return nil
+	}
+	return d.g.callers.effects[d.g.rec.Effects.At(d.id).Service()]
+}
+
+func (d *delivery) callThinly(pool *thin.Pool) {
+	narrowed, err := client.Narrow(d.request.Token, d.service.name)
+	if err != nil {
+		d.answered(nil, err)
+		return
+	}
+	d.request.Token = narrowed
+	d.call = thin.Call{
+		Commit: &d.request, Service: d.service.name, Timeout: d.timeout(d.service.timeout), Done: d.thinCallback,
+	}
+	if len(d.service.proxies) > 0 {
+		d.call.Target = standin.EffectTarget(d.g.rec.Address(d.g.rec.Effects.At(d.id).Carrier), d.request.Key)
+	}
+	pool.Send(&d.call)
+}

@@ -1,0 +1,214 @@
+// Package operator revokes a drill's roots and fetches their certificates, in a process of its own.
+//
+// A real operator shares no scheduler and no collector with the fleet's clients, so their pauses
+// must stay out of the revoke's figures. The drill gives each order before it is due, and the
+// operator keeps the time and stamps each answer itself, on the same clock as the drill.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	// An operator wants early word of a revoke that is held up, and then asks less often.
+	firstWait, laterWait = 250 * time.Millisecond, time.Second
+	// answerTimeout is how much longer than its wait a call may take before it is made again.
+	answerTimeout = 3 * time.Second
+	betweenCalls  = 20 * time.Millisecond
+	// A fetch is repeated for up to fetchPatience, with fetchTimeout for each attempt.
+	fetchTimeout, fetchPatience = 10 * time.Second, 90 * time.Second
+)
+
+// Order is one call's worth of roots to revoke.
+type Order struct {
+	Due   record.Time
+	Roots []string
+	// Repeat marks a second operator, who fetches no provisional certificate.
+	Repeat bool
+}
+
+// Kind says what an Event reports.
+type Kind uint8
+
+// The kinds of event. Those that name no root are about the whole order.
+const (
+	// Sent comes before the first call. It names no root.
+	Sent Kind = iota + 1
+	// Held says that an answer named what the root's revoke waits for.
+	Held
+	Acknowledged
+	// Provisional and Final have the certificate as their text.
+	Provisional
+	Final
+	// Refused and FetchFailed have the error as their text, and name no root.
+	Refused
+	FetchFailed
+	// Done is an order's last event. It names no root.
+	Done
+)
+
+// Event is something that the operator did or was told.
+type Event struct {
+	Kind Kind
+	At   record.Time
+	// Root is a position in the order's roots.
+	Root int
+	Text string
+}
+
+// task carries out one order.
+type task struct {
+	Order
+	client *client.Client
+	now    func() record.Time
+	report func(Event)
+
+	positions map[string]int
+	fetches   sync.WaitGroup
+}
+
+func (t *task) tell(kind Kind, root int, text string) {
+	t.report(Event{Kind: kind, At: t.now(), Root: root, Text: text})
+}
+
+func (t *task) epochs(roots []int) (epochs []*apiv1.RootEpoch) {
+	for _, root := range roots {
+		epochs = append(epochs, &apiv1.RootEpoch{Root: t.Roots[root], Epoch: record.Epoch})
+	}
+	return epochs
+}
+
+func (t *task) run(ctx context.Context) {
+	open := make([]int, len(t.Roots))
+	t.positions = make(map[string]int, len(t.Roots))
+	for i, name := range t.Roots {
+		open[i], t.positions[name] = i, i
+	}
+	pause.For(ctx, t.Due-t.now())
+	t.tell(Sent, 0, "")
+	t.revoke(ctx, open)
+	t.fetches.Wait()
+	t.tell(Done, 0, "")
+}
+
+// revoke asks until every root is acknowledged, and fetches each certificate as soon as it exists.
+func (t *task) revoke(ctx context.Context, open []int) {
+	wantsProvisional := !t.Repeat
+	for wait := firstWait; len(open) > 0 && ctx.Err() == nil; {
+		states, err := t.ask(ctx, open, wait)
+		now, pending := t.now(), errors.Is(err, reason.Pending)
+		if err != nil && !pending && !worthRepeating(err) {
+			t.tell(Refused, 0, err.Error())
+			return
+		}
+		var acknowledged []int
+		open = slices.DeleteFunc(open, func(root int) bool {
+			state := states[t.Roots[root]]
+			if err == nil || state.GetAcknowledged() {
+				acknowledged = append(acknowledged, root)
+				t.report(Event{Kind: Acknowledged, At: now, Root: root})
+				return true
+			}
+			if len(state.GetWaitingOn()) > 0 {
+				t.report(Event{Kind: Held, At: now, Root: root})
+			}
+			return false
+		})
+		t.certify(ctx, acknowledged)
+		if pending && len(open) == 1 {
+			wait = laterWait
+			wantsProvisional = wantsProvisional && !t.fetchProvisional(ctx, open[0])
+		} else if len(open) > 0 {
+			pause.For(ctx, betweenCalls)
+		}
+	}
+}
+
+func worthRepeating(err error) bool {
+	why := reason.Of(err)
+	return why.Temporary() || why.Uncertain()
+}
+
+func (t *task) ask(ctx context.Context, roots []int, wait time.Duration) (map[string]*apiv1.Revocation, error) {
+	ctx, cancel := context.WithTimeout(ctx, wait+answerTimeout)
+	defer cancel()
+	_, err := t.client.Revoke(ctx, &apiv1.RevokeRequest{
+		Roots: t.epochs(roots), Reason: "drill storm", WaitMs: new(uint32(wait.Milliseconds())),
+	})
+	states := map[string]*apiv1.Revocation{}
+	if refusal, ok := errors.AsType[*reason.Error](err); ok {
+		for _, state := range refusal.Revocations {
+			if state.Epoch == record.Epoch {
+				states[state.Root] = state
+			}
+		}
+	}
+	return states, err
+}
+
+// fetchProvisional gets a certificate of a revoke that is held up, for the checker to hold against the final one.
+func (t *task) fetchProvisional(ctx context.Context, root int) (fetched bool) {
+	ctx, cancel := context.WithTimeout(ctx, firstWait)
+	defer cancel()
+	response, err := t.client.GetCertificate(ctx, t.epochs([]int{root})[0])
+	if err != nil || response.Final {
+		return false
+	}
+	t.tell(Provisional, root, response.Envelope)
+	return true
+}
+
+// certify fetches the certificates of acknowledged roots. It asks for the first by itself,
+// since only such a call could show a certificate that is wrongly provisional.
+func (t *task) certify(ctx context.Context, roots []int) {
+	fetch := func(call func(context.Context, []int) error, roots []int) {
+		t.fetches.Go(func() {
+			if err := call(ctx, roots); err != nil && ctx.Err() == nil {
+				t.tell(FetchFailed, 0, err.Error())
+			}
+		})
+	}
+	if len(roots) > 0 {
+		fetch(t.fetchOne, roots[:1])
+	}
+	if len(roots) > 1 {
+		fetch(t.fetchStream, roots[1:])
+	}
+}
+
+func (t *task) fetchOne(ctx context.Context, roots []int) error {
+	for giveUp := t.now() + fetchPatience; ; pause.For(ctx, betweenCalls) {
+		attempt, cancel := context.WithTimeout(ctx, fetchTimeout)
+		response, err := t.client.GetCertificate(attempt, t.epochs(roots)[0])
+		cancel()
+		if err == nil {
+			t.tell(Final, roots[0], response.Envelope)
+		}
+		if err == nil || !worthRepeating(err) || t.now() > giveUp || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (t *task) fetchStream(ctx context.Context, roots []int) error {
+	return t.client.Certificates(ctx, t.epochs(roots), func(c *apiv1.StreamedCertificate) error {
+		root, ours := t.positions[c.Root]
+		if !ours {
+			return fmt.Errorf("a certificate of %q came, which was not asked for", c.Root)
+		}
+		t.tell(Final, root, codec.View(c.Envelope))
+		return nil
+	})
+}

@@ -1,0 +1,126 @@
+package thin
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// web is HTTP/1.1, with Connect's JSON or a proxied API's requests.
+type web struct {
+	*link
+	protocol    Protocol
+	body, reply bytes.Buffer
+}
+
+// These have the fields of the API's JSON that the drill sends and reads. protojson would cost more than the call.
+type (
+	commitJSON struct {
+		Token   string `json:"token"`
+		Key     string `json:"key"`
+		Payload []byte `json:"payload"`
+	}
+	spawnJSON struct {
+		Token    string               `json:"token"`
+		Carriers []*apiv1.CarrierSpec `json:"carriers"`
+	}
+	answerJSON struct {
+		Carriers []*apiv1.SpawnedCarrier `json:"carriers"`
+		Receipt  struct {
+			ID      string `json:"id"`
+			Root    string `json:"root"`
+			Epoch   uint32 `json:"epoch"`
+			Outcome string `json:"outcome"`
+		} `json:"receipt"`
+		Message string `json:"message"`
+	}
+)
+
+func (*web) greet() error { return nil }
+
+func (w *web) encode(to []byte, _ uint64, call *Call) (_ []byte, err error) {
+	const jsonType = "Content-Type: application/json\r\n"
+	w.body.Reset()
+	switch {
+	case w.protocol == Proxied:
+		to = fmt.Appendf(to, "POST %s HTTP/1.1\r\nRootfence-Token: %s\r\nIdempotency-Key: %s\r\n",
+			call.Target, call.Commit.Token, call.Commit.Key)
+		w.body.Write(call.Commit.Payload)
+	case call.Spawn != nil:
+		to = append(to, "POST "+apiv1.Authority_Spawn_FullMethodName+" HTTP/1.1\r\n"+jsonType...)
+		err = json.MarshalWrite(&w.body, &spawnJSON{call.Spawn.Token, call.Spawn.Carriers})
+	default:
+		to = append(to, "POST "+apiv1.Sink_Commit_FullMethodName+" HTTP/1.1\r\n"+jsonType+rpc.ServiceHeader+": "...)
+		to = append(append(to, call.Service...), "\r\n"...)
+		err = json.MarshalWrite(&w.body, &commitJSON{call.Commit.Token, call.Commit.Key, call.Commit.Payload})
+	}
+	to = fmt.Appendf(to, "Host: %s\r\nContent-Length: %d\r\n\r\n", w.backend.address.Host, w.body.Len())
+	return append(to, w.body.Bytes()...), err
+}
+
+var errClosed = errors.New("the peer closes the connection")
+
+func (w *web) receive() error {
+	for {
+		response, err := http.ReadResponse(w.reader, nil)
+		if err != nil {
+			return err
+		}
+		w.reply.Reset()
+		_, err = w.reply.ReadFrom(response.Body)
+		if err := errors.Join(err, response.Body.Close()); err != nil {
+			return err
+		}
+		call := w.claim(0)
+		if call == nil {
+			return errTimeout
+		}
+		answer, err := w.interpret(response)
+		if !response.Close {
+			w.lane.offer(w.link)
+		}
+		call.Done(answer, err)
+		if response.Close {
+			return errClosed
+		}
+	}
+}
+
+func (w *web) interpret(response *http.Response) (Answer, error) {
+	if w.protocol == Proxied {
+		receipt, err := ProxysAnswer(response, w.reply.Bytes())
+		return Answer{Receipt: receipt}, err
+	}
+	var a answerJSON
+	err := json.Unmarshal(w.reply.Bytes(), &a)
+	if why := reason.Reason(response.Header.Get(reason.Header)); why != "" {
+		return Answer{}, why.Errorf("%s", a.Message)
+	}
+	if err != nil || response.StatusCode != http.StatusOK {
+		return Answer{}, reason.OutcomeUnknown.Errorf("status %d: %.200s", response.StatusCode, w.reply.Bytes())
+	}
+	return Answer{Carriers: a.Carriers, Receipt: &apiv1.Receipt{
+		Id: a.Receipt.ID, Root: a.Receipt.Root, Epoch: a.Receipt.Epoch, Outcome: a.Receipt.Outcome,
+	}}, nil
+}
+
+// ProxysAnswer reads a proxy's response. The head has the whole answer, and the body only explains a refusal.
+func ProxysAnswer(response *http.Response, body []byte) (*apiv1.Receipt, error) {
+	receipt := &apiv1.Receipt{
+		Id: response.Header.Get("Rootfence-Receipt"), Outcome: response.Header.Get("Rootfence-Outcome"),
+	}
+	if receipt.Id != "" || ident.ParseOutcome(receipt.Outcome) == ident.Failed {
+		return receipt, nil
+	}
+	why := cmp.Or(reason.Reason(response.Header.Get(reason.Header)), reason.OutcomeUnknown)
+	return nil, why.Errorf("status %d: %.200s", response.StatusCode, body)
+}
