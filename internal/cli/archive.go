@@ -18,7 +18,6 @@ import (
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 var archiveAfterUsage = fmt.Sprintf(
@@ -203,8 +202,6 @@ func writeStorage(w io.Writer, health *apiv1.Health) {
 	}
 	if p := health.RestorePoint; p.GetNumber() > 0 {
 		say(w, "The newest restore point is %s old, and has been read back.", cmp.Or(ageText(p.AgeMs), "0s"))
-	} else if topology.Version(health.ClusterVersion) < topology.FourthVersion {
-		say(w, "Restore points begin at cluster version 4.")
 	}
 	var lagMs, waiting uint64
 	for _, g := range health.Groups {

@@ -22,8 +22,6 @@ type rotation struct {
 	name, short, long string
 	take              func(*config.Plan, config.Step) (changed bool, err error)
 	then              map[config.Step]string
-	// needs is the first cluster version whose nodes can read the keys that a step writes.
-	needs topology.Version
 	// checkRetire, if set, says whether the cluster can do without the older keys.
 	checkRetire func(*config.Plan, *apiv1.Health) error
 }
@@ -38,12 +36,12 @@ the rotation is refused, for replays too, so retire once those carriers have end
 	},
 }, {
 	name: "signing", short: "Rotate the keys that certificates and leaves are signed with",
-	take: (*config.Plan).RotateSigning, needs: topology.FourthVersion,
+	take: (*config.Plan).RotateSigning,
 	long: `Retire destroys the old private keys. Their public halves stay in trust.json, and old
 certificates keep their bytes. It is refused until the cluster has stored their signatures, and a
 restore from the archive no longer needs the old keys.`,
 	checkRetire: func(plan *config.Plan, health *apiv1.Health) error {
-		return cmp.Or(checkSignaturesStored(plan, health), checkKeysLogged(health), checkArchiveSwept(health))
+		return cmp.Or(checkSignaturesStored(plan, health), checkArchiveSwept(health))
 	},
 	then: map[config.Step]string{
 		config.StepAdd:    "Give verifiers the new trust.json. Then run `rootfence rotate signing use`.",
@@ -113,9 +111,6 @@ func (r rotation) step(
 	if err != nil {
 		return nil, err
 	}
-	if err := topology.Version(health.ClusterVersion).Require(r.needs, "rotate "+r.name); err != nil {
-		return nil, err
-	}
 	authorities, err := plan.AuthorityDigests()
 	if err != nil {
 		return nil, err
@@ -172,15 +167,6 @@ func checkSignaturesStored(plan *config.Plan, health *apiv1.Health) error {
 
 func hasArchive(health *apiv1.Health) bool {
 	return slices.ContainsFunc(health.Nodes, func(n *apiv1.NodeHealth) bool { return n.Status.GetArchives() })
-}
-
-// checkKeysLogged refuses a version whose groups cannot say which keys a restore needs.
-func checkKeysLogged(health *apiv1.Health) error {
-	if !hasArchive(health) {
-		return nil
-	}
-	return topology.Version(health.ClusterVersion).Require(
-		topology.FifthVersion, "rotate signing retire with an archive")
 }
 
 // checkArchiveSwept keeps a rotation from ending while a restore would have to believe a key that may have leaked.

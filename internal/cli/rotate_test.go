@@ -33,20 +33,6 @@ func TestASigningKeyIsKeptWhileACertificateMayNeedIt(t *testing.T) {
 	}
 }
 
-func TestASigningKeyIsNotRetiredBeforeTheGroupsLogTheirKeys(t *testing.T) {
-	for _, archives := range []bool{false, true} {
-		for _, version := range []topology.Version{topology.FourthVersion, topology.FifthVersion} {
-			health := &apiv1.Health{
-				ClusterVersion: uint32(version),
-				Nodes:          []*apiv1.NodeHealth{{Status: &apiv1.NodeStatus{Archives: archives}}},
-			}
-			if err := checkKeysLogged(health); (err != nil) != (archives && version < topology.FifthVersion) {
-				t.Errorf("version %d, archive %t: %v", version, archives, err)
-			}
-		}
-	}
-}
-
 func TestASigningKeyIsNotRetiredWhileARestoreMayNeedIt(t *testing.T) {
 	const hourMs = 3_600_000
 	type point = apiv1.RestorePointHealth

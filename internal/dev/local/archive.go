@@ -88,8 +88,7 @@ func (c *Cluster) awaitRestorePoint(ctx context.Context) error {
 			return true, err
 		}
 		p := health.GetRestorePoint()
-		return topology.Version(health.ClusterVersion) < topology.FourthVersion ||
-			p.GetNumber() > 0 && p.AgeMs < uint64((time.Since(since)+firstPointWait).Milliseconds()), nil
+		return p.GetNumber() > 0 && p.AgeMs < uint64((time.Since(since)+firstPointWait).Milliseconds()), nil
 	})
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // A node that answers may still be of no use to its groups. An idle follower writes nothing, and sends nothing to the
-// other followers, so a stalled disk or a broken link shows only when it is tried. Release 0.4.0 does not try.
+// other followers, so a stalled disk or a broken link shows only when it is tried.
 
 const (
 	// examinationTime is how long a disk has to sync, and a peer to answer.

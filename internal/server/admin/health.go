@@ -34,12 +34,10 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	gauges := make([]*pb.Gauges, len(m.Groups))
 	var asking sync.WaitGroup
 	for i, g := range m.Groups {
-		if g.Kind != topology.KindControl || m.ClusterVersion() >= topology.FourthVersion {
-			// A leader that does not answer shows as not measured.
-			asking.Go(func() {
-				gauges[i], _ = control.Ask(ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(statusTimeout))
-			})
-		}
+		// A leader that does not answer shows as not measured.
+		asking.Go(func() {
+			gauges[i], _ = control.Ask(ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(statusTimeout))
+		})
 	}
 	c := s.inspect(ctx, m)
 	asking.Wait()
@@ -61,7 +59,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 		if g.Kind != topology.KindControl {
 			setGauges(g, gauges[i])
 			noteOlderKey(g, gauges[i], ofControl)
-		} else if slices.ContainsFunc(health.Nodes, archives) && m.ClusterVersion() >= topology.FourthVersion {
+		} else if slices.ContainsFunc(health.Nodes, archives) {
 			health.RestorePoint = gauges[i].GetRestorePoint()
 			health.Problems = append(health.Problems, restoreProblems(health.RestorePoint)...)
 		}

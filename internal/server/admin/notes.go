@@ -14,8 +14,7 @@ import (
 const greetingTimeout = statusTimeout / 2
 
 // TellPeers sends a secret note to a service's handler on its other nodes, and to no others.
-// It returns their answers, and whether all have taken it. An empty answer is a refusal by release 0.4.0,
-// which knows no former secret, and tells its tokens only to a node with a replica.
+// It returns their answers, and whether all have taken it.
 func (s *Server) TellPeers(ctx context.Context, service string, note []byte) (answers [][]byte, all bool) {
 	m := s.config.Cache.Map()
 	replies, hasMetAll := s.sendNote(ctx, &pb.ServiceNote{Service: service, Text: note})
@@ -23,12 +22,9 @@ func (s *Server) TellPeers(ctx context.Context, service string, note []byte) (an
 	// Nodes with no replica may all be new, so their word alone is not enough.
 	all, informed := true, false
 	for id, reply := range replies {
-		version := topology.Version(reply.GetStatus().GetHighestVersion())
-		// Release 0.3.0 knows no notes, and has no secret to tell.
-		taken := reply.GetNote() != nil || version == topology.ThirdVersion
-		refused := !taken && !hasReplica && version == topology.FourthVersion
-		all, informed = all && taken, informed || (taken || refused) && m.HasHosted(id, service)
-		if text := reply.GetNote().GetText(); text != nil || refused {
+		taken := reply.GetNote() != nil
+		all, informed = all && taken, informed || taken && m.HasHosted(id, service)
+		if text := reply.GetNote().GetText(); text != nil {
 			answers = append(answers, text)
 		}
 	}

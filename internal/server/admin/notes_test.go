@@ -84,24 +84,19 @@ func TestNotesPassBetweenAllNodesOfAServiceAndNoOthers(t *testing.T) {
 	for name, c := range map[string]struct {
 		from   topology.NodeID
 		silent []topology.NodeID
-		old    bool
 		want   string
 		all    bool
 	}{
-		"from a node with no replica":   {from: 1, want: `["2" "4" "5" "6"]`, all: true},
-		"to nodes that it has not met":  {from: 4, want: `["1" "2" "5" "6"]`, all: true},
-		"an unmet node is silent":       {from: 4, silent: []topology.NodeID{1}, want: `["2" "5" "6"]`},
-		"no node with a replica":        {from: 1, silent: []topology.NodeID{4, 5, 6}, want: `[]`},
-		"from another service's node":   {from: 3, want: `[]`},
-		"nodes of release 0.4.0 refuse": {from: 1, old: true, want: `["" "" "" "2"]`},
+		"from a node with no replica":  {from: 1, want: `["2" "4" "5" "6"]`, all: true},
+		"to nodes that it has not met": {from: 4, want: `["1" "2" "5" "6"]`, all: true},
+		"an unmet node is silent":      {from: 4, silent: []topology.NodeID{1}, want: `["2" "5" "6"]`},
+		"no node with a replica":       {from: 1, silent: []topology.NodeID{4, 5, 6}, want: `[]`},
+		"from another service's node":  {from: 3, want: `[]`},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			machines, heard := noteCluster(t)
 			for _, id := range c.silent {
 				delete(machines, id)
-			}
-			for id := sinkNode; id <= 6 && c.old; id++ {
-				machines[id].config.Hear, machines[id].config.HighestVersion = nil, topology.FourthVersion
 			}
 			answers, all := machines[c.from].TellPeers(t.Context(), "s", nil)
 			slices.SortFunc(answers, slices.Compare)

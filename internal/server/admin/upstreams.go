@@ -28,9 +28,6 @@ func (s *Server) proxyOf(service string) *pb.ConfiguredProxy {
 
 // reportProxies tells the control group what it lacks of this node's proxies. A failure is tried again later.
 func (s *Server) reportProxies(ctx context.Context) {
-	if s.config.Cache.Map().ClusterVersion() < topology.FifthVersion {
-		return
-	}
 	report := func(request replica.Request[*pb.Empty]) {
 		if _, err := control.Ask(ctx, s.config.Host, topology.Control, request, urgent(callTimeout)); err != nil {
 			s.config.Log.Debug("the control group has not noted a proxy's configuration yet", "error", err)

@@ -161,7 +161,6 @@ func (k *Keeper) Run(ctx context.Context, current func() *topology.Map, log *slo
 			pause.For(ctx, watchInterval)
 		}
 	})
-	watching.Go(func() { k.uploadMaps(ctx, current) })
 	k.followMove(ctx, current, log)
 	k.leaveOldPlace(ctx, log)
 }

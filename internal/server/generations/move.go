@@ -281,7 +281,7 @@ func (f folder) checkMove(p *archive.Point) error {
 	}
 	unfinished := "the move from " + m.From + " is not finished, so keep that place: "
 	if absent := m.absent(p.Layout, arrivals); len(absent) > 0 {
-		return fmt.Errorf("%s%s must yet be restarted with the new node.json and this release", unfinished,
+		return fmt.Errorf("%s%s must yet be restarted with the new node.json", unfinished,
 			phrase.SomeOf(absent, strings.Clone))
 	}
 	// The groups may have been asked for the very next point before that arrival.

@@ -2,55 +2,29 @@ package generations
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// Version 3 wrote no restore points. It uploaded these apart from the batches, and did not sign them.
+// This file reads stored data: the archives of version 3, which have no restore points. They have these in their place,
+// apart from the batches and not signed.
 const (
 	servicesFile = "services.json"
 	mapsFolder   = "maps"
 	trustFolder  = "trust"
 )
-
-// uploadMaps does so for as long as a node of the last release holds the cluster at version 3.
-// A failure here is the groups' too, which report it.
-func (k *Keeper) uploadMaps(ctx context.Context, current func() *topology.Map) {
-	var uploaded uint64
-	pause.Every(ctx, watchInterval, func() {
-		m := current()
-		if !k.node.Authority || m.ClusterVersion() >= topology.FourthVersion || m.Proto.Version == uploaded {
-			return
-		}
-		put := func(kind string, number uint64, text []byte, err error) error {
-			if err != nil {
-				return err
-			}
-			return k.claimed().Put(k.folder.name(kind, fmt.Sprintf("%012d.json", number)), text)
-		}
-		keys, keysErr := json.Marshal(k.node.Keys.Trust)
-		layout, err := protojson.Marshal(m.Proto)
-		if put(trustFolder, k.node.Keys.Revision, keys, keysErr) == nil &&
-			put(mapsFolder, m.Proto.Version, layout, err) == nil {
-			uploaded = m.Proto.Version
-		}
-	})
-}
 
 // highestNumber returns that of a folder's numbered files, or 0.
 func (f folder) highestNumber(kind string) (uint64, error) {
