@@ -1039,8 +1039,10 @@ type NodeStatus struct {
 	UnfencedRequests map[string]uint64 `protobuf:"bytes,120,rep,name=unfenced_requests,json=unfencedRequests,proto3" json:"unfenced_requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Its limit on open files. An earlier release gives none.
 	OpenFilesLimit uint64 `protobuf:"varint,43,opt,name=open_files_limit,json=openFilesLimit,proto3" json:"open_files_limit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of the keys that it started with. A release before cluster version 6 gives none.
+	Fingerprints  *KeyFingerprints `protobuf:"bytes,210,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1241,6 +1243,13 @@ func (x *NodeStatus) GetOpenFilesLimit() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetFingerprints() *KeyFingerprints {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1425,8 +1434,12 @@ type Health struct {
 	// The services in observe mode.
 	Observed       []string `protobuf:"bytes,120,rep,name=observed,proto3" json:"observed,omitempty"`
 	ClusterVersion uint32   `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// Unset without an archive, before version 4, or if the control group did not answer.
-	RestorePoint  *RestorePointHealth `protobuf:"bytes,200,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	// Unset without an archive, or if the control group did not answer.
+	RestorePoint *RestorePointHealth `protobuf:"bytes,200,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	// As restore_point, and unset before cluster version 6.
+	Scrub *ScrubHealth `protobuf:"bytes,210,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	// What RegisterKeys last recorded, if anything.
+	Fingerprints  *KeyFingerprints `protobuf:"bytes,211,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1530,245 @@ func (x *Health) GetRestorePoint() *RestorePointHealth {
 	return nil
 }
 
+func (x *Health) GetScrub() *ScrubHealth {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
+}
+
+func (x *Health) GetFingerprints() *KeyFingerprints {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+// Says what the cluster has found by reading its archive through, again and again.
+type ScrubHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The passes that have been recorded as ended, and when the last one did.
+	Passes  uint64 `protobuf:"varint,1,opt,name=passes,proto3" json:"passes,omitempty"`
+	EndedMs int64  `protobuf:"varint,2,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	// What is missing or damaged, in words. There may be more than the 100 that are kept.
+	Findings      []string `protobuf:"bytes,3,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubHealth) Reset() {
+	*x = ScrubHealth{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubHealth) ProtoMessage() {}
+
+func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubHealth.ProtoReflect.Descriptor instead.
+func (*ScrubHealth) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ScrubHealth) GetPasses() uint64 {
+	if x != nil {
+		return x.Passes
+	}
+	return 0
+}
+
+func (x *ScrubHealth) GetEndedMs() int64 {
+	if x != nil {
+		return x.EndedMs
+	}
+	return 0
+}
+
+func (x *ScrubHealth) GetFindings() []string {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+// Identifies the token keys, signing keys and CAs of one revision of a cluster's secrets. It reveals none of them.
+type KeyFingerprints struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// By purpose, such as "the tokens of payments".
+	Lists         map[string]*KeyListFingerprints `protobuf:"bytes,2,rep,name=lists,proto3" json:"lists,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyFingerprints) Reset() {
+	*x = KeyFingerprints{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyFingerprints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyFingerprints) ProtoMessage() {}
+
+func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyFingerprints.ProtoReflect.Descriptor instead.
+func (*KeyFingerprints) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *KeyFingerprints) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *KeyFingerprints) GetLists() map[string]*KeyListFingerprints {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+type KeyListFingerprints struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Covers all of the list's keys, and which one is active.
+	Whole []byte `protobuf:"bytes,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	// By key id. CAs have none.
+	Keys          map[uint32][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyListFingerprints) Reset() {
+	*x = KeyListFingerprints{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyListFingerprints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyListFingerprints) ProtoMessage() {}
+
+func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyListFingerprints.ProtoReflect.Descriptor instead.
+func (*KeyListFingerprints) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *KeyListFingerprints) GetWhole() []byte {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
+}
+
+func (x *KeyListFingerprints) GetKeys() map[uint32][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// Is refused unless the cluster still has the fingerprints that the caller last saw, or has the new ones already.
+type RegisterKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the caller saw none.
+	Before        *KeyFingerprints `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	After         *KeyFingerprints `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterKeysRequest) Reset() {
+	*x = RegisterKeysRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterKeysRequest) ProtoMessage() {}
+
+func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterKeysRequest.ProtoReflect.Descriptor instead.
+func (*RegisterKeysRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RegisterKeysRequest) GetBefore() *KeyFingerprints {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *RegisterKeysRequest) GetAfter() *KeyFingerprints {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 // Describes the newest restore point that a node has read back and checked.
 type RestorePointHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1534,7 +1786,7 @@ type RestorePointHealth struct {
 
 func (x *RestorePointHealth) Reset() {
 	*x = RestorePointHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1798,7 @@ func (x *RestorePointHealth) String() string {
 func (*RestorePointHealth) ProtoMessage() {}
 
 func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1811,7 @@ func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePointHealth.ProtoReflect.Descriptor instead.
 func (*RestorePointHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RestorePointHealth) GetNumber() uint64 {
@@ -1601,7 +1853,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1865,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1878,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeHealth) GetNode() *Node {
@@ -1664,7 +1916,7 @@ type ArchiveHealth struct {
 
 func (x *ArchiveHealth) Reset() {
 	*x = ArchiveHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1928,7 @@ func (x *ArchiveHealth) String() string {
 func (*ArchiveHealth) ProtoMessage() {}
 
 func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1941,7 @@ func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveHealth.ProtoReflect.Descriptor instead.
 func (*ArchiveHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchiveHealth) GetLagMs() uint64 {
@@ -1780,7 +2032,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2044,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2057,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -1971,7 +2223,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2235,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2248,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -2017,7 +2269,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2281,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2294,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -2074,7 +2326,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2338,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2351,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -2135,7 +2387,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2399,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2412,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -2187,7 +2439,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2451,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2464,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -2233,7 +2485,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2497,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2510,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -2295,7 +2547,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2559,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2572,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -2355,7 +2607,7 @@ type SetAddressRequest struct {
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2619,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2632,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -2399,7 +2651,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2663,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2676,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -2443,7 +2695,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2707,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2720,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2495,7 +2747,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2759,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2772,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -2565,7 +2817,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2829,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2842,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -2627,7 +2879,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2891,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2904,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -2688,7 +2940,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2952,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2965,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -2744,7 +2996,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +3008,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +3021,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -2805,7 +3057,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +3069,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +3082,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -2865,7 +3117,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3129,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3142,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Key) GetName() string {
@@ -2948,7 +3200,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3212,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3225,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -3010,7 +3262,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3274,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3287,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -3067,7 +3319,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3331,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3344,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 type ListKeysResponse struct {
@@ -3104,7 +3356,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3368,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3381,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3148,7 +3400,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3412,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3425,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -3271,7 +3523,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xd4\a\n" +
+	"\x14GetNodeStatusRequest\"\x98\b\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -3298,7 +3550,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\barchives\x187 \x01(\bR\barchives\x12)\n" +
 	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12[\n" +
 	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x12(\n" +
-	"\x10open_files_limit\x18+ \x01(\x04R\x0eopenFilesLimit\x1aC\n" +
+	"\x10open_files_limit\x18+ \x01(\x04R\x0eopenFilesLimit\x12B\n" +
+	"\ffingerprints\x18\xd2\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x1aC\n" +
 	"\x15UnfencedRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
@@ -3318,7 +3571,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	" \x03(\tR\blearners\x12\x10\n" +
 	"\x03lag\x18\v \x01(\x04R\x03lag\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\rR\aversion\"\x12\n" +
-	"\x10GetHealthRequest\"\xd4\x02\n" +
+	"\x10GetHealthRequest\"\xca\x03\n" +
 	"\x06Health\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3329,7 +3582,29 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x19.rootfence.v1.GroupHealthR\x06groups\x12\x1a\n" +
 	"\bobserved\x18x \x03(\tR\bobserved\x12'\n" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x12F\n" +
-	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\"s\n" +
+	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\x120\n" +
+	"\x05scrub\x18\xd2\x01 \x01(\v2\x19.rootfence.v1.ScrubHealthR\x05scrub\x12B\n" +
+	"\ffingerprints\x18\xd3\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\"\\\n" +
+	"\vScrubHealth\x12\x16\n" +
+	"\x06passes\x18\x01 \x01(\x04R\x06passes\x12\x19\n" +
+	"\bended_ms\x18\x02 \x01(\x03R\aendedMs\x12\x1a\n" +
+	"\bfindings\x18\x03 \x03(\tR\bfindings\"\xca\x01\n" +
+	"\x0fKeyFingerprints\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12>\n" +
+	"\x05lists\x18\x02 \x03(\v2(.rootfence.v1.KeyFingerprints.ListsEntryR\x05lists\x1a[\n" +
+	"\n" +
+	"ListsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x127\n" +
+	"\x05value\x18\x02 \x01(\v2!.rootfence.v1.KeyListFingerprintsR\x05value:\x028\x01\"\xa5\x01\n" +
+	"\x13KeyListFingerprints\x12\x14\n" +
+	"\x05whole\x18\x01 \x01(\fR\x05whole\x12?\n" +
+	"\x04keys\x18\x02 \x03(\v2+.rootfence.v1.KeyListFingerprints.KeysEntryR\x04keys\x1a7\n" +
+	"\tKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x01\n" +
+	"\x13RegisterKeysRequest\x125\n" +
+	"\x06before\x18\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\x06before\x123\n" +
+	"\x05after\x18\x02 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\x05after\"s\n" +
 	"\x12RestorePointHealth\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x14\n" +
@@ -3457,7 +3732,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xc4\x0f\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\x90\x10\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -3473,7 +3748,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"RemoveNode\x12\x1f.rootfence.v1.RemoveNodeRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
 	"SetAddress\x12\x1f.rootfence.v1.SetAddressRequest\x1a\x17.rootfence.v1.MapChange\x12L\n" +
-	"\rRetireSecrets\x12\".rootfence.v1.RetireSecretsRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
+	"\rRetireSecrets\x12\".rootfence.v1.RetireSecretsRequest\x1a\x17.rootfence.v1.MapChange\x12J\n" +
+	"\fRegisterKeys\x12!.rootfence.v1.RegisterKeysRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
 	"AddService\x12\x1f.rootfence.v1.AddServiceRequest\x1a\x17.rootfence.v1.MapChange\x12H\n" +
 	"\vGrowService\x12 .rootfence.v1.GrowServiceRequest\x1a\x17.rootfence.v1.MapChange\x12@\n" +
@@ -3503,7 +3779,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetMapRequest)(nil),           // 0: rootfence.v1.GetMapRequest
 	(*GetMapResponse)(nil),          // 1: rootfence.v1.GetMapResponse
@@ -3522,51 +3798,57 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),           // 14: rootfence.v1.ReplicaStatus
 	(*GetHealthRequest)(nil),        // 15: rootfence.v1.GetHealthRequest
 	(*Health)(nil),                  // 16: rootfence.v1.Health
-	(*RestorePointHealth)(nil),      // 17: rootfence.v1.RestorePointHealth
-	(*NodeHealth)(nil),              // 18: rootfence.v1.NodeHealth
-	(*ArchiveHealth)(nil),           // 19: rootfence.v1.ArchiveHealth
-	(*GroupHealth)(nil),             // 20: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 21: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 22: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 23: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 24: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 25: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 26: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 27: rootfence.v1.ReplaceNodeRequest
-	(*SetAddressRequest)(nil),       // 28: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 29: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 30: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 31: rootfence.v1.AddServiceRequest
-	(*GrowServiceRequest)(nil),      // 32: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 33: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 34: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 35: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 36: rootfence.v1.MapChange
-	(*Key)(nil),                     // 37: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 38: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 39: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 40: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 41: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 42: rootfence.v1.RevokeKeyRequest
-	nil,                             // 43: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 44: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	(*commonv1.Declarations)(nil),   // 45: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 46: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 47: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 48: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 49: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 50: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 51: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 52: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 53: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 54: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 55: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 56: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 57: rootfence.v1.ListProvidersResponse
+	(*ScrubHealth)(nil),             // 17: rootfence.v1.ScrubHealth
+	(*KeyFingerprints)(nil),         // 18: rootfence.v1.KeyFingerprints
+	(*KeyListFingerprints)(nil),     // 19: rootfence.v1.KeyListFingerprints
+	(*RegisterKeysRequest)(nil),     // 20: rootfence.v1.RegisterKeysRequest
+	(*RestorePointHealth)(nil),      // 21: rootfence.v1.RestorePointHealth
+	(*NodeHealth)(nil),              // 22: rootfence.v1.NodeHealth
+	(*ArchiveHealth)(nil),           // 23: rootfence.v1.ArchiveHealth
+	(*GroupHealth)(nil),             // 24: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 25: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 26: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 27: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 28: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 29: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 30: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 31: rootfence.v1.ReplaceNodeRequest
+	(*SetAddressRequest)(nil),       // 32: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 33: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 34: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 35: rootfence.v1.AddServiceRequest
+	(*GrowServiceRequest)(nil),      // 36: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 37: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 38: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 39: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 40: rootfence.v1.MapChange
+	(*Key)(nil),                     // 41: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 42: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 43: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 44: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 45: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 46: rootfence.v1.RevokeKeyRequest
+	nil,                             // 47: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 48: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	nil,                             // 49: rootfence.v1.KeyFingerprints.ListsEntry
+	nil,                             // 50: rootfence.v1.KeyListFingerprints.KeysEntry
+	(*commonv1.Declarations)(nil),   // 51: rootfence.v1.Declarations
+	(*SetServiceRequest)(nil),       // 52: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 53: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 54: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 55: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 56: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 57: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 58: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 59: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 60: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 61: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 62: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 63: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	43, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	47, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	8,  // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	6,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	7,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
@@ -3574,82 +3856,92 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	5,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
 	3,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
 	4,  // 8: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	45, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	51, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
 	9,  // 10: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	14, // 11: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	44, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	18, // 13: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	20, // 14: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	17, // 15: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	6,  // 16: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	13, // 17: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	14, // 18: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	19, // 19: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	6,  // 20: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	6,  // 21: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	5,  // 22: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	7,  // 23: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	45, // 24: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	2,  // 25: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	37, // 26: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	37, // 27: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	0,  // 28: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	12, // 29: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	15, // 30: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	21, // 31: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	40, // 32: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	10, // 33: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	23, // 34: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	25, // 35: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	26, // 36: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	27, // 37: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	30, // 38: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	28, // 39: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	29, // 40: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	31, // 41: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	32, // 42: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	33, // 43: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	46, // 44: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	38, // 45: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	42, // 46: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	47, // 47: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	48, // 48: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	49, // 49: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	50, // 50: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	51, // 51: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	52, // 52: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	34, // 53: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	1,  // 54: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	13, // 55: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	16, // 56: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	22, // 57: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	41, // 58: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	11, // 59: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	24, // 60: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	36, // 61: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	36, // 62: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	36, // 63: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	36, // 64: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	36, // 65: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	36, // 66: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	36, // 67: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	36, // 68: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	36, // 69: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	53, // 70: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	39, // 71: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	39, // 72: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	54, // 73: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	54, // 74: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	55, // 75: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	56, // 76: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	56, // 77: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	57, // 78: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	35, // 79: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	54, // [54:80] is the sub-list for method output_type
-	28, // [28:54] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	48, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	18, // 13: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	22, // 14: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	24, // 15: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	21, // 16: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	17, // 17: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
+	18, // 18: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	49, // 19: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	50, // 20: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	18, // 21: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
+	18, // 22: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
+	6,  // 23: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	13, // 24: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	14, // 25: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	23, // 26: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	6,  // 27: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	6,  // 28: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	5,  // 29: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	7,  // 30: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	51, // 31: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	2,  // 32: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	41, // 33: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	41, // 34: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	19, // 35: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
+	0,  // 36: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	12, // 37: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	15, // 38: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	25, // 39: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	44, // 40: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	10, // 41: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	27, // 42: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	29, // 43: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	30, // 44: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	31, // 45: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	34, // 46: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	32, // 47: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	33, // 48: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	20, // 49: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	35, // 50: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	36, // 51: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	37, // 52: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	52, // 53: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	42, // 54: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	46, // 55: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	53, // 56: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	54, // 57: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	55, // 58: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	56, // 59: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	57, // 60: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	58, // 61: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	38, // 62: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	1,  // 63: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	13, // 64: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	16, // 65: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	26, // 66: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	45, // 67: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	11, // 68: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	28, // 69: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	40, // 70: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	40, // 71: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	40, // 72: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	40, // 73: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	40, // 74: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	40, // 75: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	40, // 76: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	40, // 77: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	40, // 78: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	40, // 79: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	59, // 80: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	43, // 81: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	43, // 82: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	60, // 83: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	60, // 84: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	61, // 85: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	62, // 86: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	62, // 87: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	63, // 88: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	39, // 89: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	63, // [63:90] is the sub-list for method output_type
+	36, // [36:63] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -3661,14 +3953,14 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
 	file_rootfence_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Cluster_RemoveNode_FullMethodName      = "/rootfence.v1.Cluster/RemoveNode"
 	Cluster_SetAddress_FullMethodName      = "/rootfence.v1.Cluster/SetAddress"
 	Cluster_RetireSecrets_FullMethodName   = "/rootfence.v1.Cluster/RetireSecrets"
+	Cluster_RegisterKeys_FullMethodName    = "/rootfence.v1.Cluster/RegisterKeys"
 	Cluster_AddService_FullMethodName      = "/rootfence.v1.Cluster/AddService"
 	Cluster_GrowService_FullMethodName     = "/rootfence.v1.Cluster/GrowService"
 	Cluster_Declare_FullMethodName         = "/rootfence.v1.Cluster/Declare"
@@ -72,6 +73,8 @@ type ClusterClient interface {
 	SetAddress(ctx context.Context, in *SetAddressRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// Has every node refuse old token keys and CAs, without a restart.
 	RetireSecrets(ctx context.Context, in *RetireSecretsRequest, opts ...grpc.CallOption) (*MapChange, error)
+	// Records which keys are the cluster's, before any node is given them. From cluster version 6.
+	RegisterKeys(ctx context.Context, in *RegisterKeysRequest, opts ...grpc.CallOption) (*MapChange, error)
 	AddService(ctx context.Context, in *AddServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// Returns when the map has changed. GetHealth shows when the new partitions have started.
 	GrowService(ctx context.Context, in *GrowServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
@@ -223,6 +226,16 @@ func (c *clusterClient) RetireSecrets(ctx context.Context, in *RetireSecretsRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MapChange)
 	err := c.cc.Invoke(ctx, Cluster_RetireSecrets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RegisterKeys(ctx context.Context, in *RegisterKeysRequest, opts ...grpc.CallOption) (*MapChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapChange)
+	err := c.cc.Invoke(ctx, Cluster_RegisterKeys_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -384,6 +397,8 @@ type ClusterServer interface {
 	SetAddress(context.Context, *SetAddressRequest) (*MapChange, error)
 	// Has every node refuse old token keys and CAs, without a restart.
 	RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error)
+	// Records which keys are the cluster's, before any node is given them. From cluster version 6.
+	RegisterKeys(context.Context, *RegisterKeysRequest) (*MapChange, error)
 	AddService(context.Context, *AddServiceRequest) (*MapChange, error)
 	// Returns when the map has changed. GetHealth shows when the new partitions have started.
 	GrowService(context.Context, *GrowServiceRequest) (*MapChange, error)
@@ -449,6 +464,9 @@ func (UnimplementedClusterServer) SetAddress(context.Context, *SetAddressRequest
 }
 func (UnimplementedClusterServer) RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireSecrets not implemented")
+}
+func (UnimplementedClusterServer) RegisterKeys(context.Context, *RegisterKeysRequest) (*MapChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method RegisterKeys not implemented")
 }
 func (UnimplementedClusterServer) AddService(context.Context, *AddServiceRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddService not implemented")
@@ -740,6 +758,24 @@ func _Cluster_RetireSecrets_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).RetireSecrets(ctx, req.(*RetireSecretsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RegisterKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RegisterKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RegisterKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RegisterKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RegisterKeys(ctx, req.(*RegisterKeysRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1036,6 +1072,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireSecrets",
 			Handler:    _Cluster_RetireSecrets_Handler,
+		},
+		{
+			MethodName: "RegisterKeys",
+			Handler:    _Cluster_RegisterKeys_Handler,
 		},
 		{
 			MethodName: "AddService",

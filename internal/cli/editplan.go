@@ -26,6 +26,24 @@ var errNoPlan = errors.New(
 // planCheck refuses a copy of the directory that is too old for a command, such as (*config.Plan).CheckCurrent.
 type planCheck func(plan *config.Plan, dir string, health *apiv1.Health) error
 
+// resume first completes the change of keys that an interrupted command has registered.
+func (check planCheck) resume(plan *config.Plan, dir string, health *apiv1.Health) error {
+	if err := plan.ResumeStaged(dir, health.Fingerprints); err != nil {
+		return err
+	}
+	return check(plan, dir, health)
+}
+
+// editKeys is editPlan for a command that may change the keys, which it registers before it saves them.
+func (f *clusterFlags) editKeys(ctx context.Context, check planCheck, edit func(*keyEdit) error) error {
+	e := &keyEdit{cluster: f}
+	keepHealth := func(plan *config.Plan, dir string, health *apiv1.Health) error {
+		e.plan, e.dir, e.health = plan, dir, health
+		return check(plan, dir, health)
+	}
+	return f.editPlan(ctx, keepHealth, func(*config.Plan, string) error { return edit(e) })
+}
+
 // editPlan runs edit on the plan beside the cluster file, once it is sure that the plan is this cluster's,
 // and passes check. A command that writes no keys needs no check.
 func (f *clusterFlags) editPlan(
@@ -46,7 +64,7 @@ func (f *clusterFlags) editPlan(
 			if err != nil {
 				return err
 			}
-			if err := check(plan, dir, health); err != nil {
+			if err := check.resume(plan, dir, health); err != nil {
 				return err
 			}
 		}
@@ -70,14 +88,15 @@ func checkPlanIfUp(ctx context.Context, notes io.Writer, check planCheck, plan *
 	} else if c.Map().ClusterId == plan.Map.GetClusterId() {
 		health, err := f.health(asking)
 		if err == nil {
-			return check(plan, dir, health)
+			return check.resume(plan, dir, health)
 		}
 		if why := reason.Of(err); why == reason.Unauthenticated || why == reason.Forbidden {
 			return fmt.Errorf("the cluster refuses the API key, so %s may be an old copy; "+
 				"use the current directory, or set %s: %w", dir, keyVariable, err)
 		}
 	}
-	say(notes, "The cluster did not answer, so nothing has checked that %s has its newest keys.", dir)
+	say(notes, "The cluster did not answer, so nothing has checked that %s has its newest keys. "+
+		"If it has not, the nodes will refuse to start with them.", dir)
 	return nil
 }
 

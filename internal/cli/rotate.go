@@ -88,9 +88,8 @@ func newRotateCommand() *cobra.Command {
 			Args:      cobra.ExactArgs(1),
 			ValidArgs: []string{string(config.StepAdd), string(config.StepUse), string(config.StepRetire)},
 			RunE: func(command *cobra.Command, args []string) error {
-				check := (*config.Plan).CheckCurrent
-				return cluster.editPlan(command.Context(), check, func(plan *config.Plan, dir string) error {
-					result, err := r.step(command.Context(), cluster, plan, dir, config.Step(args[0]))
+				return cluster.editKeys(command.Context(), (*config.Plan).CheckCurrent, func(e *keyEdit) error {
+					result, err := r.step(command.Context(), e, config.Step(args[0]))
 					if err != nil {
 						return err
 					}
@@ -101,16 +100,12 @@ func newRotateCommand() *cobra.Command {
 			},
 		})
 	}
+	command.AddCommand(newReclaimCommand(cluster, output), newRewriteTrustCommand(cluster, output))
 	return command
 }
 
-func (r rotation) step(
-	ctx context.Context, cluster *clusterFlags, plan *config.Plan, dir string, step config.Step,
-) (*rotated, error) {
-	health, err := cluster.health(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (r rotation) step(ctx context.Context, e *keyEdit, step config.Step) (*rotated, error) {
+	plan, health := e.plan, e.health
 	authorities, err := plan.AuthorityDigests()
 	if err != nil {
 		return nil, err
@@ -135,7 +130,12 @@ func (r rotation) step(
 	}
 	if step == config.StepRetire {
 		// The cluster goes first: once the plan is saved, it no longer knows the CAs that it dropped.
-		if err := retireInCluster(ctx, cluster, plan, authorities); err != nil {
+		if err := retireInCluster(ctx, e.cluster, plan, authorities); err != nil {
+			return nil, err
+		}
+	}
+	if changed {
+		if err := e.register(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -148,7 +148,7 @@ func (r rotation) step(
 		return result, nil
 	}
 	// A repeated step writes too, in case the first was interrupted.
-	return result, plan.SaveKeys(dir)
+	return result, e.saveKeys()
 }
 
 // checkSignaturesStored refuses to destroy a key without which a final certificate could not be served.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/sinknode"
 )
 
@@ -49,22 +51,24 @@ whether it is external cannot be changed.`,
 			if err := errors.Join(err, checkWayOfCommitting(command, service)); err != nil {
 				return err
 			}
-			check := (*config.Plan).CheckCurrent
-			return cluster.editPlan(command.Context(), check, func(plan *config.Plan, dir string) error {
-				nodes, err := plan.AddService(service, hosts, port)
+			return cluster.editKeys(command.Context(), (*config.Plan).CheckCurrent, func(e *keyEdit) error {
+				nodes, err := e.plan.AddService(service, hosts, port)
 				if err != nil {
 					return err
 				}
-				m, err := registerService(command, cluster, plan, entry, service.Partitions, nodes)
+				m, err := registerService(command, e, entry, service.Partitions, nodes)
 				if err != nil {
 					return err
 				}
-				if err := plan.Follow(dir, m, nodes...); err != nil {
+				if err := e.plan.Follow(e.dir, m, nodes...); err != nil {
+					return err
+				}
+				if err := config.DiscardStaged(e.dir); err != nil {
 					return err
 				}
 				var added []addedNode
 				for _, n := range nodes {
-					added = append(added, describeNewcomer(dir, n))
+					added = append(added, describeNewcomer(e.dir, n))
 				}
 				return output.print(command, added, func(w io.Writer) error { return writeNextSteps(w, entry, added) })
 			})
@@ -115,9 +119,9 @@ func checkWayOfCommitting(command *cobra.Command, service config.ServiceDescript
 }
 
 func registerService(
-	command *cobra.Command, cluster *clusterFlags, plan *config.Plan,
-	service *apiv1.Service, partitions int, nodes []config.Newcomer,
+	command *cobra.Command, e *keyEdit, service *apiv1.Service, partitions int, nodes []config.Newcomer,
 ) (*apiv1.ClusterMap, error) {
+	cluster, plan := e.cluster, e.plan
 	var entries []*apiv1.Node
 	for _, n := range nodes {
 		entries = append(entries, n.Entry)
@@ -136,15 +140,29 @@ func registerService(
 	if err := cmp.Or(control.CheckNewNodes(old, entries), plan.CheckPorts(c.Map(), nodes...)); err != nil {
 		return nil, err
 	}
+	if err := e.register(command.Context()); err != nil {
+		return nil, err
+	}
 	request := &apiv1.AddServiceRequest{Service: service, Partitions: uint32(partitions), NewNodes: true}
+	m, err := addNodesAndService(command.Context(), cluster, request, nodes)
+	if why := reason.Of(err); why == reason.Invalid || why == reason.TooLarge {
+		// The service will never exist, so no copy of the directory needs its key.
+		err = errors.Join(err, e.withdraw(command.Context()))
+	}
+	return m, err
+}
+
+func addNodesAndService(
+	ctx context.Context, cluster *clusterFlags, request *apiv1.AddServiceRequest, nodes []config.Newcomer,
+) (*apiv1.ClusterMap, error) {
 	for _, n := range nodes {
 		add := &apiv1.AddNodeRequest{Node: n.Entry}
-		if _, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.AddNode, add); err != nil {
+		if _, err := callCluster(ctx, cluster, apiv1.ClusterClient.AddNode, add); err != nil {
 			return nil, err
 		}
 		request.Nodes = append(request.Nodes, n.Name)
 	}
-	change, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.AddService, request)
+	change, err := callCluster(ctx, cluster, apiv1.ClusterClient.AddService, request)
 	return change.GetMap(), err
 }
 

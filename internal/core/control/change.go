@@ -71,6 +71,8 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.setAddress(c.SetAddress.GetNode())
 	case *pb.ChangeControl_RetireSecrets:
 		return d.retireSecrets(c.RetireSecrets.GetRetire())
+	case *pb.ChangeControl_RegisterKeys:
+		return d.registerKeys(c.RegisterKeys)
 	case *pb.ChangeControl_AddService:
 		return d.addService(c.AddService)
 	case *pb.ChangeControl_GrowService:

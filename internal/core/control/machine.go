@@ -13,6 +13,7 @@ import (
 const (
 	statePrefix    = 's'
 	recordedPrefix = 'r'
+	scrubPrefix    = 'u'
 	stateKey       = "state"
 )
 
@@ -24,6 +25,7 @@ type machine struct {
 	states  *store.Table[*pb.ControlState]
 	// recorded has the ids of the events that nodes sent.
 	recorded *store.Table[[]byte]
+	scrubs   *store.Table[*pb.Scrub]
 	audit    *audit.Log
 }
 
@@ -34,6 +36,7 @@ func Open(initial *pb.ControlState) replica.Open {
 			initial:  initial,
 			states:   store.NewTable[pb.ControlState](state, statePrefix, 1),
 			recorded: store.NewBytesTable(state, recordedPrefix, 0),
+			scrubs:   store.NewTable[pb.Scrub](state, scrubPrefix, 1),
 			audit:    audit.Open(state),
 		}
 	}
@@ -52,6 +55,9 @@ func (m *machine) Apply(committed replica.Entry) any {
 		panic(fmt.Sprintf("control: entry %d has format %d, and this program reads format %d: %v",
 			committed.Index, entry.Format, format, err))
 	}
+	if entry.Scrub != nil {
+		return m.applyScrub(entry.Scrub)
+	}
 	if entry.State != nil {
 		m.states.Put(stateKey, entry.State)
 	}
@@ -69,7 +75,9 @@ func (m *machine) Apply(committed replica.Entry) any {
 }
 
 func (m *machine) Checkpoint() store.Checkpoint {
-	return store.Checkpoints{m.states.Checkpoint(), m.recorded.Checkpoint(), m.audit.Checkpoint()}
+	return store.Checkpoints{
+		m.states.Checkpoint(), m.recorded.Checkpoint(), m.scrubs.Checkpoint(), m.audit.Checkpoint(),
+	}
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {

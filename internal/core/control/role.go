@@ -56,6 +56,10 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.advanceObservation(request, replica.AnswerTo(request, reply))
 	case *pb.RecordEvent:
 		r.propose(&pb.ControlEntry{Event: request.Event, EventId: request.Id}, func() { reply(&pb.Empty{}, nil) })
+	case *pb.GetScrub:
+		r.leader.Read(func() { reply(r.machine.scrub(), nil) })
+	case *pb.Scrub:
+		r.saveScrub(request, replica.AnswerTo(request, reply))
 	case *pb.ListAudit:
 		r.leader.Read(func() { reply(r.machine.audit.List(request), nil) })
 	default:

@@ -45,6 +45,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	health := &apiv1.Health{
 		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.ClusterVersion()),
 		Groups: c.groups, Observed: observedServices(s.config.Cache.State()),
+		Fingerprints: s.config.Cache.State().Fingerprints,
 	}
 	for _, n := range m.Proto.Nodes {
 		if !n.Removed {
@@ -53,7 +54,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 		}
 	}
 	health.Problems = slices.Concat(health.Problems, reportedProblems(health.Nodes), secretsProblems(m, health.Nodes),
-		archiveProblems(health.Nodes))
+		foreignKeysProblems(health), archiveProblems(health.Nodes))
 	ofControl := gauges[slices.Index(m.Groups, m.Group(topology.Control))]
 	for i, g := range c.groups {
 		if g.Kind != topology.KindControl {

@@ -246,7 +246,9 @@ func TestRotatingTheCA(t *testing.T) {
 	}
 	finish()
 
-	r.must(errors.Join(os.WriteFile(keys, oldKeys, 0o600), r.Restart("authority-0")))
+	// The node itself would refuse its old keys. Its peers must do so too.
+	noted, err := filepath.Glob(filepath.Join(r.dir, "data", "authority-0", "keys-*"))
+	r.must(errors.Join(err, os.Remove(noted[0]), os.WriteFile(keys, oldKeys, 0o600), r.Restart("authority-0")))
 	trustsBoth := r.client.Cluster(client.Options{Node: "authority-0"})
 	health, err := trustsBoth.GetHealth(r.ctx(), &apiv1.GetHealthRequest{})
 	r.must(err)

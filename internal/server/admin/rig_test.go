@@ -75,7 +75,10 @@ func (r *rig) ctx() context.Context {
 
 func (r *rig) try(command string) (stdout, stderr string, code int) {
 	var out, complaints bytes.Buffer
-	code = cli.Main(append(strings.Fields(command), "--cluster", r.Path), strings.NewReader(""), &out, &complaints)
+	if !strings.Contains(command, " --cluster ") && !strings.Contains(command, " --dir ") {
+		command += " --cluster " + r.Path
+	}
+	code = cli.Main(strings.Fields(command), strings.NewReader(""), &out, &complaints)
 	return out.String(), complaints.String(), code
 }
 

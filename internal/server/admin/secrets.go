@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -15,8 +16,18 @@ import (
 type Secrets struct {
 	Revision uint64
 	// TokenKey is the id of the key that new tokens use, and Issuer the digest of its certificate's CA.
-	TokenKey uint32
-	Issuer   string
+	TokenKey     uint32
+	Issuer       string
+	Fingerprints *apiv1.KeyFingerprints
+}
+
+// RegisterKeys implements apiv1.ClusterServer.
+func (s *Server) RegisterKeys(ctx context.Context, request *apiv1.RegisterKeysRequest) (*apiv1.MapChange, error) {
+	// A leader of the release before could store a change that it does not know.
+	if err := s.config.Cache.Map().ClusterVersion().Require(topology.SixthVersion, "registering keys"); err != nil {
+		return nil, err
+	}
+	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_RegisterKeys{RegisterKeys: request}}, nil)
 }
 
 // RetireSecrets implements apiv1.ClusterServer.
@@ -54,6 +65,19 @@ func secretsProblems(m *topology.Map, nodes []*apiv1.NodeHealth) (problems []str
 			problems = append(problems, fmt.Sprintf("node %s runs with revision %d of the secrets, "+
 				"and the newest is %d; "+
 				"give it its keys.json and restart it", n.Node.Name, n.Status.SecretsRevision, newest))
+		}
+	}
+	return problems
+}
+
+// foreignKeysProblems names the nodes that started with keys from a copy of the secrets that is not the cluster's.
+// Only a node that had not heard of the registered ones, such as one with an empty disk, does start with those.
+func foreignKeysProblems(health *apiv1.Health) (problems []string) {
+	for _, n := range health.Nodes {
+		if purpose := control.Disagreement(n.Status.GetFingerprints(), health.Fingerprints); purpose != "" {
+			problems = append(problems, fmt.Sprintf("node %s runs with other keys for %s than the cluster's; "+
+				"give it the keys.json from the directory in which they were last changed, and restart it",
+				n.Node.Name, purpose))
 		}
 	}
 	return problems

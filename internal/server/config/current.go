@@ -3,27 +3,73 @@ package config
 import (
 	"cmp"
 	"fmt"
-	"path/filepath"
+	"maps"
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// CheckCurrent refuses a plan that lacks keys with which nodes run, as an old copy of its directory does.
+// CheckCurrent refuses a plan that lacks any of the cluster's keys, as an old copy of its directory does.
 // It is for a command that changes every node's files, or makes a trust file for verifiers.
 func (p *Plan) CheckCurrent(dir string, health *apiv1.Health) error {
-	return cmp.Or(p.CheckRevision(dir, health), p.checkServices(dir, health))
+	if err := cmp.Or(p.CheckRevision(dir, health), p.checkServices(dir, health)); err != nil {
+		return err
+	}
+	own := p.Secrets.Fingerprints()
+	for _, purpose := range slices.Sorted(maps.Keys(health.Fingerprints.GetLists())) {
+		if own.Lists[purpose] == nil {
+			return fmt.Errorf("the cluster has a key for %s that %s lacks; %s", purpose, dir, otherCopyAdvice)
+		}
+	}
+	return nil
 }
 
-// CheckRevision refuses a plan that would give a node keys from before a rotation. The plan may lack a service.
+const otherCopyAdvice = "use the directory in which its keys were last changed or, if that is lost, " +
+	"see `rootfence rotate reclaim --help`"
+
+// CheckRevision refuses a plan that would give a node older or other keys than the cluster's. The plan may lack
+// a service.
 func (p *Plan) CheckRevision(dir string, health *apiv1.Health) error {
+	if err := p.checkNodes(dir, health); err != nil {
+		return err
+	}
+	if revision := health.Fingerprints.GetRevision(); revision > p.Secrets.Revision {
+		return fmt.Errorf("the cluster has revision %d of the secrets, and %s has revision %d; %s",
+			revision, dir, p.Secrets.Revision, otherCopyAdvice)
+	}
+	if purpose := control.Disagreement(p.Secrets.Fingerprints(), health.Fingerprints); purpose != "" {
+		return fmt.Errorf("the cluster has other keys for %s than %s has; %s", purpose, dir, otherCopyAdvice)
+	}
+	return nil
+}
+
+// CheckReclaim refuses to make a plan's keys the cluster's again, unless no node runs with any that it lacks.
+func (p *Plan) CheckReclaim(dir string, health *apiv1.Health) error {
+	for _, n := range health.Nodes {
+		if n.Status == nil {
+			return fmt.Errorf("%s does not answer, so it may run with keys that %s lacks; start it, or replace it",
+				n.Node.Name, dir)
+		}
+	}
+	return cmp.Or(p.checkNodes(dir, health), p.checkServices(dir, health))
+}
+
+// checkNodes and checkServices go by what runs. That is all there is to go by until keys are first registered.
+func (p *Plan) checkNodes(dir string, health *apiv1.Health) error {
+	own := p.Secrets.Fingerprints()
 	for _, n := range health.Nodes {
 		if n.Status.GetSecretsRevision() > p.Secrets.Revision {
 			return fmt.Errorf("%s runs with newer secrets than %s has; "+
 				"use the directory in which the last rotation was made", n.Node.Name, dir)
+		}
+		// A node that disagrees with the registered keys is itself wrong, and gets its keys from this plan.
+		theirs := n.Status.GetFingerprints()
+		if purpose := control.Disagreement(own, theirs); purpose != "" &&
+			control.Disagreement(health.Fingerprints, theirs) == "" {
+			return fmt.Errorf("%s runs with other keys for %s than %s has; "+
+				"use the directory that its keys came from", n.Node.Name, purpose, dir)
 		}
 	}
 	return nil
@@ -51,33 +97,4 @@ func (p *Plan) ForgetRemoved(dir string, m *apiv1.ClusterMap) error {
 		return p.Follow(dir, m)
 	}
 	return nil
-}
-
-// trustToSave leaves out the former keys that the operator has removed from dir's trust file, since they leaked.
-func (p *Plan) trustToSave(dir string) *certificate.Trust {
-	trust := p.Trust()
-	saved, err := certificate.ReadTrust(filepath.Join(dir, trustFile))
-	if err != nil || saved.Cluster != trust.Cluster {
-		return trust
-	}
-	trust.Earlier = saved.Earlier // No command changes it after a restore.
-	former := p.Secrets.formerSigningKeys()
-	trust.Keys = slices.DeleteFunc(trust.Keys, func(key certificate.TrustedKey) bool {
-		same := func(other certificate.TrustedKey) bool { return other.PublicKey.Equal(key.PublicKey) }
-		return slices.ContainsFunc(former, same) && !slices.ContainsFunc(saved.Keys, same)
-	})
-	return trust
-}
-
-// formerSigningKeys returns the keys that a newer one has replaced, retired or not.
-func (s *Secrets) formerSigningKeys() []certificate.TrustedKey {
-	former := slices.Clone(s.RetiredSigning)
-	for owner, list := range s.Signing {
-		for id, seed := range list.Keys {
-			if id < list.Active {
-				former = append(former, newSigner(owner, id, seed).Trusted(owner))
-			}
-		}
-	}
-	return former
 }

@@ -92,6 +92,7 @@ func TestADistrustedKeyThatIsNotRetiredStaysOutOfTheTrustFile(t *testing.T) {
 	} {
 		dir, plan := t.TempDir(), must.Get(config.Generate(sharing(3, 0)))
 		plan.Secrets.Earlier = must.Get(config.Generate(sharing(3, 0))).Trust()
+		must.Do(t, plan.Write(dir))
 		path := filepath.Join(dir, "trust.json")
 		save := func() *certificate.Trust {
 			if err := plan.Save(dir); err != nil {

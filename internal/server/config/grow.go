@@ -28,7 +28,10 @@ func EditPlan(dir string) (plan *Plan, done func() error, err error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("another command is changing %s (%w); wait for it to finish", dir, err)
 	}
-	if plan, err = ReadPlan(dir); err != nil {
+	if plan, err = ReadPlan(dir); err == nil {
+		err = plan.CheckTrustFile(dir)
+	}
+	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
 	return plan, lock.Close, nil
@@ -90,7 +93,9 @@ func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) (
 		p.Description.Services,
 		func(old ServiceDescription) bool { return old.Name == s.Name },
 	); at < 0 {
-		p.Secrets.Signing[s.Name] = newKeyList(random(secretSize))
+		if _, resumed := p.Secrets.Signing[s.Name]; !resumed {
+			p.Secrets.Signing[s.Name] = newKeyList(random(secretSize))
+		}
 		p.Description.Services = append(p.Description.Services, s)
 	} else if !reflect.DeepEqual(p.Description.Services[at], s) ||
 		p.Node(s.Name+"-0") == nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -149,7 +150,7 @@ func WriteClusterFile(dir string, file *client.ClusterFile) error {
 // Write writes a new cluster's directory.
 func (p *Plan) Write(dir string) error {
 	// The secrets go first, so that no node ever holds a key that they lack.
-	if err := p.Save(dir); err != nil {
+	if err := p.saveWith(dir, p.Trust()); err != nil {
 		return err
 	}
 	state := control.InitialState(p.Map, p.Secrets.OperatorKey)
@@ -164,12 +165,20 @@ func (p *Plan) Write(dir string) error {
 
 // Save writes the secrets, the plan, the trust file and the CA certificates.
 func (p *Plan) Save(dir string) error {
+	trust, err := p.trustToSave(dir)
+	if err != nil {
+		return err
+	}
+	return p.saveWith(dir, trust)
+}
+
+func (p *Plan) saveWith(dir string, trust *certificate.Trust) error {
 	if err := WriteJSON(filepath.Join(dir, secretsFile), p.Secrets); err != nil {
 		return err
 	}
 	return errors.Join(
 		WriteJSON(filepath.Join(dir, planFile), p),
-		WriteJSON(filepath.Join(dir, trustFile), p.trustToSave(dir)),
+		WriteJSON(filepath.Join(dir, trustFile), trust),
 		writeFile(filepath.Join(dir, caFile), []byte(p.Secrets.authorityCertificates())),
 	)
 }

@@ -17,7 +17,7 @@ import (
 // cluster's history. With acceptLoss it may be empty or a backup, and the nodes then upload what they still have.
 func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *config.Archive, acceptLoss bool) error {
 	store, err := objectstore.Open(ctx, setting.Location)
-	if err != nil {
+	if err := errors.Join(err, plan.CheckTrustFile(dir)); err != nil {
 		return err
 	}
 	f, old := folder{store, plan.Map.Generation}, plan.Description.Archive

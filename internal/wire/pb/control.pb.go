@@ -31,6 +31,8 @@ type ControlState struct {
 	Version uint64            `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Map     *apiv1.ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
 	Keys    []*StoredKey      `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// From version 6.
+	Fingerprints *apiv1.KeyFingerprints `protobuf:"bytes,210,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// From version 3. The revision rises when a webhook is added or removed.
 	Webhooks         []*apiv1.Webhook  `protobuf:"bytes,120,rep,name=webhooks,proto3" json:"webhooks,omitempty"`
 	WebhooksRevision uint64            `protobuf:"varint,121,opt,name=webhooks_revision,json=webhooksRevision,proto3" json:"webhooks_revision,omitempty"`
@@ -104,6 +106,13 @@ func (x *ControlState) GetMap() *apiv1.ClusterMap {
 func (x *ControlState) GetKeys() []*StoredKey {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *ControlState) GetFingerprints() *apiv1.KeyFingerprints {
+	if x != nil {
+		return x.Fingerprints
 	}
 	return nil
 }
@@ -706,6 +715,7 @@ type ChangeControl struct {
 	//	*ChangeControl_AddService
 	//	*ChangeControl_SetAddress
 	//	*ChangeControl_RetireSecrets
+	//	*ChangeControl_RegisterKeys
 	//	*ChangeControl_CreateKey
 	//	*ChangeControl_RevokeKey
 	//	*ChangeControl_Declare
@@ -828,6 +838,15 @@ func (x *ChangeControl) GetRetireSecrets() *apiv1.RetireSecretsRequest {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeControl_RetireSecrets); ok {
 			return x.RetireSecrets
+		}
+	}
+	return nil
+}
+
+func (x *ChangeControl) GetRegisterKeys() *apiv1.RegisterKeysRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_RegisterKeys); ok {
+			return x.RegisterKeys
 		}
 	}
 	return nil
@@ -978,6 +997,10 @@ type ChangeControl_RetireSecrets struct {
 	RetireSecrets *apiv1.RetireSecretsRequest `protobuf:"bytes,21,opt,name=retire_secrets,json=retireSecrets,proto3,oneof"`
 }
 
+type ChangeControl_RegisterKeys struct {
+	RegisterKeys *apiv1.RegisterKeysRequest `protobuf:"bytes,210,opt,name=register_keys,json=registerKeys,proto3,oneof"`
+}
+
 type ChangeControl_CreateKey struct {
 	CreateKey *StoredKey `protobuf:"bytes,7,opt,name=create_key,json=createKey,proto3,oneof"`
 }
@@ -1035,6 +1058,8 @@ func (*ChangeControl_AddService) isChangeControl_Change() {}
 func (*ChangeControl_SetAddress) isChangeControl_Change() {}
 
 func (*ChangeControl_RetireSecrets) isChangeControl_Change() {}
+
+func (*ChangeControl_RegisterKeys) isChangeControl_Change() {}
 
 func (*ChangeControl_CreateKey) isChangeControl_Change() {}
 
@@ -1212,11 +1237,13 @@ func (x *RecordEvent) GetEvent() *apiv1.AuditEvent {
 
 // An entry of the control group's log. Each field may be unset.
 type ControlEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	State         *ControlState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Event         *apiv1.AuditEvent      `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
-	EventId       string                 `protobuf:"bytes,4,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Format  uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	State   *ControlState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Event   *apiv1.AuditEvent      `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
+	EventId string                 `protobuf:"bytes,4,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	// From version 6.
+	Scrub         *Scrub `protobuf:"bytes,210,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1304,13 @@ func (x *ControlEntry) GetEventId() string {
 		return x.EventId
 	}
 	return ""
+}
+
+func (x *ControlEntry) GetScrub() *Scrub {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
 }
 
 // A question from one node to another, or its answer. A state counts only from an authority node.
@@ -1628,12 +1662,13 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xb2\x05\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xf6\x05\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
 	"\x03map\x18\x03 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x124\n" +
-	"\x04keys\x18\x04 \x03(\v2 .rootfence.internal.v1.StoredKeyR\x04keys\x121\n" +
+	"\x04keys\x18\x04 \x03(\v2 .rootfence.internal.v1.StoredKeyR\x04keys\x12B\n" +
+	"\ffingerprints\x18\xd2\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x121\n" +
 	"\bwebhooks\x18x \x03(\v2\x15.rootfence.v1.WebhookR\bwebhooks\x12+\n" +
 	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\x124\n" +
 	"\tproviders\x18z \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12F\n" +
@@ -1674,8 +1709,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb5\n" +
-	"\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x80\v\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -1687,7 +1721,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"addService\x12B\n" +
 	"\vset_address\x18\x14 \x01(\v2\x1f.rootfence.v1.SetAddressRequestH\x00R\n" +
 	"setAddress\x12K\n" +
-	"\x0eretire_secrets\x18\x15 \x01(\v2\".rootfence.v1.RetireSecretsRequestH\x00R\rretireSecrets\x12A\n" +
+	"\x0eretire_secrets\x18\x15 \x01(\v2\".rootfence.v1.RetireSecretsRequestH\x00R\rretireSecrets\x12I\n" +
+	"\rregister_keys\x18\xd2\x01 \x01(\v2!.rootfence.v1.RegisterKeysRequestH\x00R\fregisterKeys\x12A\n" +
 	"\n" +
 	"create_key\x18\a \x01(\v2 .rootfence.internal.v1.StoredKeyH\x00R\tcreateKey\x12?\n" +
 	"\n" +
@@ -1715,12 +1750,13 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"M\n" +
 	"\vRecordEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\x05event\x18\x02 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\"\xac\x01\n" +
+	"\x05event\x18\x02 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\"\xe1\x01\n" +
 	"\fControlEntry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\x05state\x18\x02 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x12.\n" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
-	"\bevent_id\x18\x04 \x01(\tR\aeventId\"\xef\x03\n" +
+	"\bevent_id\x18\x04 \x01(\tR\aeventId\x123\n" +
+	"\x05scrub\x18\xd2\x01 \x01(\v2\x1c.rootfence.internal.v1.ScrubR\x05scrub\"\xef\x03\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
@@ -1785,78 +1821,84 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*AuditCursor)(nil),                 // 19: rootfence.internal.v1.AuditCursor
 	nil,                                 // 20: rootfence.internal.v1.AuditCursor.ReadEntry
 	(*apiv1.ClusterMap)(nil),            // 21: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),               // 22: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 23: rootfence.v1.Provider
-	(*Observation)(nil),                 // 24: rootfence.internal.v1.Observation
-	(*apiv1.ProxySettings)(nil),         // 25: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 26: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 27: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 28: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 29: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 30: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 31: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 32: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 33: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 34: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 35: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 36: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 37: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 38: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 39: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 40: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 41: rootfence.v1.ObserveRequest
-	(*apiv1.SetServiceRequest)(nil),     // 42: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 43: rootfence.v1.AuditEvent
-	(*apiv1.NodeStatus)(nil),            // 44: rootfence.v1.NodeStatus
+	(*apiv1.KeyFingerprints)(nil),       // 22: rootfence.v1.KeyFingerprints
+	(*apiv1.Webhook)(nil),               // 23: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 24: rootfence.v1.Provider
+	(*Observation)(nil),                 // 25: rootfence.internal.v1.Observation
+	(*apiv1.ProxySettings)(nil),         // 26: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 27: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 28: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 29: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 30: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 31: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 32: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 33: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 34: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 35: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 36: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 37: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 38: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 39: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 40: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 41: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 42: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 43: rootfence.v1.ObserveRequest
+	(*apiv1.SetServiceRequest)(nil),     // 44: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 45: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 46: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 47: rootfence.v1.NodeStatus
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	21, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	8,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	22, // 2: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	23, // 3: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	24, // 4: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	7,  // 5: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
-	4,  // 6: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
-	2,  // 7: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
-	1,  // 8: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
-	4,  // 9: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	5,  // 10: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	25, // 11: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	26, // 12: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	27, // 13: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	28, // 14: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	29, // 15: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	30, // 16: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	31, // 17: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	32, // 18: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	33, // 19: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	8,  // 20: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	34, // 21: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	35, // 22: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	36, // 23: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	37, // 24: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	38, // 25: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	39, // 26: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	40, // 27: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	41, // 28: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	42, // 29: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	1,  // 30: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	43, // 31: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 32: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	43, // 33: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 34: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	44, // 35: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	7,  // 36: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	18, // 37: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	6,  // 38: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	17, // 39: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	16, // 40: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	20, // 41: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	22, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	23, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	24, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	25, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	7,  // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	4,  // 7: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
+	2,  // 8: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
+	1,  // 9: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
+	4,  // 10: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	5,  // 11: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	26, // 12: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	27, // 13: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	28, // 14: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	29, // 15: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	30, // 16: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	31, // 17: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	32, // 18: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	33, // 19: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	34, // 20: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	35, // 21: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	8,  // 22: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	36, // 23: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	37, // 24: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	38, // 25: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	39, // 26: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	40, // 27: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	41, // 28: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	42, // 29: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	43, // 30: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	44, // 31: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	1,  // 32: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	45, // 33: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 34: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	45, // 35: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	46, // 36: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	0,  // 37: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	47, // 38: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	7,  // 39: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	18, // 40: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	6,  // 41: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	17, // 42: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	16, // 43: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	20, // 44: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1865,6 +1907,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_observe_proto_init()
+	file_rootfence_internal_v1_scrub_proto_init()
 	file_rootfence_internal_v1_control_proto_msgTypes[10].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
@@ -1873,6 +1916,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_AddService)(nil),
 		(*ChangeControl_SetAddress)(nil),
 		(*ChangeControl_RetireSecrets)(nil),
+		(*ChangeControl_RegisterKeys)(nil),
 		(*ChangeControl_CreateKey)(nil),
 		(*ChangeControl_RevokeKey)(nil),
 		(*ChangeControl_Declare)(nil),

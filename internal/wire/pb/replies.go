@@ -17,6 +17,11 @@ func (*RecordEvent) ReplyType() *Empty          { return nil }
 
 func (*NoteToolServer) ReplyType() *apiv1.NoteToolServerResponse { return nil }
 
+// Requests to the control group about reading the archive through.
+
+func (*GetScrub) ReplyType() *Scrub { return nil }
+func (*Scrub) ReplyType() *Empty    { return nil }
+
 // Requests to an authority shard, from an API.
 
 func (*Authorize) ReplyType() *apiv1.RootEpoch   { return nil }
