@@ -2,11 +2,13 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -71,6 +73,42 @@ func TestALeaderStepsDownInItsOwnTerm(t *testing.T) {
 	l.stepDown()
 	if status := l.BasicStatus(); status.RaftState != raft.StateFollower || status.GetTerm() != 2 {
 		t.Fatalf("it is %+v", status)
+	}
+}
+
+func TestALeaderConfirmsItselfOnlyAfterAnotherMemberHasAnsweredALaterHeartbeat(t *testing.T) {
+	l := newSoloLeader(t)
+	sent := func(kind raftpb.MessageType, to uint64) *raftpb.Message {
+		at := slices.IndexFunc(l.sent, func(m *raftpb.Message) bool { return m.GetType() == kind && m.GetTo() == to })
+		if at < 0 {
+			return nil
+		}
+		return l.sent[at]
+	}
+	// The message is framed as it is between nodes, which leaves out all but an entry's term, type and data.
+	l.feed(readMessage(&codec.Reader{Rest: appendMessage(nil, askToConfirm(3, 1))}, 3, 1))
+	l.hear(raftpb.MsgHeartbeatResp, 0) // It answers an earlier heartbeat.
+	heartbeat := sent(raftpb.MsgHeartbeat, 2)
+	if heartbeat == nil || sent(raftpb.MsgReadIndexResp, 3) != nil {
+		t.Fatalf("before a majority has answered, it sent %v", l.sent)
+	}
+	l.feed(&raftpb.Message{
+		Type: raftpb.MsgHeartbeatResp.Enum(), From: heartbeat.To, To: heartbeat.From, Term: heartbeat.Term,
+		Context: heartbeat.Context,
+	})
+	if l.settle(); sent(raftpb.MsgReadIndexResp, 3) == nil || l.log.last().index != 2 {
+		t.Fatalf("after that, it sent %v, and has a log up to %v", l.sent, l.log.last())
+	}
+}
+
+func TestAMemberThatKnowsNoLeaderConfirmsNone(t *testing.T) {
+	l := newSoloLeader(t)
+	l.stepDown()
+	l.settle()
+	l.sent = nil
+	l.feed(askToConfirm(3, 1))
+	if l.settle(); len(l.sent) > 0 {
+		t.Fatalf("it sent %v", l.sent)
 	}
 }
 

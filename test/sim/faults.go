@@ -194,4 +194,5 @@ func (w *world) heal() {
 		n.log.Space, n.log.FailSyncs, n.storeChangesLeft, n.syncDelay = plentyOfSpace, false, 0, 0
 		n.start()
 	}
+	w.after(operatorsPatience, w.giveUpLostEntries)
 }

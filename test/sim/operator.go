@@ -132,3 +132,39 @@ func (n *node) vouchFor(group topology.GroupID) {
 		_ = n.process.Vouch(group, stopped...) // It refuses for an empty replica, which then just waits on.
 	}
 }
+
+// operatorsPatience is how long the operator lets a group try to recover by itself.
+const operatorsPatience = 10 * time.Second
+
+// giveUpLostEntries takes the advice of `status` in the one stall that the replicas must not end by themselves.
+// The audit still requires every confirmed entry.
+func (w *world) giveUpLostEntries() {
+	for _, n := range w.nodes {
+		if n.tampered && slices.ContainsFunc(w.layout.Groups, n.waitsForEntriesThatNoneHas) {
+			w.note("emptied a short disk", n.id)
+			n.crash(true)
+			n.media = w.blankMedia()
+			n.start()
+		}
+	}
+	w.after(operatorsPatience, w.giveUpLostEntries)
+}
+
+// waitsForEntriesThatNoneHas reports that the node's log has lost entries which no member has, and that so many others
+// have restarted that they can elect no leader without it. Those may have confirmed the entries, and forgotten them.
+func (n *node) waitsForEntriesThatNoneHas(g *topology.Group) bool {
+	own, joined := n.status(g.ID), 0
+	if !own.Damaged {
+		return false
+	}
+	for _, other := range n.w.nodes {
+		s := other.status(g.ID)
+		if !s.Last.Before(own.Lost) {
+			return false
+		}
+		if s.Role != "" && s.Role != replica.RoleWaiting && slices.Contains(own.Voters, other.id) {
+			joined++
+		}
+	}
+	return 2*joined <= len(own.Voters)
+}
