@@ -6,7 +6,7 @@
 //   - Every start is suspect: a replica takes no part until it has polled its peers (restart.go).
 //   - A replica's log is a checkpoint and entries that provably follow it. It never
 //     reaches across damage (record.go).
-//   - A request is sent again only after a node has said that it did not take it (calls.go).
+//   - A request is sent again only after a node has said that it did not take it (package calls).
 //
 // # Driving a node
 //

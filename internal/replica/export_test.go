@@ -3,6 +3,8 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rootfence/rootfence/internal/replica/calls"
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -32,12 +34,12 @@ func (n *Node) EntriesInMemory(group topology.GroupID) uint64 {
 func (n *Node) ClaimToLead(group topology.GroupID, to topology.NodeID, term uint64) {
 	r := n.replica(group)
 	r.frameMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(to)), Term: &term}).send(n)
-	n.tellLocation(way{node: to}, group, location{term: term, leader: n.self, serving: true})
+	n.calls.Tell(to, group, calls.Location{Term: term, Leader: n.self, Serving: true})
 }
 
 // PassedEchoRequest returns a frame that claims to have been passed on for that node.
 func PassedEchoRequest(from topology.NodeID) []byte {
-	return append(append(newFrame(framePassed, 0, 0), byte(from)), newFrame(frameEchoRequest, 0, 0)...)
+	return append(append(frames.New(frames.Passed, 0, 0), byte(from)), frames.New(frames.EchoRequest, 0, 0)...)
 }
 
 // RecoveredBeforeOpening returns how many records and entries of the log a replica holds until its store has opened.

@@ -1,47 +1,11 @@
 package replica
 
 import (
-	"bytes"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
-
-// A frame is a version, a kind, a group, and a body that depends on the kind.
-const frameVersion = 1
-
-type frameKind uint64
-
-// The numbers are on the wire, so only append.
-const (
-	frameRaft frameKind = iota + 1
-	framePoll
-	frameAnswer
-	frameChunk
-	frameChunkAck
-	frameRequest
-	frameReply
-	frameLocate
-	frameLocation
-	frameEchoRequest
-	frameEcho
-	framePassOn
-	framePassed
-)
-
-// headerRoom is more than the fixed fields of any frame need.
-const headerRoom = 128
-
-func newFrame(kind frameKind, group topology.GroupID, bodySize int) []byte {
-	return codec.AppendNumbers(make([]byte, 0, headerRoom+bodySize), frameVersion, uint64(kind), uint64(group))
-}
-
-// IsDetour reports whether a frame asks its receiver to pass another frame on.
-func IsDetour(frame []byte) bool {
-	return bytes.HasPrefix(frame, codec.AppendNumbers(nil, frameVersion, uint64(framePassOn)))
-}
 
 // envelope opens the body of each frame that is only good between two runs.
 type envelope struct {

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -21,8 +22,8 @@ func TestOnlyAnOlderProgramWithALogNeedsAdoption(t *testing.T) {
 		"this release, just adopted":     {adoptedVersion, 9, false},
 		"the next release":               {topology.HighestVersion + 1, 9, false},
 	} {
-		sent := greeting{report: &report{version: c.version, last: position{1, c.last}}}.frame(frameAnswer, 1)
-		body := &codec.Reader{Rest: sent[len(newFrame(frameAnswer, 1, 0)):]}
+		sent := greeting{report: &report{version: c.version, last: position{1, c.last}}}.frame(frames.Answer, 1)
+		body := &codec.Reader{Rest: sent[len(frames.New(frames.Answer, 1, 0)):]}
 		if got := readGreeting(body).report.needsAdoption(); got != c.needs || body.Failed {
 			t.Errorf("%s needs adoption: %t", name, got)
 		}

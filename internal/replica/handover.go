@@ -61,8 +61,8 @@ func (l *leadership) handOver(successor topology.NodeID) {
 	l.handover = handover{successor: successor, since: r.now, awaited: l.lastIndex}
 	if r.node.resigned.Load() {
 		// A caller that is idle just now would otherwise send its next request to a node that has stopped.
-		for _, caller := range r.node.seen.callers() {
-			r.node.tellLocation(way{node: caller}, r.id, r.location())
+		for _, caller := range r.node.calls.Callers() {
+			r.node.calls.Tell(caller, r.id, r.location())
 		}
 	}
 }

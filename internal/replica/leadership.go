@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/internal/replica/calls"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -26,10 +27,10 @@ const (
 type leadership struct {
 	r    *replica
 	role Role
-	// requests holds each *request that the Role has not answered.
+	// requests holds each *calls.Request that the Role has not answered.
 	requests list.List
 	// taking is the request that the Role is being given, or nil.
-	taking *request
+	taking *calls.Request
 
 	unsent []*raftpb.Entry
 	// hurried says that a revoke waits for one of them.
@@ -55,19 +56,6 @@ type confirmedReads struct {
 	ready []func()
 }
 
-// request is a call that has reached the node that its caller believes to lead.
-type request struct {
-	message proto.Message
-	// term is the leadership that it is meant for.
-	term              uint64
-	priority          Priority
-	gathered          bool
-	arrived, deadline Instant
-	reply             Reply
-	// refuse says that the request was not taken and may be sent elsewhere.
-	refuse func()
-}
-
 func (r *replica) beginLeadership() {
 	l := &leadership{r: r, lastIndex: r.applied.index, recentCommit: r.commit, nextRecentCommit: r.commit}
 	for _, p := range r.restart.peers {
@@ -76,7 +64,7 @@ func (r *replica) beginLeadership() {
 	l.role = r.machine.Lead(l)
 	r.leadership = l
 	r.publish()
-	r.node.calls.learn(r.id, r.node.self, r.location())
+	r.node.calls.Learn(r.id, r.node.self, r.location())
 }
 
 func (r *replica) endLeadership() {
@@ -86,57 +74,59 @@ func (r *replica) endLeadership() {
 	}
 	r.leadership = nil
 	r.node.linger()
-	r.node.calls.learn(r.id, r.node.self, r.location())
+	r.node.calls.Learn(r.id, r.node.self, r.location())
 	for l.requests.Len() > 0 {
 		l.answer(l.requests.Front(), nil, reason.OutcomeUnknown.Errorf(
 			"the leader of %s changed before it answered; try again with the same key", r.group().Name))
 	}
 }
 
-func (r *replica) location() location {
-	return location{term: r.term, leader: r.liveLeader(), serving: r.leadership != nil && r.leadership.successor == 0}
+func (r *replica) location() calls.Location {
+	return calls.Location{
+		Term: r.term, Leader: r.liveLeader(), Serving: r.leadership != nil && r.leadership.successor == 0,
+	}
 }
 
-func (r *replica) onRequest(q *request) {
+func (r *replica) onRequest(q *calls.Request) {
 	l := r.leadership
 	switch {
-	case l == nil || l.successor != 0 || q.term != r.term:
+	case l == nil || l.successor != 0 || q.Term != r.term:
 		r.node.linger()
-		q.refuse()
-	case q.priority != Urgent && l.overloaded(q):
-		q.reply(nil,
+		q.Refuse()
+	case q.Class != calls.Urgent && l.overloaded(q):
+		q.Reply(nil,
 			reason.Overloaded.Errorf("%s cannot write as fast as it is asked to; try again later", r.group().Name))
 	default:
 		place := l.requests.PushBack(q)
 		l.taking = q
-		l.role.Request(q.message, func(message proto.Message, err error) { l.answer(place, message, err) })
+		l.role.Request(q.Message, func(message proto.Message, err error) { l.answer(place, message, err) })
 		l.taking = nil
 	}
 }
 
 // overloaded reports that a request's caller has given up, or that writes are far behind.
-func (l *leadership) overloaded(q *request) bool {
-	return l.r.now > q.deadline ||
-		q.priority == Normal && (l.unappliedBytes > maxUnappliedBytes || l.r.checkpointsLag())
+func (l *leadership) overloaded(q *calls.Request) bool {
+	return l.r.now > q.Deadline ||
+		q.Class == calls.Normal && (l.unappliedBytes > maxUnappliedBytes || l.r.checkpointsLag())
 }
 
 func (l *leadership) answer(place *list.Element, message proto.Message, err error) {
-	q, open := place.Value.(*request)
+	q, open := place.Value.(*calls.Request)
 	if !open {
 		return
 	}
-	if !isPart(message) {
+	if !calls.IsPart(message) {
 		l.requests.Remove(place)
 		place.Value = nil
 	}
-	q.reply(message, err)
+	q.Reply(message, err)
 }
 
 // dropAbandoned forgets the requests whose callers have given up, since a Role need not answer.
 func (l *leadership) dropAbandoned() {
 	for place := l.requests.Front(); place != nil; {
 		next := place.Next()
-		if l.r.now > place.Value.(*request).deadline {
+		if l.r.now > place.Value.(*calls.Request).Deadline {
 			l.answer(place, nil, reason.OutcomeUnknown.Errorf("%s did not answer in time; try again with the same key",
 				l.r.group().Name))
 		}
@@ -213,7 +203,7 @@ func (l *leadership) Arrived() Instant {
 	if l.taking == nil {
 		return l.Now()
 	}
-	return l.taking.arrived
+	return l.taking.Arrived
 }
 
 func (l *leadership) Version() topology.Version { return l.r.version }
@@ -249,7 +239,7 @@ func (l *leadership) Round() bool { return l.r.mailbox.Round() }
 func (l *leadership) CheckpointSoon() { l.r.dueAt = 0 }
 
 func (l *leadership) Read(ready func()) {
-	if l.taking == nil || l.taking.priority != Background {
+	if l.taking == nil || l.taking.Class != calls.Background {
 		l.gathering = append(l.gathering, ready)
 		return
 	}

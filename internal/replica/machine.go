@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/internal/replica/calls"
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -51,16 +53,8 @@ type Role interface {
 	Step() (wake Instant)
 }
 
-// Reply answers a request with a message, or with an error that has a reason.
-//
-// A message whose GetPartialReply returns true is only a part of the answer, and may come before it any
-// number of times. Parts may be lost, repeated or late, so they go only to a caller that asked for them.
-type Reply func(proto.Message, error)
-
-func isPart(message proto.Message) bool {
-	part, ok := message.(interface{ GetPartialReply() bool })
-	return ok && part.GetPartialReply()
-}
+// Reply answers a request with a message, or with an error that has a reason. It may first give parts of the answer.
+type Reply = calls.Reply
 
 // Instant is a time on a node's own clock, which never goes back and runs
 // through suspension. It means nothing on another node, or after a restart.
@@ -118,25 +112,7 @@ type Leader interface {
 }
 
 // CallOptions says how a call travels.
-type CallOptions struct {
-	Timeout time.Duration
-	// Urgent calls and their answers never queue behind others, on the network or at the leader.
-	Urgent bool
-	// Background calls are for evidence, lists and exports. At the leader they give way to all others.
-	Background bool
-	// Gathered calls carry work that waits for a round anyway, so they do not wake a leader on this node.
-	Gathered bool
-}
-
-func (o CallOptions) priority() Priority {
-	switch {
-	case o.Urgent:
-		return Urgent
-	case o.Background:
-		return Background
-	}
-	return Normal
-}
+type CallOptions = calls.Options
 
 // Caller reaches any group's leader from outside the groups, as Leader.Call
 // does. It is safe for concurrent use.
@@ -158,16 +134,16 @@ type Network interface {
 }
 
 // Lane is a class of traffic. No lane waits for another.
-type Lane uint8
+type Lane = frames.Lane
 
 // The lanes.
 const (
-	LaneRaft Lane = iota
-	LaneUrgent
-	LaneCalls
-	LaneSnapshots
-	Lanes = 4
+	LaneRaft      = frames.LaneRaft
+	LaneUrgent    = frames.LaneUrgent
+	LaneCalls     = frames.LaneCalls
+	LaneSnapshots = frames.LaneSnapshots
+	Lanes         = frames.Lanes
 )
 
 // MaxFrame is the largest frame, in bytes.
-const MaxFrame = 64 << 20
+const MaxFrame = frames.MaxSize

@@ -5,17 +5,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/internal/replica/calls"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// Peers says what other nodes may tell this one. It is safe for concurrent use.
-type Peers interface {
-	// IsReplica reports whether a node may speak as one of a group's replicas, or as its leader.
-	IsReplica(node topology.NodeID, group topology.GroupID) bool
-	// CheckRequest and CheckReply return an error with a reason for a message that must not be used.
-	CheckRequest(from topology.NodeID, to topology.GroupID, request proto.Message) error
-	CheckReply(from topology.GroupID, reply proto.Message) error
-}
+// Peers says what other nodes may tell this one.
+type Peers = calls.Peers
 
 // TrustAll is the Peers of a simulation or an experiment, in which every node is honest.
 type TrustAll struct{}

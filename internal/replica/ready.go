@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -135,7 +136,7 @@ func (o outgoing) send(n *Node) {
 
 func (r *replica) frameMessage(m *raftpb.Message) outgoing {
 	to := topology.NodeID(m.GetTo())
-	frame := r.beginFrame(frameRaft, to, messageSize(m))
+	frame := r.beginFrame(frames.Raft, to, messageSize(m))
 	if frame == nil {
 		return outgoing{}
 	}

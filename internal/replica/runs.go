@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -76,7 +77,7 @@ func (rs *runs) greet(p *peer, g greeting) (fresh bool) {
 func (r *replica) peer(id topology.NodeID) *peer { return r.restart.peer(id) }
 
 // beginFrame begins a frame between two runs. It returns nil if the peer's run is unknown.
-func (r *replica) beginFrame(kind frameKind, to topology.NodeID, bodySize int) []byte {
+func (r *replica) beginFrame(kind frames.Kind, to topology.NodeID, bodySize int) []byte {
 	p := r.peer(to)
 	if p.run == 0 {
 		p.needsPoll = true
@@ -86,7 +87,7 @@ func (r *replica) beginFrame(kind frameKind, to topology.NodeID, bodySize int) [
 	if p.snapshot != 0 && r.state == raft.StateLeader && r.raft.progressOf(to).Match < r.log.base() {
 		h |= healthOutran
 	}
-	return envelope{r.restart.own, p.run, h}.appendTo(newFrame(kind, r.id, bodySize))
+	return envelope{r.restart.own, p.run, h}.appendTo(frames.New(kind, r.id, bodySize))
 }
 
 // admit reports whether a frame passed between the present runs.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -126,7 +127,7 @@ func (sender *snapshotSender) sendChunk(s *outgoingSnapshot) {
 	r := sender.replica
 	now := r.node.shell.Now()
 	s.resendAt = now + min(firstResend+now-s.sent, lastResend)
-	if frame := r.beginFrame(frameChunk, s.to, len(s.chunk.pairs)); frame != nil && !s.ended {
+	if frame := r.beginFrame(frames.Chunk, s.to, len(s.chunk.pairs)); frame != nil && !s.ended {
 		r.node.send(s.to, LaneSnapshots, s.chunk.appendTo(frame))
 	}
 }

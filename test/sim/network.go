@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -60,7 +61,7 @@ func (n *network) heal() {
 
 func (n *network) send(leaves time.Duration, from, to topology.NodeID, lane replica.Lane, frame []byte) {
 	w := n.w
-	if w.plan.noDetours && replica.IsDetour(frame) {
+	if w.plan.noDetours && frames.IsDetour(frame) {
 		return
 	}
 	w.trace.add(leaves, uint64(from)<<32|uint64(to), frame)

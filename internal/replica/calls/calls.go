@@ -1,4 +1,4 @@
-package replica
+package calls
 
 import (
 	"container/list"
@@ -8,12 +8,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 const (
-	callTick       = tickInterval / 2
+	callTick       = 25 * time.Millisecond
 	defaultTimeout = 5 * time.Second
 	// maxCalls may be under way on a node, and as many again if they are urgent.
 	maxCalls = 1 << 15
@@ -36,7 +37,7 @@ const (
 //
 // A mutex guards it, not a mailbox, so that a call costs no extra wake-up.
 type calls struct {
-	node *Node
+	router *Router
 	// run keeps the answers to an earlier process from being taken for this one's.
 	run uint64
 
@@ -61,9 +62,9 @@ type attempt struct {
 type call struct {
 	route    *route
 	request  proto.Message
-	priority Priority
+	class    Class
 	gathered bool
-	deadline Instant
+	deadline instant
 	done     Reply
 	place    *list.Element
 
@@ -71,7 +72,7 @@ type call struct {
 	attempt attempt
 	term    uint64
 	// expected is the last time at which the call's leader was still the route's, or was finishing its requests.
-	expected, sentAt Instant
+	expected, sentAt instant
 }
 
 // route is what is known of a group's leader.
@@ -79,21 +80,21 @@ type route struct {
 	group  topology.GroupID
 	leader topology.NodeID
 	term   uint64
-	heard  Instant
+	heard  instant
 	// namedLeader is a leader that a member named. It may be one that the map no longer lists.
 	namedLeader topology.NodeID
-	asked       Instant
+	asked       instant
 	// owedSince is when the leader was first asked, if it has not answered since.
-	owedSince Instant
+	owedSince instant
 	parked    []*call
 	// finishingTerm is a term whose leader said, at finishingAt, that it takes no more requests.
 	finishingTerm uint64
-	finishingAt   Instant
+	finishingAt   instant
 }
 
-func newCalls(n *Node) *calls {
+func newCalls(n *Router, run uint64) *calls {
 	return &calls{
-		node: n, run: n.nonce(), sent: map[attempt]*call{}, sequence: map[topology.NodeID]uint64{},
+		router: n, run: run, sent: map[attempt]*call{}, sequence: map[topology.NodeID]uint64{},
 		routes: map[topology.GroupID]*route{},
 	}
 }
@@ -115,7 +116,7 @@ func (c *calls) route(group topology.GroupID) *route {
 	return c.routes[group]
 }
 
-func (c *calls) name(group topology.GroupID) string { return c.node.Map().Group(group).Name }
+func (c *calls) name(group topology.GroupID) string { return c.router.host.Map().Group(group).Name }
 
 func (c *calls) leaderOf(group topology.GroupID) topology.NodeID {
 	c.mu.Lock()
@@ -123,13 +124,13 @@ func (c *calls) leaderOf(group topology.GroupID) topology.NodeID {
 	return c.route(group).leader
 }
 
-func (c *calls) start(group topology.GroupID, request proto.Message, options CallOptions, done Reply) {
+func (c *calls) start(group topology.GroupID, request proto.Message, options Options, done Reply) {
 	if options.Timeout <= 0 {
 		options.Timeout = defaultTimeout
 	}
-	now := c.node.shell.Now()
+	now := c.router.host.Now()
 	call := &call{
-		request: request, priority: options.priority(), gathered: options.Gathered, deadline: now + options.Timeout,
+		request: request, class: options.class(), gathered: options.Gathered, deadline: now + options.Timeout,
 		done: done,
 	}
 	c.mu.Lock()
@@ -137,7 +138,7 @@ func (c *calls) start(group topology.GroupID, request proto.Message, options Cal
 	switch {
 	case c.closed:
 		c.complete(call, nil, reason.Unavailable.Errorf("this node is stopping; try another"))
-	case c.node.Map().Group(group) == nil:
+	case c.router.host.Map().Group(group) == nil:
 		c.complete(call, nil, reason.Unavailable.Errorf("this node's map has no group %d yet; try again", group))
 	case c.pending.Len() >= maxCalls*int(1+number(options.Urgent)):
 		c.complete(call, nil, reason.Overloaded.Errorf("this node has too many calls under way; try again later"))
@@ -157,9 +158,9 @@ func (c *calls) complete(call *call, message proto.Message, err error) {
 }
 
 // forward sends a call to its leader, or keeps it until one is known.
-func (c *calls) forward(call *call, now Instant) {
+func (c *calls) forward(call *call, now instant) {
 	r := call.route
-	if r.leader == 0 || r.leader != c.node.self && now-r.heard > routeLife {
+	if r.leader == 0 || r.leader != c.router.self && now-r.heard > routeLife {
 		r.parked = append(r.parked, call)
 		if len(r.parked) == 1 {
 			c.ask(r, now, true)
@@ -181,7 +182,7 @@ func (c *calls) answer(a attempt, message proto.Message, err error) {
 		if r := call.route; r.leader == a.to && reason.Of(err) != reason.Overloaded {
 			r.heard, r.owedSince = max(r.heard, call.sentAt), 0
 		}
-		if isPart(message) {
+		if IsPart(message) {
 			c.after = append(c.after, func() { call.done(message, nil) })
 		} else {
 			c.complete(call, message, err)
@@ -202,20 +203,20 @@ func (c *calls) refused(a attempt) {
 	if r := call.route; r.leader == a.to && r.term == call.term {
 		r.leader = 0
 	}
-	c.forward(call, c.node.shell.Now())
+	c.forward(call, c.router.host.Now())
 }
 
 // learn updates the group's route from a node's answer to whether it leads.
-func (c *calls) learn(group topology.GroupID, from topology.NodeID, l location) {
-	now := c.node.shell.Now()
+func (c *calls) learn(group topology.GroupID, from topology.NodeID, l Location) {
+	now := c.router.host.Now()
 	c.mu.Lock()
 	defer c.unlock()
 	r := c.route(group)
 	// A group's term falls when its newest disks are put back after a rollback, so a term outranks no leader for long.
-	outdated := r.leader != c.node.self && now-r.heard > routeLife
+	outdated := r.leader != c.router.self && now-r.heard > routeLife
 	switch {
-	case l.serving && (l.term >= r.term || outdated):
-		r.leader, r.term, r.heard, r.owedSince = from, l.term, now, 0
+	case l.Serving && (l.Term >= r.term || outdated):
+		r.leader, r.term, r.heard, r.owedSince = from, l.Term, now, 0
 		parked := r.parked
 		r.parked = nil
 		for _, call := range parked {
@@ -223,36 +224,38 @@ func (c *calls) learn(group topology.GroupID, from topology.NodeID, l location) 
 				c.forward(call, now)
 			}
 		}
-	case !l.serving && from == r.leader:
+	case !l.Serving && from == r.leader:
 		r.leader = 0
 	}
-	if !l.serving && l.leader == from {
-		r.finishingTerm, r.finishingAt = l.term, now
+	if !l.Serving && l.Leader == from {
+		r.finishingTerm, r.finishingAt = l.Term, now
 	}
-	if l.leader != 0 && l.term >= r.term {
-		r.namedLeader = l.leader
+	if l.Leader != 0 && l.Term >= r.term {
+		r.namedLeader = l.Leader
 	}
 }
 
 // ask asks the leader, or everyone who might be it, whether it leads.
-func (c *calls) ask(r *route, now Instant, everyone bool) {
+func (c *calls) ask(r *route, now instant, everyone bool) {
 	r.asked = now
 	nodes := []topology.NodeID{r.leader}
 	if everyone {
-		nodes = sortedSet(append(append(nodes, r.namedLeader), c.node.Map().Group(r.group).Members...))
+		nodes = append(append(nodes, r.namedLeader), c.router.host.Map().Group(r.group).Members...)
+		slices.Sort(nodes)
+		nodes = slices.Compact(nodes)
 	}
 	c.after = append(c.after, func() {
 		for _, to := range nodes {
 			if to != 0 {
-				c.node.detours.ask(to, LaneUrgent, newFrame(frameLocate, r.group, 0))
+				c.router.detours.ask(to, frames.LaneUrgent, frames.New(frames.Locate, r.group, 0))
 			}
 		}
 	})
 }
 
-func (c *calls) step() Instant {
-	now := c.node.shell.Now()
-	c.node.detours.step(now)
+func (c *calls) step() instant {
+	now := c.router.host.Now()
+	c.router.detours.step(now)
 	c.mu.Lock()
 	defer c.unlock()
 	var searching []*route
@@ -275,11 +278,11 @@ func (c *calls) step() Instant {
 			c.ask(r, now, true)
 		}
 	}
-	return nextMultiple(now, callTick)
+	return (now/callTick + 1) * callTick // The node's actors wake together, so that their frames share a write.
 }
 
 // watch gives up a call whose leader has been replaced, or has fallen silent.
-func (c *calls) watch(call *call, now Instant) {
+func (c *calls) watch(call *call, now instant) {
 	r := call.route
 	if r.leader != call.attempt.to || r.term != call.term {
 		if r.finishingTerm == call.term {

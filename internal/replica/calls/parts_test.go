@@ -1,4 +1,4 @@
-package replica
+package calls
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 
 // A page that was taken for a part had its caller's callback run twice, which could block a group for good.
 func TestOnlyResultsComeInParts(t *testing.T) {
-	if !isPart(&pb.Results{PartialReply: true}) || isPart(&pb.Results{}) {
+	if !IsPart(&pb.Results{PartialReply: true}) || IsPart(&pb.Results{}) {
 		t.Error("results are not told from their parts")
 	}
 	protoregistry.GlobalTypes.RangeMessages(func(kind protoreflect.MessageType) bool {
@@ -21,7 +21,7 @@ func TestOnlyResultsComeInParts(t *testing.T) {
 				message.Set(field, protoreflect.ValueOfBool(true))
 			}
 		}
-		if _, results := message.Interface().(*pb.Results); !results && isPart(message.Interface()) {
+		if _, results := message.Interface().(*pb.Results); !results && IsPart(message.Interface()) {
 			t.Errorf("a %s is taken for a part of an answer", kind.Descriptor().FullName())
 		}
 		return true

@@ -1,4 +1,4 @@
-package replica
+package calls
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rootfence/rootfence/internal/replica/frames"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -30,7 +31,7 @@ type way struct {
 // Only the authority's nodes pass frames on, since they alone may speak for another. An answer returns the way that
 // its question came, so it proves that way in both directions. Raft's frames never take a detour.
 type detours struct {
-	node *Node
+	router *Router
 
 	mu sync.Mutex
 	// doubted has the nodes that have not answered directly since they were last asked something.
@@ -38,17 +39,17 @@ type detours struct {
 }
 
 type doubt struct {
-	since, lastAsked, echoAsked Instant
+	since, lastAsked, echoAsked instant
 	// via has brought an answer at viaHeard, unless it is 0.
 	via      topology.NodeID
-	viaHeard Instant
+	viaHeard instant
 }
 
 // ask sends a frame that needs an answer.
-func (d *detours) ask(to topology.NodeID, lane Lane, frame []byte) {
+func (d *detours) ask(to topology.NodeID, lane frames.Lane, frame []byte) {
 	w := way{node: to}
-	if to != d.node.self {
-		now := d.node.shell.Now()
+	if to != d.router.self {
+		now := d.router.host.Now()
 		d.mu.Lock()
 		if d.doubted[to] == nil {
 			d.doubted[to] = &doubt{since: now, echoAsked: now}
@@ -56,7 +57,7 @@ func (d *detours) ask(to topology.NodeID, lane Lane, frame []byte) {
 		d.doubted[to].lastAsked, w.via = now, d.doubted[to].via
 		d.mu.Unlock()
 	}
-	d.node.sendBy(w, lane, frame)
+	d.router.sendBy(w, lane, frame)
 }
 
 // heard notes an answer. The direct link is best, and a detour is kept while it works.
@@ -66,23 +67,23 @@ func (d *detours) heard(from way) {
 	switch o := d.doubted[from.node]; {
 	case from.via == 0:
 		delete(d.doubted, from.node)
-	case o != nil && o.via == 0 && d.node.shell.Now()-o.since >= detourAfter:
-		d.node.warnRarely("a peer answers only through another node; check the link", "peer", from.node,
+	case o != nil && o.via == 0 && d.router.host.Now()-o.since >= detourAfter:
+		d.router.host.Warn("a peer answers only through another node; check the link", "peer", from.node,
 			"through", from.via)
 		fallthrough
 	case o != nil && o.via == from.via:
-		o.via, o.viaHeard = from.via, d.node.shell.Now()
+		o.via, o.viaHeard = from.via, d.router.host.Now()
 	}
 }
 
-func (d *detours) step(now Instant) {
+func (d *detours) step(now instant) {
 	for _, w := range d.echoesDue(now) {
-		d.node.sendBy(w, LaneUrgent, newFrame(frameEchoRequest, 0, 0))
+		d.router.sendBy(w, frames.LaneUrgent, frames.New(frames.EchoRequest, 0, 0))
 	}
 }
 
-func (d *detours) echoesDue(now Instant) (due []way) {
-	m := d.node.Map()
+func (d *detours) echoesDue(now instant) (due []way) {
+	m := d.router.host.Map()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, to := range slices.Sorted(maps.Keys(d.doubted)) {
@@ -101,7 +102,7 @@ func (d *detours) echoesDue(now Instant) (due []way) {
 		for _, other := range m.Proto.Nodes {
 			via := topology.NodeID(other.Id)
 			wanted := o.via == via || o.via == 0 && now-o.since >= detourAfter
-			if wanted && via != to && via != d.node.self && mayPassOn(m, via) {
+			if wanted && via != to && via != d.router.self && mayPassOn(m, via) {
 				due = append(due, way{to, via})
 			}
 		}
@@ -113,33 +114,33 @@ func mayPassOn(m *topology.Map, node topology.NodeID) bool {
 	return m.HasHosted(node, topology.KindAuthority) && !m.Node(node).GetRemoved()
 }
 
-func (n *Node) sendBy(w way, lane Lane, frame []byte) {
+func (n *Router) sendBy(w way, lane frames.Lane, frame []byte) {
 	if w.via == 0 {
-		n.send(w.node, lane, frame)
+		n.host.Send(w.node, lane, frame)
 		return
 	}
-	outer := codec.AppendNumbers(newFrame(framePassOn, 0, len(frame)), uint64(w.node), number(lane == LaneUrgent))
-	n.send(w.via, lane, append(outer, frame...))
+	outer := codec.AppendNumbers(frames.New(frames.PassOn, 0, len(frame)), uint64(w.node), number(lane == frames.LaneUrgent))
+	n.host.Send(w.via, lane, append(outer, frame...))
 }
 
 // passOn tells the frame's receiver who has sent it.
-func (n *Node) passOn(from topology.NodeID, body *codec.Reader) {
-	to, lane := topology.NodeID(body.Uvarint()), LaneCalls
+func (n *Router) passOn(from topology.NodeID, body *codec.Reader) {
+	to, lane := topology.NodeID(body.Uvarint()), frames.LaneCalls
 	if readBool(body) {
-		lane = LaneUrgent
+		lane = frames.LaneUrgent
 	}
-	if !body.Failed && to != n.self && mayPassOn(n.Map(), n.self) {
-		outer := codec.AppendNumbers(newFrame(framePassed, 0, len(body.Rest)), uint64(from))
-		n.send(to, lane, append(outer, body.Rest...))
+	if !body.Failed && to != n.self && mayPassOn(n.host.Map(), n.self) {
+		outer := codec.AppendNumbers(frames.New(frames.Passed, 0, len(body.Rest)), uint64(from))
+		n.host.Send(to, lane, append(outer, body.Rest...))
 	}
 }
 
-func (n *Node) receivePassed(via topology.NodeID, body *codec.Reader) (ok bool) {
-	m, from := n.Map(), topology.NodeID(body.Uvarint())
+func (n *Router) receivePassed(via topology.NodeID, body *codec.Reader) (ok bool) {
+	m, from := n.host.Map(), topology.NodeID(body.Uvarint())
 	if from == n.self || m.Node(from) == nil || m.Node(from).Removed || !mayPassOn(m, via) {
-		n.warnRarely("dropped a frame that one node passed on for another", "from", from, "through", via)
+		n.host.Warn("dropped a frame that one node passed on for another", "from", from, "through", via)
 		return true
 	}
-	version, kind, group := body.Uvarint(), frameKind(body.Uvarint()), topology.GroupID(body.Uvarint())
-	return version == frameVersion && n.dispatchCall(way{from, via}, kind, group, body)
+	version, kind, group := frames.ReadHeader(body)
+	return version == frames.Version && n.dispatchCall(way{from, via}, kind, group, body)
 }
