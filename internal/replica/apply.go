@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rootfence/rootfence/internal/replica/recovery"
 )
 
 const (
@@ -58,7 +60,7 @@ func (r *replica) applyIfDue() bool {
 
 func (r *replica) apply(entries []*raftpb.Entry) {
 	for _, e := range entries {
-		if r.halted {
+		if r.recovery.Run == recovery.Halted {
 			return
 		}
 		if err := r.applyEntry(e); err != nil {

@@ -4,6 +4,7 @@
 //
 //   - No acknowledgement or vote leaves before the log has synced what it rests on.
 //   - Every start is suspect: a replica takes no part until it has polled its peers (restart.go).
+//     Package recovery has the states that it goes through.
 //   - A replica's log is a checkpoint and entries that provably follow it. It never
 //     reaches across damage (record.go).
 //   - A request is sent again only after a node has said that it did not take it (package calls).

@@ -54,7 +54,7 @@ type loggedFarewell struct {
 // One that has answered gives the farewell to no later run, and one that was removed is gone.
 func (rule *restartRule) silentWitnesses() []topology.NodeID {
 	f := rule.logged
-	if f == nil || rule.polled || f.last != rule.replica.log.last() {
+	if f == nil || rule.replica.recovery.HasJoined() || f.last != rule.replica.log.last() {
 		return nil
 	}
 	clusterMap := rule.replica.node.Map()

@@ -220,7 +220,7 @@ func (l *leadership) aPeerSays(h health) bool {
 	})
 }
 
-func (l *leadership) Suspect() bool   { return !l.r.restart.cleared }
+func (l *leadership) Suspect() bool   { return l.r.recovery.IsSuspect() }
 func (l *leadership) ClearSuspicion() { l.r.restart.clear() }
 
 func (l *leadership) Propose(data []byte, applied func(result any)) {

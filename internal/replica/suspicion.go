@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rootfence/rootfence/internal/replica/recovery"
 )
 
 // A member that is not suspect speaks for its own log, and for no other. If its mere presence cleared a replica, the
@@ -28,16 +30,21 @@ func (r *replica) holdsHistoryOf(m *raftpb.Message) bool {
 	return false
 }
 
-func (rule *restartRule) clear() { rule.cleared, rule.restarted = true, nil }
+func (rule *restartRule) clear() {
+	if r := rule.replica; r.recovery.IsSuspect() { // Almost every message comes here.
+		r.note(recovery.HistoryShown)
+	}
+	rule.restarted = nil
+}
 
 // meet is greet. It also makes the replica suspect again once a majority has restarted without it, since it may have
 // been cut off while those committed more, and they may have forgotten that.
 func (rule *restartRule) meet(p *peer, g greeting) (fresh bool) {
 	r, before := rule.replica, p.run
 	if fresh = rule.greet(p, g); p.run != before {
-		rule.ledWithout = false // It may have been this peer, and one that still leads is soon confirmed again.
+		r.note(recovery.PeerRestarted) // A member that still leads is soon confirmed again.
 	}
-	if p.run == before || !rule.cleared || !slices.Contains(r.members.voters, p.id) {
+	if p.run == before || r.recovery.IsSuspect() || !slices.Contains(r.members.voters, p.id) {
 		return fresh
 	}
 	if rule.restarted = sortedSet(append(rule.restarted, p.id)); 2*len(rule.restarted) > len(r.members.voters) {
@@ -46,7 +53,7 @@ func (rule *restartRule) meet(p *peer, g greeting) (fresh bool) {
 			r.raft.stepDown()
 			r.advance()
 		}
-		rule.cleared = false
+		r.note(recovery.MajorityRestarted)
 	}
 	return fresh
 }

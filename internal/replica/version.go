@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rootfence/rootfence/internal/replica/recovery"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -66,6 +67,6 @@ func (r *replica) unknownEntry(e *raftpb.Entry) error {
 
 // halt stops the node. Until it has stopped, this replica applies nothing more.
 func (r *replica) halt(err error) {
-	r.halted = true
+	r.note(recovery.Halts)
 	r.node.shell.Fail(err)
 }

@@ -70,9 +70,9 @@ var archiveMutants = []mutant{
 		{shard + "inspect.go", "case r.archivist.Suspicion() != nil:", "case false:"}, suspectProgresses,
 	}},
 	{"SUSPICION_STAYS", []edit{{"internal/replica/ready.go", "e.health&healthSuspect == 0", "false"}}},
-	{"LAGGING_MEMBER_CLEARS", []edit{{"internal/replica/suspicion.go", "\t\trule.cleared = false\n", ""}}},
+	{"LAGGING_MEMBER_CLEARS", []edit{{"internal/replica/suspicion.go", "\t\tr.note(recovery.MajorityRestarted)\n", ""}}},
 	{"ANY_FRAME_CLEARS", []edit{{"internal/replica/runs.go", "\tp.heard, p.heardAt,",
-		"\tr.restart.cleared = r.restart.cleared || e.health&healthSuspect == 0\n\tp.heard, p.heardAt,"}}},
+		"\tif e.health&healthSuspect == 0 {\n\t\tr.restart.clear()\n\t}\n\tp.heard, p.heardAt,"}}},
 	{"CLEARED_BEFORE_CATCHING_UP", []edit{{"internal/replica/suspicion.go",
 		"r.log.at(r.commit).term == r.term && !r.restart.underFloor(r.log.last())", "true"}}},
 	{"SHIP_OVER_OTHER_HISTORY", []edit{
