@@ -25,6 +25,7 @@ func TestAcknowledgementScripts(t *testing.T) {
 // acknowledgeWithoutDisk has the fence reach payments after a delay, when the first shard can commit nothing
 // more. The shard then loses power, and comes back unable to reach that partition.
 func (w *world) acknowledgeWithoutDisk(root *history.Root, delay time.Duration) {
+	w.dropDetours()
 	w.entrance = w.node(6)
 	w.network.cut(delay, false, fromAuthority)
 	w.cut(root, 0)
@@ -132,6 +133,7 @@ func holderIsCutJustBeforeARelease(w *world) { cutHolderJustBeforeARelease(w, 0)
 func holderIsCutJustBeforeASlowRelease(w *world) { cutHolderJustBeforeARelease(w, 300*ms) }
 
 func cutHolderJustBeforeARelease(w *world, slowBy time.Duration) {
+	w.dropDetours()
 	roots, carriers := w.manyAgents()
 	last, holder := len(roots)-1, w.rootIn(0)
 	w.rebind(holder, carriers[last])

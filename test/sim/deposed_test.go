@@ -91,6 +91,7 @@ func deposedLeaderLacksAnAmendment(w *world) {
 // The old leader wakes, and is the first to reach the partition, where a permit is open. Its successor gets through
 // some time after that. The permit then closes, while the partition still takes the old one for the leader.
 func deposedLeaderIsConfirmedLate(w *world, successorAfter, closesAfter time.Duration) {
+	w.dropDetours()
 	const pause = 950 * ms
 	root := w.rootIn(0)
 	carrier := w.child(root.Self, "child0") // It has only the first service, mail.

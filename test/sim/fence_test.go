@@ -92,6 +92,7 @@ func rebindLandsAfterItsRelease(w *world) {
 
 // The carrier's one root is fenced by the second shard, while the first cannot deliver the next grant.
 func grantIsLate(w *world) {
+	w.dropDetours()
 	first, carrier := w.agent()
 	second, third := w.rootIn(1), w.rootIn(1)
 	w.rebind(second, carrier)
@@ -127,6 +128,7 @@ func reboundParentRepeatsItself(w *world) {
 }
 
 func grantAndFenceArriveTogether(w *world) {
+	w.dropDetours()
 	first, carrier := w.agent()
 	second := w.rootIn(1)
 	w.network.cut(800*ms, false, fromAuthority)
@@ -179,6 +181,7 @@ func sinkIsPaused(w *world) {
 
 // The root is cut, and no word of it reaches the sink for two leases.
 func authorityIsOutOfReach(w *world) {
+	w.dropDetours()
 	root, carrier := w.agent()
 	w.network.cut(2*w.plan.lease, false, fromAuthority)
 	w.entrance = w.node(6)

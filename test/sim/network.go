@@ -11,6 +11,9 @@ import (
 
 // network carries frames. Each has its own delay, so any may overtake another.
 type network struct {
+	// dropsDetours lets a script keep two nodes apart by cutting their own link.
+	dropsDetours bool
+
 	w     *world
 	links [][]link
 	// weather lasts until its end, on every link.
@@ -61,7 +64,7 @@ func (n *network) heal() {
 
 func (n *network) send(leaves time.Duration, from, to topology.NodeID, lane replica.Lane, frame []byte) {
 	w := n.w
-	if w.plan.noDetours && frames.IsDetour(frame) {
+	if n.dropsDetours && frames.IsDetour(frame) {
 		return
 	}
 	w.trace.add(leaves, uint64(from)<<32|uint64(to), frame)

@@ -24,9 +24,6 @@ const (
 // plan is all that a seed settles before its run begins. Most seeds leave most
 // faults out, since a few at a time reach states that all together would mask.
 type plan struct {
-	// noDetours lets a script keep two nodes apart by cutting their own link.
-	noDetours bool
-
 	// upstreamChanged says that the external services have had another upstream.
 	upstreamChanged bool
 

@@ -39,7 +39,7 @@ func (s script) plan() plan {
 		nodes: 7, control: []uint64{6}, shards: [][]uint64{{6}, {7}},
 		services: []string{mail, payments}, partitions: map[string][][]uint64{mail: {{7}}, payments: {s.sinks}},
 		lease: 3 * time.Second, manifestLimit: 40, ledgerMemory: 1 << 20, tuning: tuning, latency: ms / 2,
-		syncTime: ms / 2, noDetours: true,
+		syncTime: ms / 2,
 	}
 }
 
@@ -100,6 +100,9 @@ func (w *world) pay(through topology.NodeID, carrier *history.Carrier) {
 	w.send(through, carrier, payments, habits{})
 	w.sleep(20 * ms)
 }
+
+// dropDetours is for a story whose scene is that a call cannot get through a link. Other nodes would pass it on.
+func (w *world) dropDetours() { w.network.dropsDetours = true }
 
 // connect leaves, among nodes 1 to 5, only the links within each set.
 func (w *world) connect(sets ...[]topology.NodeID) {
