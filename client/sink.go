@@ -175,7 +175,8 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 		Token: narrowed, Key: request.Key, PayloadDigest: request.PayloadDigest,
 		Holder: request.Holder, Operation: request.Operation, GiveUp: request.GiveUp,
 		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope, Exclusive: request.Exclusive,
-		Call: request.Call,
+		Call: request.Call, Adapter: request.Adapter, Upstream: request.Upstream,
+		UpstreamMoved: request.UpstreamMoved, Outlasts: request.Outlasts,
 	})
 	if err != nil {
 		return nil, err

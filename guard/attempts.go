@@ -5,6 +5,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -43,11 +44,21 @@ func (g *Guard) listAttempts(ctx context.Context, root string, voidableOnly bool
 
 func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 	carrier, err := ident.ParseCarrier(permit.Carrier)
+	listed, _ := traits.Listed(permit)
 	return Attempt{
 		ID: permit.AttemptId, Service: permit.Service, Carrier: carrier, Key: permit.Key,
 		Operation: permit.Operation, PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope,
 		ExternalRef: permit.ExternalRef, HolderState: permit.HolderState, Awaited: permit.Fenced,
 		Suspended: permit.Suspended, KeyScope: scopeOfHolder(permit.Holder), permit: permit.Permit,
-		holder: permit.Holder,
+		holder: permit.Holder, Traits: listed,
 	}, err
+}
+
+// upstream returns where the attempt's request goes, as the sink will see it.
+func (a *Attempt) upstream() traits.Upstream {
+	if a.Traits.Adapter != 0 {
+		return a.Traits.Upstream
+	}
+	_, upstream := traits.CutUpstream(a.VoidScope)
+	return upstream
 }

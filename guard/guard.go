@@ -19,6 +19,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 const (
@@ -87,6 +88,8 @@ type Effect struct {
 	// It is implied if the Upstream is Keyless. It is off since a sibling's repeat would then act twice.
 	// Turn it on where equal calls are separate work, as jobs are. See journal/caveats.md.
 	Distinct bool
+	// Traits are for rootfence's own adapters.
+	Traits traits.Traits
 }
 
 // digest returns the payload's digest, in the memory that it is given.

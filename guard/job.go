@@ -74,7 +74,7 @@ func (g *Guard) newJob(ctx context.Context, effect *Effect, upstream Upstream) (
 	j := &job{guard: g, ctx: ctx, token: e.Token, voidable: e.Voidable, read: e.Read, distinct: e.Distinct}
 	j.act = Act{Payload: e.Payload, job: j, Attempt: Attempt{
 		Carrier: parsed.Carrier, Key: e.Key, Operation: e.Operation, PayloadDigest: e.digest(&j.digest),
-		KeyScope: scopeFor(parsed, &e), VoidScope: e.VoidScope, running: j,
+		KeyScope: scopeFor(parsed, &e), VoidScope: e.Traits.Spell(e.VoidScope), Traits: e.Traits, running: j,
 	}}
 	if e.Call != e.Operation {
 		j.call = e.Call // Otherwise it is sent once.
@@ -94,6 +94,7 @@ func (a *admission) write(r *request) context.Context {
 	r.admit.Holder, r.admit.Operation, r.admit.VoidScope = a.holder, act.Operation, act.VoidScope
 	r.admit.Voidable, r.admit.Read, r.admit.Exclusive = a.voidable, a.read, !a.distinct
 	r.admit.Call = a.call
+	act.Traits.State(r.Admit)
 	return a.ctx
 }
 
@@ -113,7 +114,7 @@ func (j *job) admitted(answer *apiv1.SinkAnswer, err error, b *burst) {
 	}
 	identifyCaller(j.ctx, j.act.Carrier)
 	j.permit, j.act.permit, j.act.ID, j.act.holder = answer.Permit, answer.Permit, answer.AttemptId, j.holder
-	j.act.Declarations = declared.At(answer.Declarations, j.act.VoidScope)
+	j.act.Declarations = declared.At(answer.Declarations, j.act.upstream())
 	switch {
 	case answer.Receipt != nil:
 		j.unused(answer.Receipt, b)

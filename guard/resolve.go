@@ -41,7 +41,7 @@ type Resting interface {
 // with up to 256 permits of one root at once.
 // It repeats at most ten questions a second for one root, and more only as its permits settle.
 func (g *Guard) RunResolver(ctx context.Context, resolver Resolver) {
-	if _, selective := resolver.(Selective); !selective && g.nodeMark == "" {
+	if !isSelective(resolver) && g.nodeMark == "" {
 		g.log.Warn(unselectiveWarning)
 	}
 	var workers sync.WaitGroup
@@ -78,7 +78,7 @@ func (g *Guard) withInherited(
 	if swept := g.inherited.Swap(nil); swept != nil {
 		clear(inherited)
 		for _, p := range *swept {
-			if g.needsPlace(resolver, p.VoidScope, p.Holder) {
+			if attempt, err := attemptOf(p); err == nil && g.needsPlace(resolver, attempt) {
 				inherited[p.AttemptId] = p
 			}
 		}
@@ -107,7 +107,8 @@ func (g *Guard) poll(ctx context.Context, resolver Resolver, listings chan<- []*
 		}
 		failing = err != nil
 		permits = slices.DeleteFunc(permits, func(p *apiv1.Permit) bool {
-			return !p.Voidable || !g.isFor(resolver, p.VoidScope, p.Holder)
+			attempt, _ := attemptOf(p) // resolve reports a malformed one.
+			return !p.Voidable || !g.isFor(resolver, attempt)
 		})
 		delay := busyPollInterval
 		if failing {

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"strings"
 
-	"github.com/rootfence/rootfence/guard/internal/adapters"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // Selective is a Resolver that says which attempts are its own. Any other Resolver is given all of the service's,
@@ -15,6 +15,31 @@ import (
 type Selective interface {
 	// Resolves reports whether all attempts with this Effect.VoidScope pass the place where the resolver voids them.
 	Resolves(voidScope string) bool
+}
+
+// adapterResolver is the Resolver of the proxy or the gateway, which needs no scope to know its attempts.
+type adapterResolver interface {
+	Adapter() traits.Adapter
+}
+
+func isSelective(resolver Resolver) bool {
+	switch resolver.(type) {
+	case adapterResolver, Selective:
+		return true
+	}
+	return false
+}
+
+// claims reports whether the resolver says that the attempt is its own.
+func claims(resolver Resolver, attempt Attempt) bool {
+	switch r := resolver.(type) {
+	case adapterResolver:
+		// Stored permits of releases before 0.5.0 may have no scope, and so no adapter.
+		return attempt.Traits.Adapter == r.Adapter() || attempt.VoidScope == "" && attempt.Traits.Adapter == traits.Own
+	case Selective:
+		return r.Resolves(attempt.VoidScope)
+	}
+	return false
 }
 
 const unselectiveWarning = "this resolver is not guard.Selective, so it can find attempts but not void them; " +
@@ -49,28 +74,27 @@ func (g *Guard) isPeers(holder string) bool {
 }
 
 // isEmbeddeds reports whether the attempt has no scope, and went to the upstream that this guard's node embeds.
-func (g *Guard) isEmbeddeds(voidScope, holder string) bool {
-	return strings.HasPrefix(g.nodeMark, embeddedMark) && voidScope == "" && g.isPeers(holder)
+func (g *Guard) isEmbeddeds(attempt Attempt) bool {
+	return strings.HasPrefix(g.nodeMark, embeddedMark) && attempt.VoidScope == "" && g.isPeers(attempt.holder)
 }
 
-// isFor reports whether the resolver may be given a permit with the scope and the holder.
-func (g *Guard) isFor(resolver Resolver, voidScope, holder string) bool {
-	if selective, ok := resolver.(Selective); ok {
-		return selective.Resolves(voidScope) || g.isEmbeddeds(voidScope, holder)
+// isFor reports whether the resolver may be given the attempt.
+func (g *Guard) isFor(resolver Resolver, attempt Attempt) bool {
+	if isSelective(resolver) {
+		return claims(resolver, attempt) || g.isEmbeddeds(attempt)
 	}
-	return adapters.Of(voidScope) == adapters.None
+	return attempt.Traits.Adapter == traits.Own
 }
 
 // canVoid reports whether the attempt is known to pass the place where the resolver has looked for it.
 func (g *Guard) canVoid(resolver Resolver, attempt Attempt) bool {
-	if _, ok := resolver.(Selective); ok {
-		return g.isFor(resolver, attempt.VoidScope, attempt.holder)
+	if isSelective(resolver) {
+		return g.isFor(resolver, attempt)
 	}
 	return g.isPeers(attempt.holder)
 }
 
-// needsPlace reports whether the resolver may void the permit only because this node has its holder's place.
-func (g *Guard) needsPlace(resolver Resolver, voidScope, holder string) bool {
-	selective, ok := resolver.(Selective)
-	return g.isPeers(holder) && g.isFor(resolver, voidScope, holder) && (!ok || !selective.Resolves(voidScope))
+// needsPlace reports whether the resolver may void the attempt only because this node has its holder's place.
+func (g *Guard) needsPlace(resolver Resolver, attempt Attempt) bool {
+	return g.isPeers(attempt.holder) && g.isFor(resolver, attempt) && !claims(resolver, attempt)
 }

@@ -27,7 +27,7 @@ var errNotTold = errors.New("the sink was not told about every permit, so some m
 func (g *Guard) fit(result Result) Result {
 	if err := limits.OptionalText("the external reference", result.ExternalRef, limits.ExternalRef); err != nil {
 		g.log.Warn("settling a permit without its external reference", "err", err)
-		result.ExternalRef = ""
+		result.ExternalRef, result.Outlasts = "", 0
 	}
 	if err := limits.Count("bytes of result", len(result.Body), MaxResult); err != nil {
 		g.log.Warn("settling a permit without its result", "err", err)
@@ -43,7 +43,7 @@ func (g *Guard) settlement(permit string, outcome ident.Outcome, result Result) 
 
 func writeSettlement(r *apiv1.SettleRequest, permit string, outcome ident.Outcome, result Result) *apiv1.SettleRequest {
 	r.Permit, r.Outcome, r.ExternalRef, r.Result = permit, outcome.String(), result.ExternalRef, result.Body
-	r.UpstreamFinished = outcome == ident.Unknown
+	r.UpstreamFinished, r.Outlasts = outcome == ident.Unknown, result.Outlasts.String()
 	return r
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // MaxResult is the longest Result.Body that a receipt keeps, in bytes.
@@ -41,6 +42,8 @@ type Attempt struct {
 	KeyScope KeyScope
 	// VoidScope is the Effect's.
 	VoidScope string
+	// Traits are for rootfence's own adapters.
+	Traits traits.Traits
 	// HolderState is for a Resolver: ident.HolderAlive, ident.HolderSilent or ident.HolderStopped.
 	HolderState string
 	// Awaited is for a Resolver: the root is fenced, and its revoke waits for this attempt.
@@ -85,6 +88,8 @@ type Result struct {
 	// Status is the answer's HTTP status or JSON-RPC error code, which the owner may have declared final.
 	// 0 is no status. If your client reports a lost answer so, return an error.
 	Status int
+	// Outlasts is for rootfence's own adapters: the work that ExternalRef names, and that goes on.
+	Outlasts traits.Outlasts
 	// Remark is kept in place of Body if the attempt is not processed, for Remarks. It is in no export or archive.
 	Remark []byte
 }

@@ -1,5 +1,7 @@
 package guard
 
+import "github.com/rootfence/rootfence/internal/wire/traits"
+
 // Scoped is an Upstream whose attempts can be voided only at one place, such as one server of several.
 type Scoped interface {
 	// VoidScope names the place where the next attempt will act. It stands in for an empty Effect.VoidScope.
@@ -22,6 +24,9 @@ func (e Effect) For(upstream Upstream) Effect {
 	}
 	if scoped, ok := upstream.(Scoped); ok && e.VoidScope == "" {
 		e.VoidScope = scoped.VoidScope()
+		if own, ok := upstream.(interface{ Traits() traits.Traits }); ok {
+			e.Traits = own.Traits()
+		}
 	}
 	return e
 }

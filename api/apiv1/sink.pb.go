@@ -155,7 +155,16 @@ type AdmitRequest struct {
 	// So refuse with IN_PROGRESS while another exclusive attempt of theirs is open and has no answer.
 	Exclusive bool `protobuf:"varint,30,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	// What a token's scope is checked against, if that is not the operation: "METHOD /path" or "tool:NAME".
-	Call          string `protobuf:"bytes,320,opt,name=call,proto3" json:"call,omitempty"`
+	Call string `protobuf:"bytes,320,opt,name=call,proto3" json:"call,omitempty"`
+	// Who admits it, and so whose resolver can stop it: "own", "postgres", "proxy" or "gateway". From cluster version 6.
+	// The next three need it.
+	Adapter string `protobuf:"bytes,10,opt,name=adapter,proto3" json:"adapter,omitempty"`
+	// The place that the request goes to, whose declarations hold for it. Empty for the service's first upstream.
+	Upstream string `protobuf:"bytes,11,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	// The service has had another upstream, so declarations that name no place are out of date.
+	UpstreamMoved bool `protobuf:"varint,12,opt,name=upstream_moved,json=upstreamMoved,proto3" json:"upstream_moved,omitempty"`
+	// What may work on after the request: "job", or "helpers" for a permit that stands for a stdio server's processes.
+	Outlasts      string `protobuf:"bytes,13,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +272,34 @@ func (x *AdmitRequest) GetExclusive() bool {
 func (x *AdmitRequest) GetCall() string {
 	if x != nil {
 		return x.Call
+	}
+	return ""
+}
+
+func (x *AdmitRequest) GetAdapter() string {
+	if x != nil {
+		return x.Adapter
+	}
+	return ""
+}
+
+func (x *AdmitRequest) GetUpstream() string {
+	if x != nil {
+		return x.Upstream
+	}
+	return ""
+}
+
+func (x *AdmitRequest) GetUpstreamMoved() bool {
+	if x != nil {
+		return x.UpstreamMoved
+	}
+	return false
+}
+
+func (x *AdmitRequest) GetOutlasts() string {
+	if x != nil {
+		return x.Outlasts
 	}
 	return ""
 }
@@ -473,7 +510,9 @@ type SettleRequest struct {
 	// Kept in the receipt, so that a replay gets it too.
 	Result []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	// The declaration that the outcome relies on or, with "open", the one that would have ended the attempt.
-	Declaration   string `protobuf:"bytes,6,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	Declaration string `protobuf:"bytes,6,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	// What works on after the request: "nothing", "job", "helpers" or "next_run". From cluster version 6.
+	Outlasts      string `protobuf:"bytes,7,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +585,13 @@ func (x *SettleRequest) GetResult() []byte {
 func (x *SettleRequest) GetDeclaration() string {
 	if x != nil {
 		return x.Declaration
+	}
+	return ""
+}
+
+func (x *SettleRequest) GetOutlasts() string {
+	if x != nil {
+		return x.Outlasts
 	}
 	return ""
 }
@@ -1190,7 +1236,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\apayload\x18\x03 \x01(\fR\apayload\"]\n" +
 	"\x0eCommitResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xae\x02\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xa7\x03\n" +
 	"\fAdmitRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
@@ -1203,7 +1249,12 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\n" +
 	"void_scope\x18\t \x01(\tR\tvoidScope\x12\x1c\n" +
 	"\texclusive\x18\x1e \x01(\bR\texclusive\x12\x13\n" +
-	"\x04call\x18\xc0\x02 \x01(\tR\x04call\"\xed\x01\n" +
+	"\x04call\x18\xc0\x02 \x01(\tR\x04call\x12\x18\n" +
+	"\aadapter\x18\n" +
+	" \x01(\tR\aadapter\x12\x1a\n" +
+	"\bupstream\x18\v \x01(\tR\bupstream\x12%\n" +
+	"\x0eupstream_moved\x18\f \x01(\bR\rupstreamMoved\x12\x1a\n" +
+	"\boutlasts\x18\r \x01(\tR\boutlasts\"\xed\x01\n" +
 	"\rAdmitResponse\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
@@ -1217,14 +1268,15 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05token\x18\x1e \x01(\tR\x05token\"G\n" +
 	"\x13CheckPermitResponse\x12\x18\n" +
 	"\aproceed\x18\x01 \x01(\bR\aproceed\x12\x16\n" +
-	"\x06fenced\x18\x1e \x01(\bR\x06fenced\"\xcb\x01\n" +
+	"\x06fenced\x18\x1e \x01(\bR\x06fenced\"\xe7\x01\n" +
 	"\rSettleRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12!\n" +
 	"\fexternal_ref\x18\x03 \x01(\tR\vexternalRef\x12+\n" +
 	"\x11upstream_finished\x18\x04 \x01(\bR\x10upstreamFinished\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12 \n" +
-	"\vdeclaration\x18\x06 \x01(\tR\vdeclaration\"A\n" +
+	"\vdeclaration\x18\x06 \x01(\tR\vdeclaration\x12\x1a\n" +
+	"\boutlasts\x18\a \x01(\tR\boutlasts\"A\n" +
 	"\x0eSettleResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\"*\n" +
 	"\x10OpenTokenRequest\x12\x16\n" +

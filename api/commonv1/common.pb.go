@@ -1007,7 +1007,14 @@ type Permit struct {
 	EndsInMs  uint64 `protobuf:"varint,18,opt,name=ends_in_ms,json=endsInMs,proto3" json:"ends_in_ms,omitempty"`
 	VoidScope string `protobuf:"bytes,19,opt,name=void_scope,json=voidScope,proto3" json:"void_scope,omitempty"`
 	// A suspension is waiting for it.
-	Suspended     bool `protobuf:"varint,20,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,20,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// These four are as in its admission. Only a node of release 0.5.0 leaves adapter empty.
+	Adapter       string `protobuf:"bytes,21,opt,name=adapter,proto3" json:"adapter,omitempty"`
+	Upstream      string `protobuf:"bytes,22,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	UpstreamMoved bool   `protobuf:"varint,23,opt,name=upstream_moved,json=upstreamMoved,proto3" json:"upstream_moved,omitempty"`
+	Outlasts      string `protobuf:"bytes,24,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
+	// The outlasts of its holder's report, if something works on.
+	LeftBehind    string `protobuf:"bytes,25,opt,name=left_behind,json=leftBehind,proto3" json:"left_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1187,41 @@ func (x *Permit) GetSuspended() bool {
 		return x.Suspended
 	}
 	return false
+}
+
+func (x *Permit) GetAdapter() string {
+	if x != nil {
+		return x.Adapter
+	}
+	return ""
+}
+
+func (x *Permit) GetUpstream() string {
+	if x != nil {
+		return x.Upstream
+	}
+	return ""
+}
+
+func (x *Permit) GetUpstreamMoved() bool {
+	if x != nil {
+		return x.UpstreamMoved
+	}
+	return false
+}
+
+func (x *Permit) GetOutlasts() string {
+	if x != nil {
+		return x.Outlasts
+	}
+	return ""
+}
+
+func (x *Permit) GetLeftBehind() string {
+	if x != nil {
+		return x.LeftBehind
+	}
+	return ""
 }
 
 type ListPermitsRequest struct {
@@ -1457,7 +1499,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"settled_by\x18\x0f \x01(\tR\tsettledBy\x12\x12\n" +
 	"\x04note\x18\x10 \x01(\tR\x04note\x12\x16\n" +
-	"\x06amends\x18\x11 \x01(\tR\x06amends\"\xaf\x04\n" +
+	"\x06amends\x18\x11 \x01(\tR\x06amends\"\xc9\x05\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
@@ -1482,7 +1524,13 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"ends_in_ms\x18\x12 \x01(\x04R\bendsInMs\x12\x1d\n" +
 	"\n" +
 	"void_scope\x18\x13 \x01(\tR\tvoidScope\x12\x1c\n" +
-	"\tsuspended\x18\x14 \x01(\bR\tsuspended\"\xdf\x01\n" +
+	"\tsuspended\x18\x14 \x01(\bR\tsuspended\x12\x18\n" +
+	"\aadapter\x18\x15 \x01(\tR\aadapter\x12\x1a\n" +
+	"\bupstream\x18\x16 \x01(\tR\bupstream\x12%\n" +
+	"\x0eupstream_moved\x18\x17 \x01(\bR\rupstreamMoved\x12\x1a\n" +
+	"\boutlasts\x18\x18 \x01(\tR\boutlasts\x12\x1f\n" +
+	"\vleft_behind\x18\x19 \x01(\tR\n" +
+	"leftBehind\"\xdf\x01\n" +
 	"\x12ListPermitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x19\n" +

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // maxListWait is the longest that a read waits for one list of its root's permits before it is sent.
@@ -83,6 +84,7 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 		// What the owner has declared about this status is not about a job.
 		result = guard.Result{Kind: guard.Started}
 	}
+	result.Outlasts = traits.Job
 	if err == nil {
 		result.ExternalRef = started.ref(x.upstream.Credential)
 		err = limits.Text("the URL of its status", result.ExternalRef, limits.ExternalRef)

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // A permit belongs to the upstream that its request went to, and to the tenant that the request's headers chose there.
@@ -75,27 +76,25 @@ func isSameTenant(voidScope, other string) bool {
 // bind says in the call's effect how its permit may be decided, whatever is set later.
 func (r *rules) bind(c *call) {
 	e := &c.effect
-	e.Voidable, e.VoidScope = r.canDecide(), r.scopeEnd
+	e.Voidable, e.VoidScope = r.canDecide(), ""
+	e.Traits = traits.Traits{Adapter: traits.Proxy, Upstream: traits.Upstream{Place: r.place, Moved: r.moved}}
 	switch {
 	case r.resolver == nil && r.jobs != nil:
-		e.VoidScope = jobScope + e.VoidScope
+		e.VoidScope = jobScope
 	case c.keyless:
-		e.VoidScope = keylessScope + e.VoidScope
+		e.VoidScope = keylessScope
 	}
 	if !e.Voidable {
 		return
 	}
-	private := addressee{r.fingerprint, r.identity, r.headers.ofQuestions(c.header)}
-	mark := ""
 	if r.jobs != nil { // Any call can start a job with a 202.
-		mark = externalref.JobMark
+		e.Traits.Outlasts = traits.Job
 	}
-	scope := externalref.WithPrivate(e.VoidScope, private.String()+mark)
+	private := addressee{r.fingerprint, r.identity, r.headers.ofQuestions(c.header)}
+	scope := externalref.WithPrivate(e.VoidScope, private.String())
 	// Asking without the tenant's headers would get another tenant's answer, so then nobody asks.
-	if e.Voidable = len(scope) <= limits.VoidScope; e.Voidable {
+	if e.Voidable = len(e.Traits.Spell(scope)) <= limits.VoidScope; e.Voidable {
 		e.VoidScope = scope
-	} else if mark != "" {
-		e.VoidScope = externalref.WithPrivate(e.VoidScope, mark)
 	}
 }
 
@@ -112,8 +111,8 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 	if !l.config.Current() {
 		return guard.Resolution{}, errStale
 	}
-	scope, place, _ := declared.CutPlace(attempt.VoidScope)
-	r, err := l.at(place)
+	scope, _ := traits.CutUpstream(attempt.VoidScope)
+	r, err := l.at(attempt.Traits.Upstream.Place)
 	to, malformed := addresseeOf(attempt.VoidScope)
 	if err = cmp.Or(err, malformed); err != nil {
 		return guard.Resolution{}, err

@@ -48,8 +48,8 @@ type rules struct {
 	jobs     *apiv1.Jobs
 	// place stands for the upstream. It is empty for the one that the service's configuration began with.
 	place string
-	// scopeEnd is what declared.CutPlace cuts off each permit's void scope.
-	scopeEnd string
+	// moved says that the service has had an upstream at another place.
+	moved bool
 	// fingerprint stands for the upstream's URL, wherever that came from, and the tenant that the credential names.
 	fingerprint string
 	// identity stands for the whole credential, and byIdentity has these *rules with each earlier one that was needed.
@@ -137,12 +137,9 @@ func newRules(base Config, from origin) (*rules, error) {
 	address := strings.TrimSuffix(upstream.URL.String(), "/")
 	r.fingerprint = fmt.Sprintf("%.6x", sha256.Sum256([]byte(address+secrets.Tenant())))
 	r.identity = upstream.Identity()
-	moved := len(settings.GetFormer()) > 0
+	r.moved = len(settings.GetFormer()) > 0
 	if r.place == "" && from.edited {
-		r.place, moved = declared.Place(address), true
-	}
-	if r.scopeEnd = r.place; moved {
-		r.scopeEnd = declared.Moved + r.place
+		r.place, r.moved = declared.Place(address), true
 	}
 	r.buffers.New = func() any { return new(make([]byte, bufferSize+r.margin)) }
 	if r.headers, err = base.headerRules(from, upstream.Credential); err != nil {

@@ -1,8 +1,6 @@
 package httpguard
 
-import "github.com/rootfence/rootfence/guard/internal/adapters"
+import "github.com/rootfence/rootfence/internal/wire/traits"
 
-// Resolves implements guard.Selective. Releases before 0.4.0 gave most of the proxy's permits no scope.
-func (*liveRules) Resolves(voidScope string) bool {
-	return voidScope == "" || adapters.Of(voidScope) == adapters.Proxy
-}
+// Adapter gives the resolver the proxy's permits, and no others.
+func (*liveRules) Adapter() traits.Adapter { return traits.Proxy }

@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -191,7 +192,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 			return guard.Result{}, guard.NotDone(err)
 		}
 		if errors.Is(err, toolserver.ErrHelpersLeft) {
-			return guard.Result{ExternalRef: externalref.HelpersLeft}, err
+			return guard.Result{ExternalRef: externalref.HelpersLeft, Outlasts: traits.Helpers}, err
 		}
 		if err != nil {
 			return guard.Result{}, err
@@ -199,7 +200,9 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		seen := observe(q.method, reply)
 		first = newAnswer(reply, seen.Kind)
 		if seen.Kind == guard.Started {
-			seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route)
+			if seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route); seen.ExternalRef != "" {
+				seen.Outlasts = traits.Job
+			}
 		}
 		// A task's replay lets any gateway learn whose it is.
 		if !q.keyless || seen.Kind == guard.Started {
@@ -207,11 +210,9 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		}
 		return seen, nil
 	}
-	if mark := g.place.mark(); mark != "" {
-		effect.VoidScope = callScope + mark
-	}
+	effect.VoidScope, effect.Traits = callScope, g.place.traits(traits.Nothing)
 	if q.takesTask() {
-		effect.VoidScope = externalref.WithPrivate(effect.VoidScope, externalref.JobMark)
+		effect.Traits.Outlasts = traits.Job
 	}
 	done, err := g.effects.Do(talk.agentWaits, effect, act)
 	meta := talk.noteDropped(mcpwire.Fields{metaKey: effect.Key})
@@ -339,7 +340,6 @@ func (q *request) effect() (effect guard.Effect, err error) {
 	}
 	// Any tool may answer with a task, which the resolver can find.
 	effect.Operation, effect.Call, effect.Voidable = name, callpattern.ToolPrefix+name, true
-	effect.VoidScope = callScope
 	effect.Payload = append([]byte(name+"\n"), canonical(arguments)...)
 	delete(rest, "name")
 	delete(rest, "arguments")

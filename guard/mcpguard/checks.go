@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -25,7 +26,7 @@ var errOnlyChecked = errors.New("the permit was only a check")
 func (g *Gateway) tryPermit(ctx context.Context, effect guard.Effect) (*apiv1.CommitResponse, bool, error) {
 	admitted := false
 	effect.Operation, effect.Voidable, effect.VoidScope, effect.Distinct = "check", true, checkScope, true
-	effect.Call = token.NoCall
+	effect.Call, effect.Traits = token.NoCall, traits.Traits{Adapter: traits.Gateway}
 	done, err := g.effects.Do(ctx, effect, func(context.Context, guard.Attempt, []byte) (guard.Result, error) {
 		admitted = true
 		return guard.Result{}, guard.NotDone(errOnlyChecked)

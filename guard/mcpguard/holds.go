@@ -11,8 +11,12 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/token"
 )
+
+// holdScope is the void scope of a hold: a permit that is open while a stdio server's helpers run, or may come.
+const holdScope = "mcp/helpers"
 
 // kindMarks are the private parts of holds' void scopes. One that has seen helpers has none.
 var kindMarks = map[toolserver.HoldKind]string{
@@ -22,7 +26,7 @@ var kindMarks = map[toolserver.HoldKind]string{
 
 var errNoHelpersCame = errors.New("no helper came, or another permit stands for it")
 
-func isHold(attempt guard.Attempt) bool { return externalref.IsHold(attempt.VoidScope) }
+func isHold(attempt guard.Attempt) bool { return attempt.Traits.Outlasts == traits.Helpers }
 
 func stakeOf(effect guard.Effect, attempt guard.Attempt) toolserver.Stake {
 	switch {
@@ -40,7 +44,7 @@ func (v *sinkView) Hold(
 ) error {
 	effect := guard.Effect{
 		Token: carrierToken, Key: rand.Text(), Operation: "helper processes", Call: token.NoCall,
-		Voidable: true, VoidScope: externalref.HelperScope + v.place.mark(), Distinct: true,
+		Voidable: true, VoidScope: holdScope, Traits: v.place.traits(traits.Helpers), Distinct: true,
 	}
 	if mark := kindMarks[kind]; mark != "" {
 		effect.VoidScope = externalref.WithPrivate(effect.VoidScope, mark)
@@ -61,7 +65,9 @@ func (v *sinkView) Hold(
 		case toolserver.NoHelpersCame:
 			return guard.Result{}, guard.NotDone(errNoHelpersCame)
 		default:
-			return guard.Result{Kind: guard.Started, ExternalRef: externalref.HelpersLeft}, nil
+			return guard.Result{
+				Kind: guard.Started, ExternalRef: externalref.HelpersLeft, Outlasts: traits.Helpers,
+			}, nil
 		}
 	}
 	_, err := v.guard.Do(ctx, effect, guard.Func(act))

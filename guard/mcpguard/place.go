@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -31,17 +32,18 @@ func newPlace(config Config) *place {
 	return &place{name: declared.Place(cmp.Or(config.ServerName, server)), log: cmp.Or(config.Log, slog.Default())}
 }
 
-// mark returns the end of a new permit's void scope.
-func (p *place) mark() string {
-	if p.first.Load() {
-		return ""
+// traits returns those of a new permit.
+func (p *place) traits(outlasts traits.Outlasts) traits.Traits {
+	t := traits.Traits{Adapter: traits.Gateway, Outlasts: outlasts}
+	if !p.first.Load() {
+		t.Upstream = traits.Upstream{Place: p.name, Moved: true}
 	}
-	return declared.Moved + p.name
+	return t
 }
 
 // has reports whether the attempt went to this server.
 func (p *place) has(attempt guard.Attempt) bool {
-	_, name, _ := declared.CutPlace(attempt.VoidScope)
+	name := attempt.Traits.Upstream.Place
 	return name == p.name || name == "" && p.first.Load()
 }
 
@@ -77,8 +79,8 @@ func (p *place) tryToNote(ctx context.Context, g *guard.Guard) error {
 		return err
 	}
 	p.first.Store(noted.First)
-	all := noted.Declarations
-	if !declared.Any(declared.At(all, p.mark())) && (declared.Any(all) || len(all.GetFormer()) > 0) {
+	all, own := noted.Declarations, p.traits(traits.Nothing).Upstream
+	if !declared.Any(declared.At(all, own)) && (declared.Any(all) || len(all.GetFormer()) > 0) {
 		p.log.Warn("the service's declarations are about another tool server, and do not apply to this one; " +
 			"run rootfence service declare for what is true of it")
 	}

@@ -1,12 +1,9 @@
 package mcpguard
 
-import "github.com/rootfence/rootfence/guard/internal/adapters"
+import "github.com/rootfence/rootfence/internal/wire/traits"
 
-// callScope marks the permit of a tool's call, so that the service's other resolvers leave it alone.
+// callScope is the void scope of an agent's request. By it, resolvers of release 0.5.0 leave the permit alone.
 const callScope = "mcp/call"
 
-// Resolves implements guard.Selective. Releases before 0.5.0 gave a tool's call no scope.
-// Resolve leaves such a permit open unless it names a task.
-func (*taskResolver) Resolves(voidScope string) bool {
-	return voidScope == "" || adapters.Of(voidScope) == adapters.Gateway
-}
+// Adapter gives the resolver the gateways' permits, and no others.
+func (*taskResolver) Adapter() traits.Adapter { return traits.Gateway }

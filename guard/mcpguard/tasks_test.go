@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/guard/internal/adapters"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -201,7 +201,7 @@ func taskAtOtherGateways(t *testing.T, r *rig) {
 	settled := must.Get(operator.SettlePermit(t.Context(), &apiv1.SettlePermitRequest{
 		Permit: listed.Permit, Outcome: "committed", Note: "it is in the CRM",
 	}))
-	if adapters.Of(listed.VoidScope) != adapters.Gateway {
+	if listed.Adapter != "gateway" || traits.AdapterOfScope(listed.VoidScope) != traits.Gateway {
 		t.Errorf("with the scope %q, the service's other resolvers are given the call", listed.VoidScope)
 	}
 	if listed.ExternalRef != "t1" || settled.ExternalRef != "t1" {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // finishTimeout bounds each step after the work. These outlive the caller's
@@ -58,6 +59,8 @@ type transaction struct {
 }
 
 func (t transaction) VoidScope() string { return t.nextScope() }
+
+func (transaction) Traits() traits.Traits { return traits.Traits{Adapter: traits.Postgres} }
 
 func (transaction) SendsNoKey() {}
 

@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -127,7 +128,9 @@ func (a answer) asRead(attempt guard.Attempt) ident.Outcome {
 
 // failed returns the answer that uses up a key. With the kind guard.Started, its permit stays open.
 func (k *keys) failed(kind guard.Kind) answer {
-	return answer{result: guard.Result{Kind: kind, ExternalRef: externalref.WorkerFailed, Body: []byte(k.job)}}
+	return answer{result: guard.Result{
+		Kind: kind, ExternalRef: externalref.WorkerFailed, Outlasts: traits.NextRun, Body: []byte(k.job),
+	}}
 }
 
 // permit is an open permit that no resolver may void. A goroutine keeps it,

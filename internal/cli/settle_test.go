@@ -14,7 +14,6 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
-	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -69,7 +68,7 @@ func aListEndsACallAndItsHolds(s *shift) {
 	for n := range 16 {
 		hold, err := sink.Admit(s.Context(), &apiv1.AdmitRequest{
 			Token: token, Key: fmt.Sprint(n), Holder: "gateway", PayloadDigest: digest[:],
-			Voidable: true, VoidScope: externalref.HelperScope,
+			Voidable: true, VoidScope: "mcp/helpers",
 		})
 		s.must(err)
 		settle = append(settle, hold.AttemptId)

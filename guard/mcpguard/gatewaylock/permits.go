@@ -11,7 +11,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/lockfile"
-	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // holdersSuffix names the note of the prefix that a lock last gave its holders. It only serves a warning.
@@ -44,11 +44,11 @@ const (
 
 func (open OpenPermits) needOf(holderPrefix string) (need lockNeed) {
 	for _, p := range open {
-		switch {
+		switch _, left := traits.Listed(p); {
 		case !strings.HasPrefix(p.Holder, holderPrefix):
 		case p.HolderState != ident.HolderStopped:
 			return neededAsProof
-		case p.ExternalRef != externalref.HelpersLeft && externalref.OutlastsRequest(p.ExternalRef):
+		case left == traits.Job:
 			need = neededForTasks
 		}
 	}

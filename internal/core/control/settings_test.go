@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -85,14 +86,14 @@ func TestANewUpstreamInheritsNoResolverAndNoDeclaration(t *testing.T) {
 		}
 		for upstream, want := range byUpstream {
 			all := (&draft{ControlState: state}).service("crm").Declarations
-			if got := declared.Spell(declared.At(all, "no key"+declared.Place(upstream))); got != want {
+			if got := declared.Spell(declared.At(all, traits.Upstream{Place: declared.Place(upstream)})); got != want {
 				t.Errorf("%q has %s, want %s", upstream, got, want)
 			}
 		}
 	}
 	declare(true, 500)
 	old := (&draft{ControlState: state}).service("crm").Declarations
-	if declared.At(old, declared.Moved+declared.Place(first)) != nil {
+	if declared.At(old, traits.Upstream{Place: declared.Place(first), Moved: true}) != nil {
 		t.Error("a node whose map is behind applies the old upstream's declarations to the new one")
 	}
 	set(&apiv1.ProxySettings{Upstream: first, Resolver: "https://first.example/resolve?code=sesame"})
@@ -166,7 +167,8 @@ func TestTheFirstUpstreamIsKnownByItsURLToo(t *testing.T) {
 		}
 	}
 	all := (&draft{ControlState: state}).service("crm").Declarations
-	got := SpellSettings(FindSettings(state, "crm")) + " " + declared.Spell(declared.At(all, declared.Place(first+"/")))
+	there := declared.At(all, traits.Upstream{Place: declared.Place(first + "/")})
+	got := SpellSettings(FindSettings(state, "crm")) + " " + declared.Spell(there)
 	if got != "upstream=https://first.example/ job-url=Location job-committed=done final-status=500" {
 		t.Errorf("back at the first upstream, the service has %s", got)
 	}

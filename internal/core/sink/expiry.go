@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
@@ -103,7 +102,7 @@ func (r *role) permitsInTheWay(owner *apiv1.Declarations) []*permit {
 // declaredEnd returns the outcome that the declarations give a permit now, and the one relied on, or ident.Open.
 // A declaration that was made after the holder stopped counts too.
 func (p *permit) declaredEnd(owner *apiv1.Declarations, now replica.Instant) (ident.Outcome, string) {
-	switch owner = declared.At(owner, codec.View(p.admit().VoidScope)); {
+	switch owner = declared.At(owner, p.admit().Upstream()); {
 	case owner == nil:
 	case p.laterNoEffects(owner) != "":
 		return ident.Read, p.laterNoEffects(owner)
@@ -129,7 +128,7 @@ func (p *permit) timeLeft(owner *apiv1.Declarations, now replica.Instant) time.D
 // and how much of the declared time is left.
 func (r *role) prospect(p *permit) (wouldEnd string, endsInMs uint64) {
 	all := r.declarations()
-	owner, now := declared.At(all, codec.View(p.admit().VoidScope)), r.leader.Now()
+	owner, now := declared.At(all, p.admit().Upstream()), r.leader.Now()
 	if outcome, _ := p.declaredEnd(owner, now); outcome != ident.Open {
 		return "", uint64(expiryInterval.Milliseconds())
 	}

@@ -5,8 +5,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/wire/codec"
-	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // aliveFor is how long a holder counts as alive after its last check. A guard checks
@@ -59,7 +58,7 @@ func (r *role) checkFreesKey(op *Op) Status {
 	case open == nil || open.attempt != op.Attempt:
 	case r.holderState(open) == ident.HolderAlive:
 		return holderAlive
-	case open.stop != nil && string(open.stop.ExternalRef) == externalref.WorkerFailed:
+	case open.stop.leftBehind() == traits.NextRun:
 		return jobMovedOn
 	}
 	return 0
@@ -86,5 +85,3 @@ func (r *role) checkEndsHold(op *Op) Status {
 	}
 	return 0
 }
-
-func (p *permit) isHold() bool { return externalref.IsHold(codec.View(p.admit().VoidScope)) }

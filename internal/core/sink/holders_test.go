@@ -6,7 +6,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/coretest"
 	"github.com/rootfence/rootfence/internal/core/sink"
-	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -16,7 +15,7 @@ func TestAPersonSettlesAHoldOnlyAfterItsCarriersCalls(t *testing.T) {
 	c := w.Carrier(first, "c", "mail")
 	hold := func(key string) sink.Op {
 		admit := coretest.Admit(c, key, "gateway")
-		admit.Voidable, admit.VoidScope = true, []byte(externalref.WithPrivate(externalref.HelperScope, "hold=empty"))
+		admit.Voidable, admit.VoidScope = true, []byte("mcp/helpers private:hold=empty")
 		attempt := w.Expect(admit, sink.Permitted).Row.Attempt
 		return sink.Op{Kind: sink.Settle, Carrier: c, Key: []byte(key), Attempt: attempt, Outcome: ident.Committed}
 	}

@@ -204,6 +204,7 @@ func (r *role) describe(p *permit, now moment, query listQuery) *apiv1.Permit {
 		Voidable: admit.Voidable, VoidScope: string(admit.VoidScope), HolderState: r.holderState(p),
 		Suspended: p.suspended,
 	}
+	admit.allTraits().Describe(out, p.stop.leftBehind())
 	if p.stop != nil {
 		out.ExternalRef = string(p.stop.ExternalRef)
 		out.WouldEnd, out.EndsInMs = r.prospect(p)

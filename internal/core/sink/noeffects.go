@@ -9,9 +9,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
-	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -48,7 +48,7 @@ func (p *permit) asRead(op *Op, at stamp) *Op {
 	}
 	read := *op
 	read.Outcome, read.Declaration, read.ExternalRef = ident.Read, p.admit().Declaration, nil
-	workerFailed := at.version >= topology.FifthVersion && string(op.ExternalRef) == externalref.WorkerFailed
+	workerFailed := at.version >= topology.FifthVersion && op.leftBehind() == traits.NextRun
 	if op.Outcome == ident.Unknown || workerFailed {
 		read.Payload = nil
 	}
@@ -124,7 +124,7 @@ func (p *permit) laterNoEffects(owner *apiv1.Declarations) string {
 // readUnderWay returns the declaration by which a call has no effects, or "". That is safe to end while its holder may
 // still send. A read of a live holder is left to it, since its key would keep the end in place of the answer.
 func (r *role) readUnderWay(p *permit, all *apiv1.Declarations) string {
-	owner := declared.At(all, codec.View(p.admit().VoidScope))
+	owner := declared.At(all, p.admit().Upstream())
 	silent := r.holderState(p) == ident.HolderSilent
 	switch later := p.laterNoEffects(owner); {
 	case p.hasNoEffects() && silent:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // OpKind is what an operation asks for. The numbers are stored, and never change.
@@ -43,6 +44,7 @@ const (
 	flagRead
 	flagExclusive
 	flagForbidden
+	flagTraits
 	knownFlags = 1<<iota - 1
 )
 
@@ -71,6 +73,8 @@ type Op struct {
 	Exclusive bool
 	// Forbidden lets an Admit have only its key's earlier answer.
 	Forbidden bool
+	// Traits are those that an Admit states. A Settle states only Outlasts. They are stored from version 6.
+	Traits traits.Traits
 	// Unleased says that it is Forbidden only since its node may have missed a change. It never leaves that node.
 	Unleased bool
 
@@ -102,6 +106,9 @@ func (o *Op) flags() (flags byte) {
 	if o.Forbidden {
 		flags |= flagForbidden
 	}
+	if o.Traits != (traits.Traits{}) {
+		flags |= flagTraits
+	}
 	return flags
 }
 
@@ -120,12 +127,17 @@ func (o *Op) Append(b []byte) []byte {
 	}
 	b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, o.PayloadDigest), o.Holder), o.Operation)
 	b = codec.AppendBytes(append(binary.AppendUvarint(b, o.Attempt), byte(o.Outcome)), o.ExternalRef)
-	if o.flags() == 0 && len(o.VoidScope)+len(o.Declaration)+len(o.SettledBy)+len(o.Note) == 0 {
+	flags := o.flags()
+	if flags == 0 && len(o.VoidScope)+len(o.Declaration)+len(o.SettledBy)+len(o.Note) == 0 {
 		return b
 	}
 	b[kindAt] |= extended
-	b = codec.AppendBytes(codec.AppendBytes(append(b, o.flags()), o.VoidScope), o.Declaration)
-	return codec.AppendBytes(codec.AppendBytes(b, o.SettledBy), o.Note)
+	b = codec.AppendBytes(codec.AppendBytes(append(b, flags), o.VoidScope), o.Declaration)
+	b = codec.AppendBytes(codec.AppendBytes(b, o.SettledBy), o.Note)
+	if flags&flagTraits != 0 {
+		b = appendTraits(b, o.Traits)
+	}
+	return b
 }
 
 // Decode reads one operation, and reports whether it is well formed. Every
@@ -149,7 +161,10 @@ func (o *Op) Decode(r *codec.Reader) bool {
 		o.Voidable, o.Read, o.Exclusive = flags&flagVoidable != 0, flags&flagRead != 0, flags&flagExclusive != 0
 		o.Forbidden = flags&flagForbidden != 0
 		o.VoidScope, o.Declaration, o.SettledBy, o.Note = r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()
-		if flags&^knownFlags != 0 || o.Kind == Commit {
+		if flags&flagTraits != 0 {
+			o.Traits = readTraits(r)
+		}
+		if flags&^knownFlags != 0 || !o.Traits.Known() || o.Kind == Commit {
 			return false
 		}
 	}

@@ -74,16 +74,6 @@ func (p *permit) row() ledger.Row {
 
 func (p *permit) publicRef() []byte { return []byte(externalref.Public(string(p.stop.ExternalRef))) }
 
-// isJob reports that the permit waits for a job or a task, and no longer for its request.
-func (p *permit) isJob() bool {
-	return p.stop != nil && externalref.OutlastsRequest(codec.View(p.stop.ExternalRef))
-}
-
-// mayBeJob is also true of a request that could start one, and has no answer that says otherwise.
-func (p *permit) mayBeJob() bool {
-	return p.isJob() || externalref.MayStartJob(codec.View(p.admit().VoidScope))
-}
-
 // Answers that open permits keep are stored with them, so they are bounded. The same
 // key gets IN_PROGRESS in place of an answer for which there was no room.
 const (

@@ -37,13 +37,13 @@ func (h *hosted) applyPatterns(r *apiv1.AdmitRequest, op *sink.Op) {
 	if allowed := m.Allowed(h.name); len(allowed) > 0 {
 		op.Forbidden = callpattern.Find(allowed, call) == ""
 	}
-	op.Declaration = codec.BytesOf(declared.NoEffects(declared.At(m.Declarations(h.name), r.VoidScope), call))
+	op.Declaration = codec.BytesOf(declared.NoEffects(declared.At(m.Declarations(h.name), op.Upstream()), call))
 }
 
 // forHolder returns the declarations that go with an Admit's permit. A read keeps even its failure for replays, and a
 // call with no effects must not, so the holder of one is not told about reads. The partition makes it a read.
 func forHolder(all *apiv1.Declarations, admit *sink.Op) *apiv1.Declarations {
-	own := declared.At(all, codec.View(admit.VoidScope))
+	own := declared.At(all, admit.Upstream())
 	if len(admit.Declaration) == 0 || !admit.Read || !own.GetReadsHaveNoEffects() {
 		return all
 	}

@@ -10,18 +10,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
-// A declaration is a fact about one upstream. A proxy ends each permit's void scope with the place that its request
-// went to, and once a service has been given another upstream, its declarations name their place too.
+// A declaration is a fact about one upstream. Each permit has the place that its request went to,
+// and once a service has been given another upstream, its declarations name their place too.
 
 const (
 	// MaxFormer is how many earlier upstreams a service remembers.
 	MaxFormer = 4
-
-	// Moved comes before the place once the service has been given another upstream.
-	Moved = "~moved"
 
 	// Edited is the place that release 0.4.0 gave an upstream that was edited in node.json. No declaration names it.
 	Edited = "@0000000000000000"
@@ -45,29 +42,19 @@ func IsPlace(text string) bool {
 	return marked && len(digits) == placeDigits && strings.Trim(digits, "0123456789abcdef") == ""
 }
 
-// CutPlace divides the public part of a permit's void scope.
-func CutPlace(voidScope string) (before, place string, moved bool) {
-	before = externalref.Public(voidScope)
-	if at := len(before) - placeDigits - len(placeMark); at >= 0 && strings.HasPrefix(before[at:], placeMark) {
-		before, place = before[:at], before[at:]
-	}
-	before, moved = strings.CutSuffix(before, Moved)
-	return before, place, moved
-}
-
-// At returns those of a service's declarations that hold for a permit with this void scope, or nil.
-func At(d *apiv1.Declarations, voidScope string) *apiv1.Declarations {
+// At returns those of a service's declarations that hold for a permit at this upstream, or nil.
+func At(d *apiv1.Declarations, upstream traits.Upstream) *apiv1.Declarations {
 	if d == nil {
 		return nil
 	}
-	_, place, moved := CutPlace(voidScope)
-	if d.Upstream == "" && moved {
+	if d.Upstream == "" && upstream.Moved {
 		return nil // This node's map is older than the proxy's settings.
 	}
 	if d.Upstream == "" {
 		return d
 	}
-	if place = cmp.Or(place, configured); place == d.Upstream {
+	place := cmp.Or(upstream.Place, configured)
+	if place == d.Upstream {
 		return d
 	}
 	if at := slices.IndexFunc(d.Former, func(f *apiv1.Declarations) bool { return f.Upstream == place }); at >= 0 {
@@ -101,7 +88,7 @@ func Move(d *apiv1.Declarations, from, to string) *apiv1.Declarations {
 
 // WithFirsts follows a Move to the URL of the upstream that the service began with, and gives it that one's.
 func WithFirsts(moved *apiv1.Declarations) *apiv1.Declarations {
-	first := At(moved, "")
+	first := At(moved, traits.Upstream{})
 	if first == nil || Any(moved) {
 		return moved
 	}

@@ -1,4 +1,4 @@
-// Package externalref has the external references of an open permit that mean something to the sink.
+// Package externalref has the external references that several packages share, and the private part of any.
 package externalref
 
 import "strings"
@@ -37,27 +37,6 @@ const UnfollowedJob = Job + "not followed"
 // IsUnfollowed reports that reference, with any private part.
 func IsUnfollowed(ref string) bool { return Public(ref) == UnfollowedJob }
 
-// task begins the private part of the reference of a permit whose answer gave an MCP task.
-const task = `{"task":`
-
 // HelpersLeft is the reference of a permit whose stdio server may have helper processes that nothing else covers.
-// It has the form of a task with no id, so that nodes of an earlier release let no declared time end it either.
-const HelpersLeft = "helper processes may still run" + privateMark + task + `""}`
-
-// HelperScope begins the void scope of a hold: a permit that is open while a stdio server's helpers run, or may come.
-const HelperScope = "mcp/helpers"
-
-// IsHold reports such a void scope.
-func IsHold(voidScope string) bool { return strings.HasPrefix(voidScope, HelperScope) }
-
-// OutlastsRequest reports a job, a task or helpers. Each works on after the request that began it has finished.
-func OutlastsRequest(ref string) bool {
-	return strings.HasPrefix(ref, Job) || strings.HasPrefix(Private(ref), task)
-}
-
-// JobMark ends the private part of the void scope of a request that may start a job or an MCP task.
-// It is one more value of a field whose later values no release reads.
-const JobMark = "&at=job"
-
-// MayStartJob reports a void scope with that mark. Its job may run although the answer that named it was lost.
-func MayStartJob(voidScope string) bool { return strings.HasSuffix(Private(voidScope), JobMark) }
+// Its private part has the form of a task with no id, by which nodes before version 6 know that it outlasts a request.
+const HelpersLeft = "helper processes may still run" + privateMark + `{"task":""}`

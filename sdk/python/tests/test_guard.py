@@ -140,6 +140,9 @@ class TestVoidable(unittest.TestCase):
         scopes = vectors("scopes.json")
         permit = {"permit": "p", "carrier": "run-7/1/3", "key": "k", "voidable": True}
         permits = [{**permit, "attemptId": scope, "voidScope": scope} for scope in scopes["adapters"] + scopes["own"]]
+        stated = scopes["stated"].items()
+        permits += [{**permit, "attemptId": scope, "voidScope": scope, "adapter": by} for scope, by in stated]
+        own = scopes["own"] + [scope for scope, by in stated if by == "own"]
         given: queue.Queue[str] = queue.Queue()
         stop = threading.Event()
 
@@ -153,7 +156,7 @@ class TestVoidable(unittest.TestCase):
 
         with Guard("mail", sink) as guard:
             guard.run_resolver(resolve, stop)
-        self.assertCountEqual([given.get(timeout=60) for _ in scopes["own"]], scopes["own"])
+        self.assertCountEqual([given.get(timeout=60) for _ in own], own)
         self.assertTrue(given.empty())
 
     def settled_by(self, resolves: Callable[[str], bool] | None, count: int) -> list[str]:

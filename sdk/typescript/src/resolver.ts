@@ -1,6 +1,7 @@
 // Settles the permits whose holder has fallen silent, and those that a revoke waits for.
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isOwn } from "./adapters.js";
 import { backoff, messageOf, retry, warn } from "./errors.js";
 import { type Attempt, type Resolution, type Sink, settlement, upstreamKey } from "./messages.js";
 
@@ -11,11 +12,6 @@ const resolveTimeoutMs = 5000;
 const maxRunning = 256;
 const maxListed = 1 << 16;
 const decided = ["committed", "refused", "failed", "unknown"];
-// The void scopes of pgguard, the proxy and the gateway. Only their own resolvers can stop such attempts.
-const adaptersScopes = [
-  /^postgres\/-?\d+\/[0-9A-F]{8}\/\d+(\/[A-Z2-7]+)?$/,
-  /^(no key|job only|mcp\/(call|check|helpers))?(~moved)?(@[0-9a-f]{16})?$/,
-];
 
 /**
  * Either finds the attempt's effect or voids the attempt, in one atomic step at the upstream, so that a holder that
@@ -34,6 +30,7 @@ interface Permit {
   fenced?: boolean;
   voidable?: boolean;
   voidScope?: string;
+  adapter?: string;
   payloadDigest?: string;
   externalRef?: string;
   holder?: string;
@@ -158,9 +155,8 @@ export class Resolver {
   }
 }
 
-function isOurs({ voidable, voidScope = "" }: Permit): boolean {
-  const [shown = ""] = voidScope.split(" private:");
-  return voidable === true && (voidScope === "" || !adaptersScopes.some((pattern) => pattern.test(shown)));
+function isOurs(permit: Permit): boolean {
+  return permit.voidable === true && isOwn(permit);
 }
 
 function attemptOf(service: string, permit: Permit): Attempt {

@@ -95,12 +95,13 @@ test("the resolver reads every page and settles only what is decided", async () 
 });
 
 test("a resolver is given no adapter's permit", async () => {
-  const { adapters, own } = vectors("scopes.json");
+  const { adapters, own, stated } = vectors("scopes.json");
   const permit = { permit: "p", carrier: "run-7/1/3", key: "k", voidable: true };
   const stop = new AbortController();
   const sink: Sink = async () => {
     stop.abort();
-    return { permits: [...adapters, ...own].map((voidScope) => ({ ...permit, attemptId: voidScope, voidScope })) };
+    const scopes: string[] = [...adapters, ...own, ...Object.keys(stated)];
+    return { permits: scopes.map((id) => ({ ...permit, attemptId: id, voidScope: id, adapter: stated[id] })) };
   };
   const given: string[] = [];
   const resolve: Resolve = ({ voidScope }) => {
@@ -108,7 +109,7 @@ test("a resolver is given no adapter's permit", async () => {
     return { outcome: "open" };
   };
   await new Guard("mail", sink).runResolver(resolve, stop.signal);
-  assert.deepEqual(given, own);
+  assert.deepEqual(given, [...own, ...Object.keys(stated).filter((scope) => stated[scope] === "own")]);
 });
 
 test("one resolver does not void another's attempt", async () => {

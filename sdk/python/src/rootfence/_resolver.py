@@ -2,11 +2,11 @@
 
 import base64
 import inspect
-import re
 import threading
 import time
 from collections.abc import Callable
 
+from ._adapters import is_own
 from ._background import log
 from ._errors import Error, backoff, retry
 from ._messages import Attempt, Json, Resolution, Sink, upstream_key
@@ -19,11 +19,6 @@ _SETTLE_FOR = 5.0
 _MAX_RUNNING = 256
 _MAX_LISTED = 1 << 16
 _DECIDED = ("committed", "refused", "failed", "unknown")
-# The void scopes of pgguard, the proxy and the gateway. Only their own resolvers can stop such attempts.
-_ADAPTERS_SCOPE = re.compile(
-    r"postgres/-?[0-9]+/[0-9A-F]{8}/[0-9]+(/[A-Z2-7]+)?"
-    r"|(no key|job only|mcp/(call|check|helpers))?(~moved)?(@[0-9a-f]{16})?"
-)
 
 
 class Resolver:
@@ -128,9 +123,7 @@ class Resolver:
 
 
 def _is_ours(permit: Json) -> bool:
-    scope = permit.get("voidScope", "")
-    is_an_adapters = scope and _ADAPTERS_SCOPE.fullmatch(scope.partition(" private:")[0])
-    return permit.get("voidable") is True and not is_an_adapters
+    return permit.get("voidable") is True and is_own(permit)
 
 
 def _attempt_of(service: str, permit: Json) -> Attempt:
