@@ -17,7 +17,9 @@ import (
 type exportedRow struct {
 	sequence uint64
 	outcome  ident.Outcome
-	carrier  *facts
+	// hasUncheckedFields matters only in a row from version 1.
+	hasUncheckedFields bool
+	carrier            *facts
 	// ground is nil for a row that names no declaration and no person.
 	ground *Ground
 	// hashed is from HashedRow.Append.
@@ -51,8 +53,9 @@ type leafCheck struct {
 
 	digest hash.Hash
 	held   []exportedRow
-	last   uint64
-	report LedgerReport
+	// last is the sequence of the last row taken, and lastChained that of the last from version 1.
+	last, lastChained uint64
+	report            LedgerReport
 }
 
 type owedRows struct {
@@ -129,7 +132,9 @@ func (c *leafCheck) take(row *exportedRow) error {
 		Chain(&owed.chain, row.sequence, row.outcome, (*[32]byte)(fields.Fixed(sha256.Size)), fields.Bytes())
 		left = owed.chained.Of(row.outcome)
 		c.report.Matched++
-		c.report.PartlyChecked++
+		if c.lastChained = row.sequence; row.hasUncheckedFields {
+			c.report.PartlyChecked++
+		}
 	case c.report.Matched < c.chainedRows+c.countedRows:
 		c.digest.Write(row.hashed)
 		if err := c.takeGround(row); err != nil {

@@ -58,7 +58,8 @@ const UncheckedFields = "timeMs, result, attemptId, operation and externalRef"
 type LedgerReport struct {
 	// Matched rows are exactly those that the leaves' digests cover.
 	Matched uint64 `json:"matched"`
-	// PartlyChecked counts those of the matched rows that version 1 recorded, whose digests leave out UncheckedFields.
+	// PartlyChecked counts those of the matched rows that version 1 recorded, and that have UncheckedFields.
+	// Those fields may have been edited, so the export is proved only if this is 0. StripLedger removes them.
 	PartlyChecked uint64 `json:"partlyChecked"`
 	// Unsettled rows are those that a provisional or an incomplete certificate can say nothing about.
 	Unsettled uint64 `json:"unsettled"`
@@ -77,20 +78,25 @@ func (r *LedgerReport) Add(other LedgerReport) {
 // CheckLedger holds an export, in JSON Lines, against certificates that Verify returned.
 // It fails if a row of their epochs is missing, added or changed. Rows may come in any order.
 // It keeps about 150 bytes for each row of those epochs in memory, and the row's text.
-func CheckLedger(export io.Reader, certificates ...*Certificate) (report LedgerReport, err error) {
+func CheckLedger(export io.Reader, certificates ...*Certificate) (LedgerReport, error) {
+	_, report, err := checkLedger(export, certificates)
+	return report, err
+}
+
+func checkLedger(export io.Reader, certificates []*Certificate) (_ *LedgerCheck, report LedgerReport, _ error) {
 	check, err := NewLedgerCheck(certificates...)
 	if err != nil {
-		return report, err
+		return nil, report, err
 	}
 	check.anyOrder = true
-	err = check.read(export)
+	err = eachRow(export, check.Add)
 	if err == nil {
 		report, err = check.Finish()
 	}
 	if err != nil {
-		return LedgerReport{}, fmt.Errorf("the ledger does not match: %w", err)
+		return nil, LedgerReport{}, fmt.Errorf("the ledger does not match: %w", err)
 	}
-	return report, nil
+	return check, report, nil
 }
 
 // LedgerCheck is CheckLedger for rows that come in each partition's order, as ListAcceptances gives them.
@@ -134,7 +140,7 @@ func NewLedgerCheck(certificates ...*Certificate) (*LedgerCheck, error) {
 	return c, nil
 }
 
-func (c *LedgerCheck) read(export io.Reader) error {
+func eachRow(export io.Reader, visit func(*Row) error) error {
 	lines := bufio.NewScanner(export)
 	lines.Buffer(nil, MaxRowSize)
 	number := 1
@@ -147,7 +153,7 @@ func (c *LedgerCheck) read(export io.Reader) error {
 		if err := decodeJSON(line, MaxRowSize, &row); err != nil {
 			return fmt.Errorf("line %d is not a receipt in JSON (export the ledger as JSON Lines): %w", number, err)
 		}
-		if err := c.Add(&row); err != nil {
+		if err := visit(&row); err != nil {
 			return fmt.Errorf("line %d: %w", number, err)
 		}
 	}
@@ -205,7 +211,10 @@ func (c *LedgerCheck) Add(row *Row) error {
 		Declaration: []byte(row.Declaration), SettledBy: []byte(row.SettledBy), Note: []byte(row.Note),
 	}
 	c.buffer = hashed.Append(c.buffer[:0], ev.root)
-	next := exportedRow{sequence: sequence, outcome: outcome, carrier: f, ground: groundOf(row), hashed: c.buffer}
+	next := exportedRow{
+		sequence: sequence, outcome: outcome, carrier: f, ground: groundOf(row), hashed: c.buffer,
+		hasUncheckedFields: hasUncheckedFields(row),
+	}
 	if c.anyOrder {
 		return check.hold(next)
 	}

@@ -225,8 +225,15 @@ func IndexTime(request *apiv1.SignIndexRequest) time.Duration {
 
 // SignIndex returns the signed list of final certificates that an evidence bundle needs.
 func (c *Client) SignIndex(ctx context.Context, request *apiv1.SignIndexRequest) (*apiv1.SignIndexResponse, error) {
+	return c.SignIndexWith(ctx, request, Options{})
+}
+
+// SignIndexWith is SignIndex for a caller that can wait long for one attempt, and not as long for a shard that is down.
+func (c *Client) SignIndexWith(
+	ctx context.Context, request *apiv1.SignIndexRequest, options Options,
+) (*apiv1.SignIndexResponse, error) {
 	u := c.toShardOf("")
-	u.reads, u.wait = true, IndexTime(request)
+	u.reads, u.wait, u.options = true, IndexTime(request), options
 	return apiv1.NewAuthorityClient(u).SignIndex(ctx, request)
 }
 

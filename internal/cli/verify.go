@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/base/atomicfile"
 	"github.com/rootfence/rootfence/internal/base/textfile"
 )
 
@@ -20,8 +22,8 @@ import (
 const exitNotQuiescent = 3
 
 type verifyOptions struct {
-	trust, ledger string
-	tree, json    bool
+	trust, ledger, strip string
+	tree, json           bool
 }
 
 // verifyResult is also the output of --json.
@@ -45,8 +47,8 @@ It checks every signature and recomputes every carrier's bucket from the evidenc
 For a bundle it also checks the signed index and each certificate's ledger rows, and says whether the
 bundle has every epoch of an incident or a period.
 
-Exit status: 0 if valid and quiescent; 3 if valid, with another verdict, or if a bundle says that it
-may not be whole; 1 otherwise.`,
+Exit status: 0 if valid and quiescent; 3 if valid, with another verdict, if a bundle says that it
+may not be whole, or if rows have fields that version 1 did not sign; 1 otherwise.`,
 		Example: `  rootfence verify run-42.dsse.json --trust trust.json --tree
   rootfence verify run-42.dsse.json --trust trust.json --ledger run-42.jsonl
   rootfence verify incident.zip --trust trust.json --json`,
@@ -66,6 +68,8 @@ may not be whole; 1 otherwise.`,
 		"the cluster's trust.json `file`, from a source that you trust (required)")
 	flags.Var((*onceFlag)(&options.ledger), "ledger",
 		"hold this ledger export, a `file` of JSON Lines, against the signed digests")
+	flags.Var((*onceFlag)(&options.strip), "strip",
+		"write the bundle, or the --ledger export, to this `file` without the fields that version 1 did not sign")
 	flags.BoolVar(&options.tree, "tree", false, "show the carriers as a delegation tree")
 	flags.BoolVar(&options.json, "json", false, "print the result as JSON")
 	command.MarkFlagsMutuallyExclusive("tree", "json")
@@ -93,7 +97,13 @@ func (o *verifyOptions) run(path string, stdout io.Writer) error {
 		// Parsers quote parts of their input in errors.
 		return errors.New(certificate.Printable(err.Error()))
 	}
-	return withVerdict(nil, result.Quiescent && (result.Bundle == nil || !admitsOmissions(result.Bundle)))
+	return withVerdict(nil, result.Quiescent && result.isProved())
+}
+
+// isProved is false for valid evidence that may lack epochs, or has rows that may have been edited.
+func (r *verifyResult) isProved() bool {
+	return (r.Ledger == nil || r.Ledger.PartlyChecked == 0) &&
+		(r.Bundle == nil || r.Bundle.PartlyChecked() == 0 && !admitsOmissions(r.Bundle))
 }
 
 func (o *verifyOptions) check(file *os.File) (*verifyResult, error) {
@@ -110,7 +120,35 @@ func (o *verifyOptions) check(file *os.File) (*verifyResult, error) {
 			return nil, fmt.Errorf("%s: %w", o.ledger, err)
 		}
 	}
+	if o.strip != "" {
+		if err := o.writeStripped(result); err != nil {
+			return nil, fmt.Errorf("writing %s: %w", o.strip, err)
+		}
+	}
 	return result, nil
+}
+
+func (o *verifyOptions) writeStripped(result *verifyResult) error {
+	if (o.ledger == "") == (result.Bundle == nil) {
+		return errors.New("--strip takes either a bundle, or a certificate and --ledger")
+	}
+	// The fields that it leaves out may be nowhere else.
+	if _, err := os.Lstat(o.strip); err == nil {
+		return errors.New("it exists; give --strip the name of a new file")
+	}
+	return atomicfile.Fill(o.strip, 0o600, func(out *os.File) error {
+		if result.Bundle != nil {
+			return result.Bundle.WriteStripped(out)
+		}
+		rows, err := textfile.Read(o.ledger, math.MaxInt32)
+		if err == nil {
+			rows, err = certificate.StripLedger(rows, result.Certificate)
+		}
+		if err == nil {
+			_, err = out.Write(rows)
+		}
+		return err
+	})
 }
 
 func verifyFile(file *os.File, trust *certificate.Trust) (*verifyResult, error) {

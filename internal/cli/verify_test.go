@@ -13,6 +13,7 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 const certificateVectors = "../../certificate/testdata/"
@@ -82,13 +83,14 @@ func TestVerifyCommand(t *testing.T) {
 			}, 1, "forced.jsonl: the ledger does not match: line 7",
 		},
 		"first format": {
-			[]string{v + "format-1/quiescent.dsse.json", "--ledger", v + "format-1/quiescent.jsonl"}, 0,
+			[]string{v + "format-1/quiescent.dsse.json", "--ledger", v + "format-1/quiescent.jsonl"}, 3,
 			"operation and externalRef are NOT checked: 6",
 		},
-		"amended": {
-			[]string{v + "amended.dsse.json", "--ledger", v + "amended.jsonl"}, 0, "on the word of ann",
+		"amended, with rows of the first format": {
+			[]string{v + "amended.dsse.json", "--ledger", v + "amended.jsonl"}, 3, "on the word of ann",
 		},
 		"bundle":      {[]string{vectorBundle(t, true)}, 0, "1 of 1 quiescent"},
+		"first index": {[]string{vectorBundle(t, true)}, 0, "completeness not stated"},
 		"bundle tree": {[]string{vectorBundle(t, true), "--tree"}, 0, "refund (call"},
 		"bundle and ledger": {
 			[]string{vectorBundle(t, true), "--ledger", v + "forced.jsonl"}, 1, "the ledger does not match",
@@ -109,6 +111,28 @@ func TestVerifyCommand(t *testing.T) {
 				t.Fatalf("status %d, want %d and %q in\n%s", status, tc.status, tc.want, output)
 			}
 		})
+	}
+}
+
+func TestNoEditOfAFirstFormatRowPasses(t *testing.T) {
+	const v = certificateVectors
+	wants := func(status int, export string, more ...string) {
+		t.Helper()
+		got, output := runVerify(
+			append([]string{v + "format-1/quiescent.dsse.json", "--trust", v + "trust.json", "--ledger", export},
+				more...)...)
+		if got != status {
+			t.Fatalf("status %d, want %d:\n%s", got, status, output)
+		}
+	}
+	stripped := filepath.Join(t.TempDir(), "signed.jsonl")
+	wants(3, v+"format-1/quiescent.jsonl", "--strip", stripped)
+	wants(0, stripped)
+	wants(1, stripped, "--strip", stripped)
+	rows, edited := must.Get(os.ReadFile(stripped)), filepath.Join(t.TempDir(), "edited.jsonl")
+	for _, field := range []string{`"timeMs":"1700000000000"`, `"result":"eA=="`} {
+		must.Do(t, os.WriteFile(edited, bytes.Replace(rows, []byte("{"), []byte("{"+field+","), 1), 0o600))
+		wants(3, edited)
 	}
 }
 

@@ -108,7 +108,8 @@ func writeCompleteness(out io.Writer, bundle *certificate.Bundle) {
 func describeLedger(report certificate.LedgerReport) string {
 	text := fmt.Sprintf("rows that match the signed digests: %d", report.Matched)
 	if report.PartlyChecked > 0 {
-		text += fmt.Sprintf("; of those, in the first format, whose %s are NOT checked: %d",
+		text += fmt.Sprintf("; of those, in the first format, whose %s are NOT checked: %d "+
+			"(verify --strip FILE writes a copy without them)",
 			certificate.UncheckedFields, report.PartlyChecked)
 	}
 	if report.Unsettled > 0 {

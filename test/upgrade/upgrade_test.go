@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -57,7 +58,7 @@ func takeOver(t *testing.T, r release, end string) {
 
 	var certified []string
 	for prefix, round := range s.record.Rounds {
-		must.Get(s.Run("verify", prefix+".zip", "--trust", "trust.json"))
+		s.verifyOldBundle(prefix+".zip", r)
 		s.finishLiveRoot(prefix+"-live", round)
 		s.finishPendingRevoke(prefix+"-pending", round)
 		s.checkExport(prefix+"-live", 7, r.partlyChecked)
@@ -74,7 +75,12 @@ func takeOver(t *testing.T, r release, end string) {
 	// A bundle holds each exported row, old or new, against its certificate's digests.
 	s.announcePorts()
 	must.Get(s.Run(append([]string{"bundle", "--out", "after.zip"}, certified...)...))
-	must.Get(s.Run("verify", "after.zip", "--trust", "trust.json"))
+	// These roots are not one incident, so the status is 3 once the map's version has risen.
+	said, err := s.Run("verify", "after.zip", "--trust", "trust.json")
+	if !strings.Contains(said, fmt.Sprintf("%d of %[1]d quiescent", len(certified))) ||
+		(err != nil) != strings.Contains(said, "a list chosen by") || strings.Contains(said, "NOT checked") {
+		t.Errorf("verify says: %s", said)
+	}
 
 	envelopes := map[string]string{}
 	for _, root := range certified {
@@ -88,6 +94,16 @@ func takeOver(t *testing.T, r release, end string) {
 			t.Errorf("the certificate of %s changed with a restart", root)
 		}
 	}
+}
+
+// verifyOldBundle wants the status 0, once the fields that version 1 did not sign are gone.
+func (s *site) verifyOldBundle(name string, r release) {
+	s.t.Helper()
+	said, err := s.Run("verify", name, "--trust", "trust.json", "--strip", "signed-"+name)
+	if (err != nil) != (r.partlyChecked > 0) {
+		s.t.Errorf("verify says: %s (%v)", said, err)
+	}
+	must.Get(s.Run("verify", "signed-"+name, "--trust", "trust.json"))
 }
 
 // checkExport holds a root's rows, some of which the release recorded, against its certificate.

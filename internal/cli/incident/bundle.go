@@ -2,11 +2,13 @@ package incident
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/atomicfile"
+	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/wire/jsonrows"
 )
 
@@ -61,11 +64,15 @@ func WriteWholeBundle(
 	})
 }
 
+// signIndex gives an attempt as long as its epochs may need, and begins none once CallTimeout has passed.
 func signIndex(ctx context.Context, c *client.Client, request *apiv1.SignIndexRequest) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout+client.IndexTime(request))
-	defer cancel()
-	signed, err := c.SignIndex(ctx, request)
-	return []byte(signed.GetEnvelope()), err
+	once := client.Options{Once: true, Timeout: CallTimeout + client.IndexTime(request)}
+	for began, failures := time.Now(), 1; ; failures++ {
+		signed, err := c.SignIndexWith(ctx, request, once)
+		if !IsPassing(err) || time.Since(began) > CallTimeout || !backoff.Wait(ctx, failures) {
+			return []byte(signed.GetEnvelope()), err
+		}
+	}
 }
 
 // writeVerified makes the file appear only once it has been verified, as an auditor would verify it.
@@ -82,13 +89,30 @@ func writeVerified(
 		if err := cmp.Or(bundle.Close(index), buffered.Flush()); err != nil {
 			return err
 		}
-		size, err := file.Seek(0, io.SeekCurrent)
-		if err == nil {
-			verified, err = certificate.VerifyBundle(file, size, trust)
+		if verified, err = verifyWritten(file, trust); err != nil || verified.PartlyChecked() == 0 {
+			return err
 		}
+		// Only rows of version 1 lead here, so this second pass is rare.
+		var stripped bytes.Buffer
+		if err := verified.WriteStripped(&stripped); err != nil {
+			return err
+		}
+		_, err = file.WriteAt(stripped.Bytes(), 0)
+		if err := cmp.Or(err, file.Truncate(int64(stripped.Len()))); err != nil {
+			return err
+		}
+		verified, err = verifyWritten(file, trust)
 		return err
 	})
 	return verified, err
+}
+
+func verifyWritten(file *os.File, trust *certificate.Trust) (*certificate.Bundle, error) {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	return certificate.VerifyBundle(file, size, trust)
 }
 
 // addEvidence streams each epoch's certificate, and then its rows.
