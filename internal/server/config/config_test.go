@@ -181,6 +181,9 @@ func TestBadDescriptions(t *testing.T) {
 		},
 		`"east ", with a space`:          func(d *config.Description) { d.Machines[2].Zone = "east " },
 		`dataDir is " /var/lib", with a`: func(d *config.Description) { d.DataDir = " /var/lib" },
+		`is "HTTP"; write "http"`:        func(d *config.Description) { d.Services[0].Handler = "HTTP" },
+		`is "http."; write "http"`:       func(d *config.Description) { d.Services[0].Handler = "http." },
+		`ttp"; write "http"`:             func(d *config.Description) { d.Services[0].Handler = "\uff48ttp" },
 		"no shell expands":               func(d *config.Description) { d.DataDir = "~/data" },
 		`credentialFile of "payments" is`: func(d *config.Description) {
 			d.Services[0].CredentialFile = "/etc/key\u200b"

@@ -51,7 +51,10 @@ type Description struct {
 	Services       []ServiceDescription `json:"services"`
 	// SinkNodes counts the processes that the services share.
 	SinkNodes int `json:"sinkNodes,omitzero"`
-	// Colocate puts every partition on the authority's nodes.
+	// Colocate puts every partition on the authority's nodes, so that three processes make a cluster. The storm then
+	// took 72 µs an effect, where three processes for each service took 78. It is off since the process that agents
+	// flood would hold the keys that mint tokens. Turn it on for a trial or a small cluster whose services all trust
+	// each other. See journal/shared-sinks.md.
 	Colocate bool `json:"colocate,omitzero"`
 	// Archive is where history goes. Without one, nothing is ever deleted.
 	Archive *Archive `json:"archive,omitzero"`
@@ -85,7 +88,9 @@ type ServiceDescription struct {
 	CredentialFile string `json:"credentialFile,omitempty"`
 	Resolver       string `json:"resolver,omitempty"`
 	Proxy          *Proxy `json:"proxy,omitempty"`
-	// Listener gives the service a port of its own on each of its nodes.
+	// Listener gives the service a port of its own on each of its nodes, where its handler answers agents' HTTP. It is
+	// off since other services need only the Sink API, and a port that nothing serves is one more to guard. The handler
+	// "http" turns it on. Turn it on for code of your own that serves HTTP. See journal/near-misses.md.
 	Listener bool `json:"listener,omitzero"`
 	// Isolated gives it processes and keys of its own. So does a count of Nodes, or code that the program lacks.
 	// It is off since the storm then takes 63 µs an effect, not 44. Turn it on if another service's crash or leaked
@@ -163,7 +168,7 @@ func (d *Description) check() error {
 		_, badDeclarations := s.Entry()
 		problems = append(problems, badDeclarations)
 		problems = append(problems,
-			s.hosted().checkSpelling(),
+			s.hosted().checkSpelling(), s.checkHandler(),
 			checkRange(fmt.Sprintf("nodes of %q", s.Name), cmp.Or(s.Nodes, Replicas), Replicas, maxNodes),
 			checkRange(fmt.Sprintf("partitions of %q", s.Name), s.Partitions, 1, limits.PartitionsPerService))
 		switch {

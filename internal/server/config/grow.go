@@ -80,7 +80,7 @@ func (p *Plan) AddLike(dir, name, like string, site Site) (Newcomer, error) {
 // AddService plans the nodes of a new service, one on each host, with ports from firstPort if that is set.
 func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) ([]Newcomer, error) {
 	if err := errors.Join(
-		limits.NewService(s.Name),
+		limits.NewService(s.Name), s.checkHandler(),
 		checkRange("partitions", s.Partitions, 1, limits.PartitionsPerService),
 	); err != nil {
 		return nil, err

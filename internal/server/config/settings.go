@@ -98,7 +98,9 @@ type Runtime struct {
 	GCPercent int `json:"gcPercent,omitzero"`
 	// TimerSlackMicros lets Linux wake sleeping threads this much late, and so together.
 	TimerSlackMicros int `json:"timerSlackMicros,omitzero"`
-	// HugePages backs the heap with Linux's transparent huge pages.
+	// HugePages backs the heap with Linux's transparent huge pages, which took a busy node from 11.8 µs an effect to
+	// 9.4. It is off since a small process gains nothing, and waits longer at each fault. Turn it on for a node with a
+	// large heap, as `init` does for one with four or more services. See journal/throughput.md.
 	HugePages bool `json:"hugePages,omitzero"`
 }
 

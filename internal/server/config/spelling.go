@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -33,6 +34,20 @@ func checkPath(field, path string) error {
 func (s Service) checkSpelling() error {
 	of := func(field string) string { return fmt.Sprintf("%s of %q", field, s.Name) }
 	return errors.Join(checkPath(of("credentialFile"), s.CredentialFile), checkEdges(of("handler"), s.Handler))
+}
+
+// checkHandler refuses a near miss of a stock handler's name. It would be taken for a program of the user's own, and
+// give the service a kind that is fixed for its life. Only a new service is checked, since an old one may have such code.
+func (s ServiceDescription) checkHandler() error {
+	plain := punctuation.ReplaceAllString(strings.ToLower(norm.NFKC.String(s.Handler)), "")
+	if plain == "https" {
+		plain = "http"
+	}
+	if plain != s.Handler && slices.Contains(StockHandlers, plain) {
+		return fmt.Errorf("handler of %q is %+q; write %q, or give your own code a name that is less like it",
+			s.Name, s.Handler, plain)
+	}
+	return nil
 }
 
 // numericHost matches what cannot be a name, since no top-level domain is a number.
