@@ -79,6 +79,9 @@ func (m *machine) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	if m.version >= topology.FifthVersion {
 		t.Issuer, t.Unattended, t.Version = record.Issuer, record.Unattended, uint32(topology.FifthVersion)
 	}
+	if m.version >= topology.SixthVersion {
+		t.Suspension = briefSuspensions(record)
+	}
 	if s := record.Survivors; s.GetRebound()+s.GetIndeterminate() > 0 {
 		t.Survivors = &pb.Survivors{Rebound: s.Rebound, Indeterminate: s.Indeterminate}
 	}

@@ -159,6 +159,9 @@ func (m *machine) suspend(s *pb.Suspend, timeMs int64) result {
 			own := &pb.StandingSuspension{Number: number, Actor: s.Actor, Reason: s.Reason, TimeMs: timeMs}
 			next.Standing = slices.Insert(slices.DeleteFunc(standing(record), madeBy(s.Actor)), 0, own)
 		}
+		if m.version >= topology.SixthVersion {
+			next.Replaced = replacedAfter(record, s.Actor)
+		}
 		m.setSuspension(root, next)
 		m.note(timeMs, s.Actor, "suspend", root.String(), s.Reason)
 	}
@@ -192,7 +195,7 @@ func (m *machine) resume(r *pb.Resume, timeMs int64) result {
 	for i, root := range asRoots(r.Roots) {
 		if left, ends := m.afterResume(r, i); ends {
 			last := m.peek(root).Suspension
-			next := &pb.SuspensionRecord{Step: last.Step, Standing: left, Requests: last.Requests}
+			next := &pb.SuspensionRecord{Step: last.Step, Standing: left, Requests: last.Requests, Replaced: last.Replaced}
 			if len(left) == 0 {
 				next.Step++
 			}
@@ -242,9 +245,7 @@ func (r *role) takeResume(request *pb.Resume, reply replica.Answer[*pb.Suspensio
 		if state.Step%2 == 0 {
 			state.Partitions = unheard[root]
 		}
-		record, number := r.peek(root), numbers[root]
-		state.NotResumed = !isTombstone(record) && number > suspensionNumber(record) ||
-			slices.ContainsFunc(unresumed(record), func(s *pb.StandingSuspension) bool { return s.Number == number })
+		state.NotResumed = !wasResumed(r.peek(root), numbers[root])
 	}
 	plan := func() (result, bool) { return r.planResume(request) }
 	r.changeSuspensions(request.Roots, plan, entry, adjust, reply)

@@ -589,7 +589,9 @@ type SuspensionRecord struct {
 	Requests []uint64 `protobuf:"fixed64,4,rep,packed,name=requests,proto3" json:"requests,omitempty"`
 	TimeMs   int64    `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Since version 4: one for each key at most, newest first.
-	Standing      []*StandingSuspension `protobuf:"bytes,140,rep,name=standing,proto3" json:"standing,omitempty"`
+	Standing []*StandingSuspension `protobuf:"bytes,140,rep,name=standing,proto3" json:"standing,omitempty"`
+	// Since version 6: the numbers of the latest suspensions that their key's next one has replaced.
+	Replaced      []uint32 `protobuf:"varint,6,rep,packed,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +664,13 @@ func (x *SuspensionRecord) GetTimeMs() int64 {
 func (x *SuspensionRecord) GetStanding() []*StandingSuspension {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *SuspensionRecord) GetReplaced() []uint32 {
+	if x != nil {
+		return x.Replaced
 	}
 	return nil
 }
@@ -1138,14 +1147,15 @@ const file_rootfence_internal_v1_lifecycle_proto_rawDesc = "" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x18\n" +
 	"\anumbers\x18\x02 \x03(\rR\anumbers\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x15\n" +
-	"\x05owner\x18\x8c\x01 \x01(\tR\x05owner\"\xd1\x01\n" +
+	"\x05owner\x18\x8c\x01 \x01(\tR\x05owner\"\xed\x01\n" +
 	"\x10SuspensionRecord\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1a\n" +
 	"\brequests\x18\x04 \x03(\x06R\brequests\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12F\n" +
-	"\bstanding\x18\x8c\x01 \x03(\v2).rootfence.internal.v1.StandingSuspensionR\bstanding\"s\n" +
+	"\bstanding\x18\x8c\x01 \x03(\v2).rootfence.internal.v1.StandingSuspensionR\bstanding\x12\x1a\n" +
+	"\breplaced\x18\x06 \x03(\rR\breplaced\"s\n" +
 	"\x12StandingSuspension\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
