@@ -2079,7 +2079,10 @@ type ListRootsResponse struct {
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// With revocable: how many matching roots this page leaves out because only the archive knows whose they are,
 	// and it cannot be read.
-	Undecided     uint32 `protobuf:"varint,3,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	Undecided uint32 `protobuf:"varint,3,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// With revocable, for a key that is also an auditor: how many matching epochs this page leaves out because the key
+	// may not revoke them.
+	NotRevocable  uint32 `protobuf:"varint,4,opt,name=not_revocable,json=notRevocable,proto3" json:"not_revocable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2131,6 +2134,13 @@ func (x *ListRootsResponse) GetNextPageToken() string {
 func (x *ListRootsResponse) GetUndecided() uint32 {
 	if x != nil {
 		return x.Undecided
+	}
+	return 0
+}
+
+func (x *ListRootsResponse) GetNotRevocable() uint32 {
+	if x != nil {
+		return x.NotRevocable
 	}
 	return 0
 }
@@ -2436,11 +2446,12 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x06before\x18\x86\x02 \x03(\v2\x17.rootfence.v1.RootEpochR\x06before\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa8\x01\n" +
 	"\x11ListRootsResponse\x12(\n" +
 	"\x05roots\x18\x01 \x03(\v2\x12.rootfence.v1.RootR\x05roots\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1c\n" +
-	"\tundecided\x18\x03 \x01(\rR\tundecided\"\x8d\x01\n" +
+	"\tundecided\x18\x03 \x01(\rR\tundecided\x12#\n" +
+	"\rnot_revocable\x18\x04 \x01(\rR\fnotRevocable\"\x8d\x01\n" +
 	"\aCarrier\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/audit"
 )
 
 func newAuditCommand() *cobra.Command {
@@ -20,7 +21,8 @@ func newAuditCommand() *cobra.Command {
 
 Each group keeps its own events, and they are merged by the clocks of the nodes that
 decided them. If a group does not answer, it prints the rest and exits 1.
-Events that the archive has lost show as the action "lost", under any filter.`,
+Events that the archive has lost show as the action "lost", under any filter.
+It exits 1 for an action that does not exist, which lists those that do, and for a name that no key has had.`,
 		Example: `  rootfence audit --since 24h --action revoke
   rootfence audit --actor on-call --json > on-call.jsonl`,
 		Args: cobra.NoArgs,
@@ -30,6 +32,7 @@ Events that the archive has lost show as the action "lost", under any filter.`,
 	command.Flags().StringVar(&request.Action, "action", "",
 		"only this action, such as revoke, abandon, create-key or vouch")
 	command.Flags().Var((*timeFlag)(&request.SinceMs), "since", "only since "+timeUsage)
+	completeFlag(command, "action", oneOf(auditActions...))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return listAudit(command, cluster, output, request)
 	}
@@ -40,7 +43,7 @@ func listAudit(
 	command *cobra.Command, cluster *clusterFlags, output *outputFlags, request *apiv1.ListAuditEventsRequest,
 ) error {
 	var events *table
-	for {
+	for matched := false; ; {
 		page, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.ListAuditEvents, request)
 		if err != nil {
 			return err
@@ -49,6 +52,7 @@ func listAudit(
 			events = newTable(command.OutOrStdout(), "TIME", "ACTOR", "ACTION", "TARGET", "DETAIL")
 		}
 		for _, e := range page.Events {
+			matched = matched || e.Action != audit.Lost
 			if !output.json {
 				events.row(timeText(e.TimeMs), e.Actor, e.Action, e.Target, e.Detail)
 			} else if err := writeJSON(command.OutOrStdout(), e); err != nil {
@@ -61,7 +65,9 @@ func listAudit(
 				return err
 			}
 		}
-		if request.PageToken == "" {
+		if request.PageToken == "" && !matched {
+			return errors.Join(checkAuditFilter(command, cluster, request), incomplete(page.Unreachable))
+		} else if request.PageToken == "" {
 			return incomplete(page.Unreachable)
 		}
 	}

@@ -29,6 +29,9 @@ pause of over an hour, from the command line, the console or a program. With --j
 		Example: "  rootfence incident list --since 72h --contains leak",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkPeriod(request.SinceMs, request.UntilMs); err != nil {
+				return err
+			}
 			list, err := call(command.Context(), cluster, (*client.Client).ListIncidents, request)
 			if err != nil {
 				return err

@@ -141,6 +141,9 @@ With --json it prints one to a line. If a partition does not answer, it prints t
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			permits, unreachable, err := listPermits(command.Context(), cluster, filter)
+			if err == nil && len(permits) == 0 {
+				err = checkRootName(command.Context(), cluster, filter.Root)
+			}
 			if err != nil {
 				return err
 			}

@@ -94,6 +94,9 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	if r.block && c != nil && errors.Is(err, reason.NotFound) {
 		return r.blockAhead(command, c)
 	}
+	if err == nil {
+		defer warnNotRevocable(command, plan.NotRevocable)
+	}
 	if err == nil && r.dryRun {
 		report := r.cluster.report(command.Context(), plan.Epochs)
 		return errors.Join(r.output.print(command, report, func(w io.Writer) error {
@@ -122,6 +125,13 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	report.dir, report.reason, report.Blocked = r.folder.Dir, revocation.Reason(r.reason), r.blocked
 	return errors.Join(r.output.print(command, report, report.writeText), unblocked, report.conclude(plan, failure),
 		report.checkList(command.Context(), c, plan.List()))
+}
+
+// warnNotRevocable follows a report whose "3 of 3" could be taken for all that match.
+func warnNotRevocable(command *cobra.Command, epochs int) {
+	if epochs > 0 {
+		say(command.ErrOrStderr(), "Left out: %s.", incident.NotRevocable(epochs))
+	}
 }
 
 // plan does everything that can fail before a root is touched.

@@ -73,7 +73,13 @@ func newRootListCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			if asCSV && output.json {
 				return errors.New("give --csv or --json, not both")
 			}
+			if command.Flags().Changed("state") && len(filter.States) == 0 {
+				return errors.New("--state is empty; give it a value, or leave it out")
+			}
 			roots, err := listRoots(command, cluster, filter)
+			if err == nil && len(roots) == 0 {
+				err = checkRootFilter(command, cluster, filter)
+			}
 			switch {
 			case err != nil:
 				return err

@@ -89,7 +89,8 @@ func (f *pauseFlags) suspend(command *cobra.Command, ids []string, why string) e
 	if err != nil {
 		return err
 	}
-	set, unreached, err := selection.Reach(ctx, c)
+	reached, err := selection.Reach(ctx, c)
+	set := reached.Epochs
 	writeListNotes(command, selection.List)
 	if err == nil && len(set) == 0 {
 		err = reason.NotFound.Errorf("no live root matches; check the labels and the issuer with `rootfence root list`")
@@ -99,7 +100,8 @@ func (f *pauseFlags) suspend(command *cobra.Command, ids []string, why string) e
 	}
 	failure := incident.Suspend(ctx, c, set, why, f.waitMs)
 	report := suspendReport{stopReport: f.cluster.report(ctx, set)}
-	report.Unreached = unreached
+	report.Unreached = reached.Unreached
+	defer warnNotRevocable(command, reached.NotRevocable)
 	for _, r := range set {
 		if !incident.IsLive(r) {
 			report.Revoked = append(report.Revoked, &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch})

@@ -70,6 +70,8 @@ type Plan struct {
 	Resumes bool
 	// LeftOut has the live epochs that the selection names now, and that the earlier run's set lacks.
 	LeftOut Epochs
+	// NotRevocable counts the unfinished epochs that match, and that the key may see but not revoke.
+	NotRevocable int
 
 	request Request
 	record  record
@@ -87,6 +89,7 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 	if err != nil {
 		return nil, err
 	}
+	p.NotRevocable = s.notRevocable
 	p.Epochs, p.path = now, filepath.Join(request.Dir, recordPrefix+request.digest(cluster)+recordSuffix)
 	records, damaged, err := readRecords(request.Dir, cluster)
 	if err == nil && !request.Afresh && slices.Contains(damaged, p.path) {
@@ -100,6 +103,9 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 		p.Resumes = !earlier.Finished && earlier.Reason == request.Reason &&
 			time.Since(earlier.ConfirmedAt) < resumeWindow
 		return p, p.adopt(ctx, s, earlier, unreached)
+	}
+	if len(now) == 0 && p.NotRevocable > 0 {
+		return nil, errNotRevocable(p.NotRevocable)
 	}
 	if len(now) == 0 {
 		return nil, request.whyNothing(ctx, c)
@@ -120,10 +126,25 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 	return p, p.checkOverlap(records)
 }
 
-// Reach returns the epochs that a revoke would take now, and the shards that did not answer and may have more.
-func (s Selection) Reach(ctx context.Context, c *client.Client) (set Epochs, unreached []string, err error) {
-	_, set, unreached, err = (&Plan{request: Request{Selection: s}, patience: firstPatience}).firstSearch(ctx, c)
-	return set, unreached, err
+// Reached is what a revoke would take now.
+type Reached struct {
+	Epochs Epochs
+	// Unreached has the shards that did not answer, and may have more.
+	Unreached []string
+	// NotRevocable is as in a Plan.
+	NotRevocable int
+}
+
+// Reach fails if the key may stop none of the epochs that it finds.
+func (s Selection) Reach(ctx context.Context, c *client.Client) (Reached, error) {
+	found, set, unreached, err := (&Plan{request: Request{Selection: s}, patience: firstPatience}).firstSearch(ctx, c)
+	if err != nil {
+		return Reached{}, err
+	}
+	if len(set) == 0 && found.notRevocable > 0 {
+		return Reached{}, errNotRevocable(found.notRevocable)
+	}
+	return Reached{set, unreached, found.notRevocable}, nil
 }
 
 // firstSearch waits longer for silent shards if the others have nothing.

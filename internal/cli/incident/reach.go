@@ -41,6 +41,8 @@ type search struct {
 	silent map[string]error
 	// created has the time at which each epoch began that labels or an issuer have matched.
 	created map[ident.Root]string
+	// notRevocable counts the matching epochs that the key can see, and may not revoke.
+	notRevocable int
 }
 
 func newSearch(c *client.Client, patience time.Duration) (*search, error) {
@@ -136,6 +138,7 @@ func (s *search) matchIn(ctx context.Context, shard string, selection Selection)
 					found, s.created[keyOf(root.Revocation)] = append(found, root.Revocation), root.CreatedAt
 				}
 			}
+			s.notRevocable += int(page.GetNotRevocable())
 			filter.PageToken, undecided = page.GetNextPageToken(), undecided+page.GetUndecided()
 			return err
 		})

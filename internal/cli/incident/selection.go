@@ -58,6 +58,14 @@ func stateAt(c *client.Client) Lookup {
 	}
 }
 
+// NotRevocable says that so many epochs match, and are beyond a limited key.
+func NotRevocable(epochs int) string {
+	return fmt.Sprintf("this key is limited to some issuers' roots, and may not stop %d that match and have not "+
+		"stopped; use a key with the role revoker", epochs)
+}
+
+func errNotRevocable(epochs int) error { return reason.Forbidden.Errorf("%s", NotRevocable(epochs)) }
+
 // whyNothing is the error for labels and an issuer that match no unfinished epoch. It says who came first, if anyone.
 func (s Selection) whyNothing(ctx context.Context, c *client.Client) error {
 	const nothing = "no root that matches is still to be revoked"
@@ -67,6 +75,11 @@ func (s Selection) whyNothing(ctx context.Context, c *client.Client) error {
 	}
 	if len(page.Roots) == 0 {
 		return reason.NotFound.Errorf("%s; check the labels and the issuer with `rootfence root list`", nothing)
+	}
+	// One may have begun since the search, or be another issuer's on a node that does not count those.
+	if at := slices.IndexFunc(page.Roots, func(r *apiv1.Root) bool { return !IsFinal(r.Revocation) }); at >= 0 {
+		return fmt.Errorf("%s matches and has not stopped, but the search for this key's roots did not find it; "+
+			"run this again, or use a key with the role revoker", Name(page.Roots[at].Revocation))
 	}
 	last := slices.MaxFunc(page.Roots, func(a, b *apiv1.Root) int {
 		return cmp.Compare(a.Revocation.RevokedAt, b.Revocation.RevokedAt)

@@ -173,6 +173,9 @@ func (a *Server) ListRoots(ctx context.Context, r *apiv1.ListRootsRequest) (*api
 			return nil, err
 		}
 		at, out.Undecided = relay.Cursor{Key: page.Next}, out.Undecided+uint32(undecided)
+		if !r.Similar && a.reachOf(ctx, access.Auditor) == nil {
+			out.NotRevocable += uint32(len(page.Roots) - len(visible) - undecided)
+		}
 		for _, root := range visible {
 			if !r.Similar || selector.Resembles(root.Labels, r.Labels) && !selector.Matches(root.Labels, r.Labels) {
 				out.Roots = append(out.Roots, root)
