@@ -70,6 +70,10 @@ func TestPagesStayTrue(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "truth.test.js")
 }
 
+func TestOpenPagesStayCurrent(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services, Isolate: true}), "current.test.js")
+}
+
 func TestBlocksAndLongLists(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "lists.test.js")
 }

@@ -17,15 +17,16 @@ const statusBadge = ({ status }) => badge(STATUS_TONES[status] ?? "plain", statu
 /** @param {Effect} effect */
 const operation = (effect) => (effect.operation ? named(effect.operation) : muted("key ", named(effect.key)));
 
-/** @param {CarrierActivity} carrier @param {string} ifNone */
-export function counts({ committed, unknown, abandoned, refused, read, notProcessed, openPermits }, ifNone) {
+/** @param {CarrierActivity} carrier @param {string} ifNone @param {boolean} partial some services are silent */
+export function counts({ committed, unknown, abandoned, refused, read, notProcessed, openPermits }, ifNone, partial) {
   const made = Object.entries({ committed, unknown, abandoned, refused, read, "not processed": notProcessed })
     .filter(([, n]) => Number(n) > 0)
     .map(([outcome, n]) => `${number(n)} ${outcome}`);
   return [
+    partial && made.length + openPermits > 0 && "at least ",
     made.length > 0 && `${made.join(", ")} `,
     openPermits > 0 && badge("waiting", `${number(openPermits)} open`),
-    made.length + openPermits === 0 && muted(ifNone),
+    made.length + openPermits === 0 && muted(partial ? "not known" : ifNone),
   ];
 }
 

@@ -81,15 +81,16 @@ export async function call(method, request, signal, key = session.key()) {
 export async function listRoots(filter, pageToken, wanted, signal) {
   /** @type {Root[]} */
   const roots = [];
-  let [next, undecided] = [pageToken, 0];
+  let [next, undecided, notRevocable] = [pageToken, 0, 0];
   do {
     const pageSize = Math.min(wanted - roots.length, PAGE_LIMIT);
     const page = await call("Authority/ListRoots", { ...filter, ignoreCase: true, pageSize, pageToken: next }, signal);
     roots.push(...page.roots);
     next = page.nextPageToken;
     undecided += page.undecided;
+    notRevocable += page.notRevocable;
   } while (next && roots.length < wanted);
-  return { roots, next, undecided };
+  return { roots, next, undecided, notRevocable };
 }
 
 /** Reads labels as the command line does. @param {string} text @param {AbortSignal} signal */

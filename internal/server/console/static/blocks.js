@@ -2,10 +2,10 @@
 
 /** @import {Block} from "./messages.js" */
 import { call, hasReason, isPassing, listRoots, parseLabels, requestId, session } from "./api.js";
-import { el, fill } from "./dom.js";
+import { el, fill, refill } from "./dom.js";
 import { time } from "./format.js";
 import { address, filterParameters, go } from "./links.js";
-import { onChange, watch } from "./watch.js";
+import { LATE_MS, onChange, watch } from "./watch.js";
 import {
   button,
   card,
@@ -46,8 +46,26 @@ export function blocker(labels, signal) {
   };
 }
 
+const BLOCK_UNKNOWN = "It is not known whether these labels are blocked.";
+
+/**
+ * Keeps the slot saying whether the labels are blocked, until the page is left. That needs every shard, so it is apart
+ * from the page's own refresh, and it takes back an answer that it cannot renew.
+ * @param {HTMLElement} slot @param {Labels} labels @param {AbortSignal} signal
+ */
+export async function watchBlock(slot, labels, signal) {
+  while (!signal.aborted) {
+    const late = setTimeout(() => refill(slot, notice("bad", BLOCK_UNKNOWN, "The node is slow to answer.")), LATE_MS);
+    const shown = await blockNotice(labels, signal);
+    clearTimeout(late);
+    refill(slot, shown);
+    if (!shown) return;
+    await new Promise((resume) => setTimeout(resume, REFRESH_MS));
+  }
+}
+
 /** Says whether a new root can have the labels. @param {Labels} labels @param {AbortSignal} signal */
-export async function blockNotice(labels, signal) {
+async function blockNotice(labels, signal) {
   try {
     const { blocks } = await call("Authority/ListBlocks", { labels }, signal);
     if (blocks.length > 0) {
@@ -56,7 +74,7 @@ export async function blockNotice(labels, signal) {
     }
   } catch (error) {
     // A key that is limited to one issuer's roots has nothing to do with blocks.
-    return !hasReason(error, "FORBIDDEN") && failure("It is not known whether these labels are blocked.", error);
+    return !hasReason(error, "FORBIDDEN") && failure(BLOCK_UNKNOWN, error);
   }
   const block = el("a", { href: blockAddress(labels) }, "Block them…");
   return notice("caution", "New roots can still be created with", labelChips(labels), block);

@@ -60,22 +60,30 @@ export async function incidentsPage(page, signal, query) {
   fill(page, heading("Incidents"), el("section", { className: "card", ariaLabel: "Incidents" }, filters, results));
 
   const pageToken = query.get("page") ?? "";
-  const { incidents, more, nextPageToken } = await call("Authority/ListIncidents", { contains, pageToken }, signal);
+  const update = onChange();
+  await watch(page, signal, FINISHED_REFRESH_MS, async () => {
+    const list = await call("Authority/ListIncidents", { contains, pageToken }, signal);
+    await update(list, () => fill(results, incidentList(list, contains)));
+    return false;
+  });
+}
+
+/** @param {{incidents: Incident[], more: boolean, nextPageToken: string}} list @param {string} contains */
+function incidentList({ incidents, more, nextPageToken }, contains) {
   if (incidents.length === 0) {
     const hint = contains
       ? "No reason or key has this text, and no key has revoked a root with this id."
       : "One is listed here as soon as a root is revoked.";
-    return fill(results, empty("No incident", hint));
+    return [empty("No incident", hint)];
   }
   const older = address("incidents", [
     ["contains", contains],
     ["page", nextPageToken],
   ]);
-  fill(
-    results,
+  return [
     table(["Reason", "Revoked by", "Size", "Last cut"], incidents.map(incidentRow)),
     more && el("div", "footer", el("a", { className: "button", href: older }, "Older")),
-  );
+  ];
 }
 
 /** @param {HTMLElement} page @param {AbortSignal} signal @param {URLSearchParams} query */

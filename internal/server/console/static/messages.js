@@ -65,7 +65,7 @@
  * Each call's request and reply.
  * @typedef {{
  *   "Authority/ListRoots": [RootFilter & {ignoreCase: true, pageSize: number, pageToken: string},
- *     {roots: Root[], nextPageToken: string, undecided: number}],
+ *     {roots: Root[], nextPageToken: string, undecided: number, notRevocable: number}],
  *   "Authority/GetStopReport": [{roots: RootEpoch[]}, StopReport],
  *   "Authority/ParseLabels": [{text: string}, {labels: Record<string, string>}],
  *   "Authority/ListBlocks": [{labels?: Record<string, string>}, {blocks: Block[]}],

@@ -135,7 +135,11 @@ export function confirmAndCut(summary, live, query, signal) {
             "A revoke cannot be undone.",
             "Every carrier of these roots stops for good, unless another live root holds it.",
           )
-        : notice("calm", "No live root has these labels.", "A block refuses new ones, until it is lifted.");
+        : notice(
+            "calm",
+            "No live root that this key may revoke has these labels.",
+            "A block refuses new ones, until it is lifted.",
+          );
     fill(
       summary,
       card("Preview", counts, warning, replaced, problem, form("filters", revoke, blockChoice, fields, submit, cancel)),

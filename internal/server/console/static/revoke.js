@@ -4,13 +4,13 @@
 /** @import {Child} from "./dom.js" */
 /** @import {Revocation, RootEpoch} from "./messages.js" */
 import { call, listRoots, session } from "./api.js";
-import { blockNotice, similarNotice } from "./blocks.js";
+import { similarNotice, watchBlock } from "./blocks.js";
 import { el, fill, refill } from "./dom.js";
 import { count, number } from "./format.js";
-import { address, filterParameters, readEpochs, readFilter, selects } from "./links.js";
+import { address, filterParameters, go, readEpochs, readFilter, selects } from "./links.js";
 import { blockable, confirmAndCut, inParts } from "./preview.js";
 import { isFinal, progressView, rootsListing, uncleanFirst } from "./progress.js";
-import { allHaveStopped, anyStopReport, asReported, stopReport } from "./report.js";
+import { anyStopReport, asReported, stopReport } from "./report.js";
 import { ticked } from "./roots.js";
 import { survivorsView } from "./survivors.js";
 import { onChange, watch } from "./watch.js";
@@ -19,7 +19,7 @@ import { card, empty, failure, heading, named, notice, rootLink } from "./widget
 // How many epochs from earlier revokes the page reads.
 const MAX_ENDED = 50_000;
 const REFRESH_MS = 300;
-const HOLDERS_REFRESH_MS = 2000;
+const SLOW_REFRESH_MS = 2000;
 const FIRST_ROWS = 20;
 
 /** @param {Revocation} revocation */
@@ -40,25 +40,34 @@ async function look(epochs, signal, explainWaits = false) {
 async function matching(query, states, most, signal) {
   const filter = readFilter(query);
   if (!selects(filter)) throw new Error("The address names no root and no filter. Start from the list of roots.");
-  const { roots, undecided } = await listRoots({ ...filter, states, revocable: true }, "", most, signal);
+  const { roots, undecided, notRevocable } = await listRoots({ ...filter, states, revocable: true }, "", most, signal);
   return Object.assign(
     roots.map(({ revocation }) => revocation),
-    { undecided },
+    { undecided, notRevocable },
   );
 }
 
-/** @param {{undecided?: number}} found */
-const undecidedNotice = ({ undecided = 0 }) =>
+/** @typedef {{undecided?: number, notRevocable?: number}} LeftOut the matches that a limited key does not get */
+
+/** @param {LeftOut} found */
+const leftOutNotices = ({ undecided = 0, notRevocable = 0 }) => [
   undecided > 0 &&
-  notice(
-    "bad",
-    `Left out, and perhaps live: ${count(undecided, "root")}.`,
-    "Only the archive knows whether this key may revoke them, and it cannot be read. Try again, or use another key.",
-  );
+    notice(
+      "bad",
+      `Left out, and perhaps live: ${count(undecided, "root")}.`,
+      "Only the archive knows whether this key may revoke them, and it cannot be read. Try again, or use another key.",
+    ),
+  notRevocable > 0 &&
+    notice(
+      "bad",
+      `Left out, and not stopped: ${count(notRevocable, "root")}.`,
+      "They match, but this key is limited to other issuers' roots. Use a key with the role revoker.",
+    ),
+];
 
 /**
  * The epochs that the address names, or the unfinished ones that it matches and that the key may revoke.
- * @param {URLSearchParams} query @param {AbortSignal} signal @returns {Promise<Revocation[] & {undecided?: number}>}
+ * @param {URLSearchParams} query @param {AbortSignal} signal @returns {Promise<Revocation[] & LeftOut>}
  */
 const chosen = (query, signal) =>
   query.has("root") ? look(readEpochs(query), signal) : matching(query, ["live", "cut", "fenced"], Infinity, signal);
@@ -104,7 +113,8 @@ export async function revokePage(page, signal, query) {
     return fill(stage, el("section", "card", cannot));
   }
   const unfinished = await chosen(query, signal);
-  stage.before(undecidedNotice(unfinished) || "");
+  const [leftOut, blocked] = [el("div", "stack slot", leftOutNotices(unfinished)), el("div", "slot")];
+  stage.before(leftOut);
   const live = unfinished.filter(isLive);
   const finding = ended(query, unfinished, signal);
   const earlier = live.length > 0 ? [] : await finding;
@@ -112,31 +122,48 @@ export async function revokePage(page, signal, query) {
   const labels = blockable(query);
   const asks = live.length > 0 || (labels !== undefined && query.has("block"));
   if (revocations.length === 0 && !asks) {
-    const nothing = el("section", "card", empty("Nothing to revoke", "No root matches."));
-    return fill(stage, nothing, labels && (await blockNotice(labels, signal)));
+    const nothing = el("section", "card", empty("Nothing to revoke", "No root matches that this key may revoke."));
+    fill(stage, nothing, blocked);
+    if (labels) watchBlock(blocked, labels, signal);
+    return watch(page, signal, SLOW_REFRESH_MS, async () => {
+      const now = await chosen(query, signal);
+      refill(leftOut, leftOutNotices(now));
+      if (now.length > 0) go();
+      return now.length > 0;
+    });
   }
 
   const rootsTable = rootsListing();
   const [summary, past] = [el("div", "stack"), el("div", "slot", partialNotice(earlier))];
-  const [verdict, listed] = [el("div", "stack slot"), el("div", "slot")];
+  const [verdict, concluded, listed] = [el("div", "stack slot"), el("div", "slot"), el("div", "slot")];
   const showRoots = (shown = revocations) =>
     refill(listed, shown.length > 0 && card("Roots", rootsTable(uncleanFirst(shown))));
-  const blocked = el("div", "slot");
-  fill(stage, verdict, blocked, summary, listed, past);
+  fill(stage, verdict, concluded, blocked, summary, listed, past);
   showRoots();
-  // Only a report says whether a suspension has taken hold.
   let previewing = true;
-  const suspended = live.filter(({ suspension }) => suspension);
-  if (suspended.length > 0) {
-    stopReport(suspended, signal).then(
-      (report) => previewing && showRoots(revocations.map((r) => asReported(r, report))),
-      () => undefined,
-    );
+  /** The question keeps its count, so that nobody confirms another one than they read. */
+  async function refreshPreview(isFirst = false) {
+    const now = isFirst ? unfinished : await look(unfinished, signal);
+    // Only a report says whether a suspension has taken hold.
+    const suspended = now.filter(({ suspension }) => suspension);
+    const report = await anyStopReport(suspended, signal);
+    if (!previewing) return;
+    showRoots([...now.map((r) => asReported(r, report)), ...earlier]);
+    const gone = live.length - now.filter(isLive).length;
+    refill(concluded, gone > 0 && notice("caution", `No longer live since this preview: ${count(gone, "root")}.`));
+  }
+  if (live.length > 0) {
+    let rounds = 0;
+    watch(page, signal, SLOW_REFRESH_MS, async () => {
+      if (previewing) await refreshPreview(rounds++ === 0);
+      return !previewing;
+    }).catch((error) => previewing && fill(concluded, failure("This preview is no longer kept current.", error)));
   }
   const pastShown = live.length > 0 && earlierCard(finding, signal).then((shown) => fill(past, shown));
   if (asks && labels && live.length === 0) fill(verdict, await similarNotice(labels, signal));
   const reason = asks ? await confirmAndCut(summary, live, query, signal) : undefined;
   previewing = false;
+  fill(concluded);
   ticked.clear();
   if (asks && labels) {
     history.replaceState(null, "", address("revoke", filterParameters(readFilter(query))));
@@ -152,7 +179,7 @@ export async function revokePage(page, signal, query) {
   }
 
   const [update, progress] = [onChange(), progressView()];
-  let blockAskedAt = -Infinity;
+  if (labels) watchBlock(blocked, labels, signal);
   async function refresh() {
     const places = [...revocations.entries()].filter(([, r]) => !isFinal(r));
     const fresh = await look(
@@ -166,22 +193,20 @@ export async function revokePage(page, signal, query) {
       refill(summary, earlierNotice(revocations, reason), revocations.length > 0 && progress(revocations, report));
       showRoots();
     });
-    if (labels && performance.now() > blockAskedAt + HOLDERS_REFRESH_MS) {
-      blockAskedAt = performance.now();
-      // It needs every shard, which the rest of the page must not wait for.
-      blockNotice(labels, signal).then((shown) => signal.aborted || refill(blocked, shown));
-    }
-    return report;
   }
   await watch(page, signal, REFRESH_MS, async () => {
     await refresh();
-    if (!revocations.every(isFinal)) return false;
-    await pastShown;
-    if (revocations.length > 0) verdict.append(await conclusion(query, signal));
-    return true;
+    return revocations.every(isFinal);
   });
-  // The revoke of another root can still change what the page says of a rebound carrier, and a block can be lifted.
-  await watch(page, signal, HOLDERS_REFRESH_MS, async () => allHaveStopped(await refresh()) && !labels);
+  await pastShown;
+  // Another root can come to match, or be revoked and so change what the page says of a rebound carrier.
+  await watch(page, signal, SLOW_REFRESH_MS, async () => {
+    const now = await chosen(query, signal);
+    refill(leftOut, leftOutNotices(now));
+    refill(concluded, (await stillLiveNotice(now, signal)) || (revocations.length > 0 && finalNotice()));
+    await refresh();
+    return false;
+  });
 }
 
 /** @param {Revocation} revocation */
@@ -206,21 +231,23 @@ function earlierNotice(revocations, reason) {
   return earlier.length > 0 && notice("caution", `Already revoked: ${count(earlier.length, "root")}.`, lost, lines);
 }
 
+const finalNotice = () =>
+  notice(
+    "calm",
+    "The certificates are final.",
+    "Open a root to read one, or download them all from ",
+    el("a", { href: address("incidents") }, "its incident"),
+    ".",
+  );
+
 /**
  * Says what the finished revoke does not cover: a root or an epoch that came after the preview.
- * @param {URLSearchParams} query @param {AbortSignal} signal
+ * @param {RootEpoch[]} chosenNow @param {AbortSignal} signal
  */
-async function conclusion(query, signal) {
-  const newest = (await chosen(query, signal)).map(({ root }) => ({ root, epoch: 0 }));
+async function stillLiveNotice(chosenNow, signal) {
+  const newest = [...new Set(chosenNow.map(({ root }) => root))].map((root) => ({ root, epoch: 0 }));
   const live = (await look(newest, signal)).filter(isLive);
-  if (live.length === 0)
-    return notice(
-      "calm",
-      "The certificates are final.",
-      "Open a root to read one, or download them all from ",
-      el("a", { href: address("incidents") }, "its incident"),
-      ".",
-    );
+  if (live.length === 0) return false;
   const links = live.slice(0, FIRST_ROWS).map((r) => el("div", {}, rootLink(r), `, epoch ${r.epoch}`));
   return notice(
     "bad",

@@ -17,6 +17,7 @@ import { onChange, watch } from "./watch.js";
 import { card, facts, heading, labelChips, muted, named, notice } from "./widgets.js";
 
 const REFRESH_MS = 1000;
+const SETTLED_REFRESH_MS = 5000;
 const AMENDMENTS_MS = 5000;
 
 /** @param {HTMLElement} page @param {AbortSignal} signal @param {URLSearchParams} query */
@@ -41,7 +42,8 @@ export async function rootPage(page, signal, query) {
   /** @type {Carrier[]} */
   let carriers = [];
 
-  await watch(page, signal, REFRESH_MS, async () => {
+  /** Returns whether only a new epoch can still change the page. */
+  const refresh = async () => {
     const newest = await call("Authority/GetRoot", { root: wanted.root, epoch: 0 }, signal);
     wanted.epoch ||= newest.epoch;
     const root = newest.epoch === wanted.epoch ? newest : await call("Authority/GetRoot", wanted, signal);
@@ -80,7 +82,7 @@ export async function rootPage(page, signal, query) {
     const all = shared ? await activityEverywhere(shared, signal) : activity;
     await updateEffects([activity, all, carriers.length], () => {
       refill(effects, all && showActivity(all));
-      if (activity) refill(manifest, el("h2", {}, "Carriers"), showTree(carriers, activity.carriers));
+      if (activity) refill(manifest, el("h2", {}, "Carriers"), showTree(carriers, activity));
     });
     // An amendment, or the revoke of a holder, can still change what a final certificate's page says.
     return (
@@ -89,7 +91,9 @@ export async function rootPage(page, signal, query) {
       allHaveStopped(report) &&
       (revocation.rebound === 0 || report.shared.length > 0)
     );
-  });
+  };
+  await watch(page, signal, REFRESH_MS, refresh);
+  await watch(page, signal, SETTLED_REFRESH_MS, () => refresh().then(() => false));
 }
 
 /** An epoch that has just become final has none, and another issuer's may be hidden. @param {RootEpoch} epoch @param {string} carrier @param {AbortSignal} signal */

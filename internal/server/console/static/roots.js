@@ -28,7 +28,11 @@ import {
 } from "./widgets.js";
 
 const PAGE_SIZE = 50;
+// A page takes in the roots that come to match later, up to this many rows.
+const MAX_ROWS = 2 * PAGE_SIZE;
 const REFRESH_MS = 3000;
+// A search may read every epoch, so the page rests this many times as long before it searches again.
+const SEARCH_REST = 10;
 const STATES = {
   "": "Any",
   live: "Live",
@@ -41,6 +45,9 @@ const STATES = {
 
 /** The ticked epochs, which outlast a change of page or of filter. @type {Map<string, RootEpoch>} */
 export const ticked = new Map();
+
+/** @param {RootEpoch} epoch */
+const keyOf = ({ root, epoch }) => `${root}/${epoch}`;
 
 /** @param {RootFilter} filter */
 const search = (filter) => go(address("roots", filterParameters(filter)));
@@ -62,36 +69,58 @@ export async function rootsPage(page, signal, query) {
     edited = true;
     showActions();
   };
-  const { roots, next } = await pageOfRoots(filter, tokens.at(-1) ?? "", signal);
+  let searchAt = 0;
+  async function searchPage() {
+    const began = performance.now();
+    const found = await pageOfRoots(filter, tokens.at(-1) ?? "", signal);
+    searchAt = performance.now() + SEARCH_REST * (performance.now() - began);
+    return found;
+  }
+  let { roots, next } = await searchPage();
   matchesShown = roots.length > 0 || tokens.length > 0;
   showActions();
   const meanings = tokens.length > 0 ? [] : await namedBy(filter.contains, signal);
   if (!matchesShown) {
     const meant = meanings.length === 1 ? meanings[0]?.href : meanings.length === 0 && (await asLabels(filter, signal));
-    return meant ? location.replace(meant) : fill(results, meaningsNotice(meanings) || nothingFound(filter));
+    if (meant) return location.replace(meant);
   }
+  let overflows = false;
   // The rows keep their places, so that a click never meets another root than the one that was aimed at.
+  async function addNewRoots() {
+    const found = await searchPage();
+    const shown = new Set(roots.map(keyOf));
+    const all = [...roots, ...found.roots.filter((root) => !shown.has(keyOf(root)))];
+    [roots, overflows] = [all.slice(0, MAX_ROWS), all.length > MAX_ROWS];
+    next ||= found.next;
+    if (matchesShown || roots.length === 0) return;
+    matchesShown = true;
+    showActions();
+  }
   const update = onChange();
   let fresh = true;
   await watch(page, signal, REFRESH_MS, async () => {
     if (!fresh) await refreshStates(roots, signal);
+    if (!fresh && performance.now() > searchAt) await addNewRoots();
     fresh = false;
-    await update(roots, () => {
+    await update([roots, next, overflows], () => {
+      if (!matchesShown) return fill(results, meaningsNotice(meanings) || nothingFound(filter));
       const rows = roots.map((root) => rootRow(root, showActions));
       fill(
         results,
         meaningsNotice(meanings),
         table(["", "Root", "Epoch", "State", "Carriers", "Issuer", "Labels", "Created"], rows),
+        overflows && notice("caution", "More roots match now than this page shows.", "Search again to see them."),
         pager(filter, tokens, next, roots.length),
       );
     });
-    return roots.every(({ revocation }) => isFinal(revocation));
+    return false;
   });
 }
 
 /** @param {Root[]} roots @param {AbortSignal} signal */
 async function refreshStates(roots, signal) {
   const open = roots.filter(({ revocation }) => !isFinal(revocation));
+  if (open.length === 0) return;
   const epochs = open.map(({ root, epoch }) => ({ root, epoch }));
   const { revocations } = await call("Authority/GetStopReport", { roots: epochs }, signal);
   for (const [i, root] of open.entries()) root.revocation = revocations[i] ?? root.revocation;
@@ -236,7 +265,7 @@ function revokeLinks(filter, matchesShown, edited) {
 /** @param {Root} root @param {() => void} onTick */
 function rootRow(root, onTick) {
   const { state, carriers } = root.revocation;
-  const key = `${root.root}/${root.epoch}`;
+  const key = keyOf(root);
   const box = el("input", { type: "checkbox", checked: ticked.has(key), ariaLabel: `Select ${root.root}` });
   box.onchange = () => {
     if (box.checked) ticked.set(key, root);

@@ -7,6 +7,9 @@ import { el, fill, refill } from "./dom.js";
 import { nextSteps } from "./report.js";
 import { button, card, failure, field, form, named, notice } from "./widgets.js";
 
+// The refusals of a change that has been made all the same.
+const TAKEN = ["PENDING", "FORCED", "OVERRULED"];
+
 /** Each key has its own. @param {Revocation} revocation */
 export const suspensionsOf = ({ suspension }) => (suspension ? [suspension, ...suspension.others] : []);
 
@@ -20,6 +23,16 @@ function holdNotice({ state }, report) {
   return notice(state === "forced" ? "bad" : "waiting", "Suspended, but effects may still land.", details);
 }
 
+/** @param {boolean} stillSuspended */
+const endedElsewhereNotice = (stillSuspended) =>
+  notice(
+    "bad",
+    "Your suspension was ended, and not from this page.",
+    stillSuspended ? "Another key's still stands. " : "The root is running again. ",
+    "An auditor sees who ended it with:",
+    el("code", "command", "rootfence audit --action resume"),
+  );
+
 /** The controls are drawn again only when a suspension changes, so a reason that is being typed stays. @param {AbortSignal} signal */
 export function suspensionView(signal) {
   const controls = el("fieldset", "slot");
@@ -27,6 +40,11 @@ export function suspensionView(signal) {
   /** The numbers of the suspensions that the controls are for. @type {string | undefined} */
   let drawn;
   let resumed = false;
+  /** This key's last suspension: its number, "new" until a refresh has shown it, or "none". @type {number | "new" | "none"} */
+  let own = "none";
+  /** The number that this page has last asked to end. */
+  let endedHere = 0;
+  const [ended, why] = [el("div", "slot"), el("input", { required: true, pattern: ".*\\S.*", maxLength: 256 })];
   /** The refreshes that may still show how things stood before the last answer. */
   let oldRefreshes = Infinity;
 
@@ -40,7 +58,7 @@ export function suspensionView(signal) {
       await change();
     } catch (error) {
       if (signal.aborted || drawn !== before) return;
-      if (!hasReason(error, "PENDING", "FORCED", "OVERRULED")) {
+      if (!hasReason(error, ...TAKEN)) {
         fill(outcome, failure(isPassing(error) ? "It is not confirmed. It is safe to try again." : "Refused.", error));
         controls.disabled = false;
         return;
@@ -52,15 +70,22 @@ export function suspensionView(signal) {
 
   /** @param {RootEpoch[]} roots */
   function suspendForm(roots) {
-    const why = el("input", { required: true, pattern: ".*\\S.*", maxLength: 256 });
     const request = { roots, requestId: requestId(), waitMs: 0 };
-    const submit = () => run(() => call("Authority/Suspend", { ...request, reason: why.value.trim() }, signal));
-    return form("filters", submit, field("Why suspend it", why), el("button", {}, "Suspend"));
+    async function suspend() {
+      try {
+        await call("Authority/Suspend", { ...request, reason: why.value.trim() }, signal);
+      } catch (error) {
+        if (!hasReason(error, ...TAKEN)) throw error;
+      }
+      if (typeof own !== "number") own = "new";
+    }
+    return form("filters", () => run(suspend), field("Why suspend it", why), el("button", {}, "Suspend"));
   }
 
   /** @param {RootEpoch[]} roots @param {Suspension} suspension */
   function resumeButton(roots, { number, suspendedBy, reason }) {
     async function resume() {
+      endedHere = number;
       await call("Authority/Resume", { roots, suspension: number }, signal);
       resumed = true;
     }
@@ -93,13 +118,18 @@ export function suspensionView(signal) {
       controls.disabled = false;
       const roots = [{ root, epoch }];
       const ends = standing.map((s) => resumeButton(roots, s));
-      const own = standing.some(({ suspendedBy }) => suspendedBy === session.name());
-      const offered = [ends.length > 0 && el("div", "actions", ends), !own && suspendForm(roots)];
+      const mine = standing.find(({ suspendedBy }) => suspendedBy === session.name());
+      const wasEnded = own !== "none" && own !== endedHere;
+      if (mine || state !== "live") fill(ended);
+      else if (wasEnded || ended.hasChildNodes()) fill(ended, endedElsewhereNotice(standing.length > 0));
+      own = mine?.number ?? "none";
+      if (mine) why.value = "";
+      const offered = [ends.length > 0 && el("div", "actions", ends), !mine && suspendForm(roots)];
       fill(controls, state === "live" && session.mayRevoke() && card("Suspension", offered));
       fill(outcome);
     }
     const running = resumed && now === "" && notice("good", "Resumed. The same tokens work again.");
     refill(hold, suspension ? holdNotice(suspension, report) : running);
   }
-  return { elements: [hold, controls, outcome], show };
+  return { elements: [hold, controls, outcome, ended], show };
 }

@@ -1,6 +1,6 @@
 // The delegation tree of a manifest or a certificate, with folding, a search, and a filter for each bucket.
 
-/** @import {Bucket, Carrier, CarrierActivity} from "./messages.js" */
+/** @import {Activity, Bucket, Carrier, CarrierActivity} from "./messages.js" */
 /** @import {Line} from "./outline.js" */
 import { counts, lastCall } from "./activity.js";
 import { el, fill, refill } from "./dom.js";
@@ -35,6 +35,8 @@ class Tree {
   opened = new Map();
   /** What each carrier of a live root has done. @type {Map<string, CarrierActivity>} */
   done = new Map();
+  /** Some services have not answered, so a carrier may have done more. */
+  partial = false;
   /** The id of the one carrier to show, with its ancestors. */
   only = "";
   /** @type {Bucket | undefined} */
@@ -60,9 +62,12 @@ class Tree {
     FIRST_ROWS,
   );
 
-  /** @param {Carrier[]} carriers @param {CarrierActivity[]} [activity] */
+  /** @param {Carrier[]} carriers @param {Activity} [activity] */
   show(carriers, activity) {
-    if (activity) this.done = new Map(activity.map((carrier) => [carrier.id, carrier]));
+    if (activity) {
+      this.done = new Map(activity.carriers.map((carrier) => [carrier.id, carrier]));
+      this.partial = activity.unreachable.length > 0;
+    }
     if (carriers.length === 0) return [empty("No carriers", "Nothing was spawned under this epoch, or rebound to it.")];
     this.lines = outline(carriers);
     fill(this.legend, carriers[0]?.bucket && BUCKETS.map(([bucket, meaning]) => this.bucketButton(bucket, meaning)));
@@ -157,9 +162,10 @@ class Tree {
       carrier.amended && badge("caution", "amended"),
     ];
     const done = this.done.get(carrier.id);
+    const none = carrier.shared ? "none under this epoch" : "none";
     const cells = carrier.bucket
       ? [number(carrier.accepted ?? 0), carrier.bucket === "rejected" ? muted("made no effect") : outcome(carrier)]
-      : [done && counts(done, carrier.shared ? "none under this epoch" : "none"), done && lastCall(done)];
+      : [done && counts(done, none, this.partial), done && lastCall(done)];
     const element = row(branch, el("code", {}, named(carrier.id)), state, ...cells);
     element.style.setProperty("--depth", String(Math.min(depth, MAX_INDENT)));
     element.className = carrier.bucket ? TONES[carrier.bucket] : "calm";

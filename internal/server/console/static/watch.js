@@ -6,7 +6,7 @@ import { time } from "./format.js";
 import { failure, notice } from "./widgets.js";
 
 // After this long without an answer, what the page shows may no longer be true.
-const LATE_MS = 3000;
+export const LATE_MS = 3000;
 
 /**
  * Calls refresh until it returns true or the page is left. A passing error is shown above the old
