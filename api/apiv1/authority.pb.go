@@ -208,7 +208,7 @@ type CarrierSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique under the parent. Spawning it again gives the same carrier.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "task", "job", "callback", "reservation" or "call".
+	// "task", "job", "callback", "reservation", "call" or "step". A step is rebound with its parent, and never alone.
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// A subset of the parent's, and not empty.
 	Services []string `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`

@@ -17,6 +17,7 @@ func newRebindCommand() *cobra.Command {
 		Use:   "rebind CARRIER... --to-root ROOT --to-epoch N",
 		Short: "Put carriers under another root, so that they outlive a revoke of theirs",
 		Long: `Put carriers under another root, so that they outlive a revoke of theirs. Their tokens stay the same.
+A carrier takes its steps along, such as a workflow's activities. A step cannot be rebound alone.
 If only some are rebound, it lists those and exits 1.`,
 		Example: "  rootfence rebind run-42/1/3 --to-root night-shift --to-epoch 1",
 		Args:    cobra.MinimumNArgs(1),

@@ -90,14 +90,18 @@ func (m *machine) planAdopt(a *pb.Adopt) (errs []error, writes bool) {
 	if record == nil {
 		return slices.Repeat([]error{m.unknown(root)}, len(a.Carriers)), false
 	}
-	if err := m.mayUse(a, root, record); err != nil {
+	err := m.mayUse(a, root, record)
+	if err == nil {
+		err = m.checkFamily(a, root, record)
+	}
+	if err != nil {
 		return slices.Repeat([]error{err}, len(a.Carriers)), false
 	}
 	errs = make([]error, len(a.Carriers))
 	for i, adoption := range a.Carriers {
 		var missing bool
 		missing, errs[i] = m.checkAdoption(root, record, adoption)
-		writes = writes || missing || errs[i] == nil && m.isNewIssuer(a, record)
+		writes = writes || missing || errs[i] == nil && !follows(a.Tie) && m.isNewIssuer(a, record)
 	}
 	return errs, writes
 }
@@ -110,7 +114,7 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 	}
 	root := ident.Root(a.Root)
 	record := m.root(root)
-	if m.isNewIssuer(a, record) {
+	if !follows(a.Tie) && m.isNewIssuer(a, record) {
 		m.addIssuer(a, root, record, timeMs, "rebinds to it")
 	}
 	errs := make([]error, len(a.Carriers))
@@ -196,6 +200,9 @@ func (c *grantCount) add(birth *pb.RootRecord, h *pb.Holding) {
 
 // planHold reports whether step 2 of a rebind changes anything, and otherwise returns its result.
 func (m *machine) planHold(command *pb.Hold) (errs []error, writes bool) {
+	if err := m.checkFamilyHold(command); err != nil {
+		return slices.Repeat([]error{err}, len(command.Carriers)), false
+	}
 	for _, key := range command.Carriers {
 		missing, err := m.checkHold(ident.CarrierFromKey(key), ident.Root(command.Root))
 		errs, writes = append(errs, err), writes || missing
@@ -212,6 +219,9 @@ func (m *machine) checkHold(carrier ident.Carrier, root ident.Root) (missing boo
 
 // hold is step 2 of a rebind, which decides it.
 func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
+	if err := m.checkFamilyHold(command); err != nil {
+		return slices.Repeat([]error{err}, len(command.Carriers))
+	}
 	root := ident.Root(command.Root)
 	errs := make([]error, len(command.Carriers))
 	for i, key := range command.Carriers {
@@ -231,7 +241,12 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 		m.grants.add(birth, h)
 		grant := &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}
 		m.feeds.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
-		m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
+		if command.Tie == pb.Tie_TIE_OLDER_ROOT {
+			m.preferBirthRoot(carrier, birth)
+		}
+		if isNamed := command.Tie == pb.Tie_TIE_UNSPECIFIED || command.Tie == pb.Tie_TIE_FAMILY && i == 0; isNamed {
+			m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
+		}
 	}
 	return errs
 }

@@ -1,12 +1,14 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -75,8 +77,10 @@ func (r *rebinder) step(now replica.Instant) replica.Instant {
 // rebind is one request, for carriers whose home is here, on its way through the three steps.
 type rebind struct {
 	*pb.Rebind
-	shard    uint32
-	queuedAt replica.Instant
+	// stepsElsewhere has those of a family that other shards will rebind. They are adopted with the rest.
+	stepsElsewhere []*pb.Adoption
+	shard          uint32
+	queuedAt       replica.Instant
 	// confirmed says that the leadership has been confirmed since it came.
 	confirmed bool
 	// errs has each carrier's refusal so far.
@@ -127,14 +131,15 @@ func (r *rebinder) takeRebinds(request *pb.Rebinds, reply replica.Answer[*pb.Car
 	}
 	gather := gatherResults(len(request.Rebinds), reply)
 	for i, b := range request.Rebinds {
-		r.startRebind(b, func(errs []error) { gather(i, errs) })
+		r.rebindWithSteps(b, func(errs []error) { gather(i, errs) })
 	}
 }
 
-func (r *rebinder) startRebind(request *pb.Rebind, reply func(errs []error)) {
+func (r *rebinder) startRebind(request *pb.Rebind, stepsElsewhere []*pb.Adoption, reply func(errs []error)) {
 	r.rebinding += len(request.Carriers)
 	shard := r.leader.Map().Shard(ident.Root(request.To).Slot())
 	b := &rebind{Rebind: request, shard: uint32(shard.ID), errs: make([]error, len(request.Carriers)), reply: reply}
+	b.stepsElsewhere = stepsElsewhere
 	r.queueAdoption(b)
 }
 
@@ -158,9 +163,12 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 		b := n.rebinds[0]
 		n.rebinds[0], n.rebinds = nil, n.rebinds[1:]
 		seen += max(len(b.Carriers), 1)
-		// Every refusal rests on a fact that never changes, except that a carrier is unknown:
-		// a newer leader may have it.
-		if !b.confirmed && !all(b.Carriers, func(key []byte) bool { return r.knows(ident.CarrierFromKey(key)) }) {
+		// Every refusal rests on a fact that never changes, except that a carrier is unknown, or a step has not followed
+		// its parent: a newer leader may know better.
+		if !b.confirmed && !all(b.Carriers, func(key []byte) bool {
+			carrier := ident.CarrierFromKey(key)
+			return r.knows(carrier) && r.checkNotAlone(carrier, b.Rebind) == nil
+		}) {
 			b.confirmed = true
 			r.leader.Read(func() { r.queueAdoption(b) })
 			continue
@@ -176,7 +184,7 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 		return
 	}
 	n.adopting += carriers
-	options := replica.CallOptions{Timeout: callTimeout, Urgent: true}
+	options := replica.CallOptions{Timeout: timeoutFor(max(carriers-limits.CarriersPerRebind, 0)), Urgent: true}
 	replica.Call(r.leader, shard, request, options, func(reply *pb.CarrierResultsList, err error) {
 		n.adopting -= carriers
 		for at, b := range sent {
@@ -193,7 +201,7 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 
 // planAdoption returns step 1 for the carriers that it does not refuse.
 func (r *rebinder) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
-	adopt := &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights}
+	adopt := &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights, Tie: b.Tie}
 	for i, key := range b.Carriers {
 		carrier := ident.CarrierFromKey(codec.View(key))
 		b.errs[i] = r.checkRebind(carrier, b.Rebind)
@@ -202,8 +210,11 @@ func (r *rebinder) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
 		}
 		if b.errs[i] == nil {
 			adopt.Carriers = append(adopt.Carriers, r.adoption(carrier))
+		} else if i == 0 && b.Tie == pb.Tie_TIE_FAMILY {
+			return adopt
 		}
 	}
+	adopt.Carriers = append(adopt.Carriers, b.stepsElsewhere...)
 	return adopt
 }
 
@@ -216,7 +227,8 @@ func (r *rebinder) checkRebind(carrier ident.Carrier, request *pb.Rebind) error 
 	if err := r.mayUse(request, carrier.Birth, birth); err != nil {
 		return err
 	}
-	return r.mayHold(carrier, birth, viewRoot(request.To))
+	return cmp.Or(r.mayHold(carrier, birth, viewRoot(request.To)), r.checkNotAlone(carrier, request),
+		r.checkTie(request.Tie))
 }
 
 // adoption describes a carrier to the root that is to adopt it.
@@ -236,6 +248,10 @@ func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.Carri
 	gather := gatherResults(len(request.Adopts), reply)
 	for i, a := range request.Adopts {
 		done := func(errs []error) { gather(i, errs) }
+		if err := r.checkTie(a.Tie); err != nil {
+			done(slices.Repeat([]error{err}, len(a.Carriers)))
+			continue
+		}
 		decide(r.leadership, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
 			r.submit(entry, len(a.Carriers), adoptionDelay, func(res result) { done(res.carrierErrors) })
@@ -244,7 +260,7 @@ func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.Carri
 }
 
 func (r *rebinder) proposeHold(b *rebind) {
-	hold := &pb.Hold{Root: b.To, Shard: b.shard, Actor: b.Actor}
+	hold := &pb.Hold{Root: b.To, Shard: b.shard, Actor: b.Actor, Tie: b.Tie}
 	positions := b.remaining()
 	for _, i := range positions {
 		hold.Carriers = append(hold.Carriers, b.Carriers[i])
@@ -268,6 +284,10 @@ func (r *rebinder) proposeHold(b *rebind) {
 // awaitGrants answers once the carriers' partitions have applied their feeds as
 // they stand now. That covers the grants of an earlier try too.
 func (r *rebinder) awaitGrants(b *rebind) {
+	if b.Tie == pb.Tie_TIE_OLDER_ROOT {
+		r.finishRebind(b) // The steps need that root only after their birth root's fence, which follows in the same feeds.
+		return
+	}
 	for _, i := range b.remaining() {
 		for _, partition := range r.partitionsOf(b.Carriers[i]) {
 			l := r.links.to(partition)

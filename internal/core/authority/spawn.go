@@ -83,6 +83,14 @@ func (s *spawning) take(b born) {
 }
 
 func (s *spawning) conclude(b born) {
+	if b.err == nil && slices.ContainsFunc(s.children, isStepSpec) && s.request.isRebound(s.parent) {
+		s.request.shareRoots(s.parent, s.children, b, s.check)
+	} else {
+		s.check(b)
+	}
+}
+
+func (s *spawning) check(b born) {
 	r, enrolled := s.request, b.enrolled
 	if b.err != nil || !r.restsOnHolders(s.parent) {
 		s.answer(r.withholdSpared(s.parent, b).qualified(enrolled))
@@ -289,6 +297,11 @@ func (r spawner) appendChildren(
 		// The token proves that the parent exists, so a newer leader has it.
 		return nil, reason.Unavailable.Errorf(
 			"this node of shard %s does not know the parent yet; try again", r.group.Name)
+	}
+	if slices.ContainsFunc(children, isStepSpec) {
+		if err := r.checkStepsParent(parent); err != nil {
+			return nil, err
+		}
 	}
 	allowed := ^manifest.Scope(0)
 	if parent.Birth == root && parent.Ordinal > 0 {

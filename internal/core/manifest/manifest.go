@@ -36,6 +36,8 @@ type Manifest struct {
 	weight int
 	// AdoptedReach is where the shard caches the partitions of the adopted carriers. It is nil until then.
 	AdoptedReach []uint32
+	// steps has the ordinals of the steps, by their parent's. It is nil while there are none.
+	steps map[uint32][]uint32
 	// frozen is how much of data has been given to a checkpoint.
 	frozen int
 }
@@ -115,6 +117,7 @@ func (f *Manifest) add(root ident.Root, e Entry) uint32 {
 	f.tallies += bits.OnesCount64(uint64(e.Scope))
 	f.weight += e.Weight(root)
 	*bucket = tag | uint32(f.Len())
+	f.noteStep(e)
 	return uint32(f.Len())
 }
 

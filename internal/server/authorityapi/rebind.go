@@ -3,6 +3,7 @@ package authorityapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -79,7 +80,8 @@ func (a *Server) RebindBatch(ctx context.Context, r *apiv1.RebindBatchRequest) (
 	return &apiv1.RebindBatchResponse{Answers: answers}, nil
 }
 
-// rebindAll makes one request to each home shard, and fills in the failures.
+// rebindAll fills in the failures. A step that is named beside its parent is refused until that has moved, so it is
+// asked for a second time.
 func (a *Server) rebindAll(ctx context.Context, actor string, rebinds ...*rebind) {
 	var items []rebindItem
 	for _, b := range rebinds {
@@ -87,6 +89,17 @@ func (a *Server) rebindAll(ctx context.Context, actor string, rebinds ...*rebind
 			items = append(items, rebindItem{b, place})
 		}
 	}
+	a.sendRebinds(ctx, actor, items)
+	steps := slices.DeleteFunc(slices.Clone(items), func(item rebindItem) bool {
+		return !errors.Is(item.failures[item.place], reason.Invalid)
+	})
+	if len(steps) > 0 && len(steps) < len(items) {
+		a.sendRebinds(ctx, actor, steps)
+	}
+}
+
+// sendRebinds makes one request to each home shard.
+func (a *Server) sendRebinds(ctx context.Context, actor string, items []rebindItem) {
 	rights := a.config.Access.Rights(rpc.Key(ctx))
 	send := func(c chunk[rebindItem]) error {
 		request := &pb.Rebinds{}

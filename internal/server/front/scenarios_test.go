@@ -304,6 +304,16 @@ func rebinding(u *user) {
 	got(u.authority.RebindBatch(u.ctx, batch)).fails(u, reason.Invalid, "rebind 2", "toEpoch")
 	equal(u, "rebound", fmt.Sprint(got(u.authority.Rebind(u.ctx, request)).ok(u).Rebound), fmt.Sprint(carriers))
 
+	parent := u.child(u.create("stepping", "a", "tickets").Token, "c", "tickets")
+	step := got(u.authority.Spawn(u.ctx, &apiv1.SpawnRequest{
+		Token: parent.Token, Carriers: []*apiv1.CarrierSpec{{Name: "s", Kind: "step", Services: []string{"tickets"}}},
+	})).ok(u).Carriers[0]
+	family := &apiv1.RebindRequest{Carriers: []string{step.Id}, ToRoot: to.Root, ToEpoch: 1}
+	got(u.authority.Rebind(u.ctx, family)).fails(u, reason.Invalid, "is a step", parent.Id)
+	family.Carriers = append(family.Carriers, parent.Id)
+	equal(u, "a step that is named beside its parent", len(got(u.authority.Rebind(u.ctx, family)).ok(u).Rebound), 2)
+	tokens, roots = append(tokens, step.Token), append(roots, u.name("stepping"))
+
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, roots...)}).ok(u)
 	for _, token := range tokens {
 		equal(u, "the root that is used", u.commit(u.tickets, token, "k", "").ok(u).Receipt.Root, to.Root)

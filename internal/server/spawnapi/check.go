@@ -69,6 +69,9 @@ func (c *spawnCheck) children(children []*apiv1.CarrierSpec) error {
 	for _, child := range children {
 		services, err := c.services(child.Services)
 		err = cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind), err)
+		if err == nil && child.Kind == limits.StepKind {
+			err = c.ClusterVersion().Require(topology.SixthVersion, "a step")
+		}
 		if err != nil {
 			return err
 		}

@@ -57,7 +57,10 @@ const (
 )
 
 // Kinds lists the kinds of carrier. Manifests store the position, so only append.
-var Kinds = []string{"task", "job", "callback", "reservation", "call"}
+var Kinds = []string{"task", "job", "callback", "reservation", "call", StepKind}
+
+// StepKind is the kind of a carrier that is part of its parent's work. It has its parent's roots.
+const StepKind = "step"
 
 // Text checks a required field: valid UTF-8 of at most limit bytes, with no control characters.
 func Text(field, value string, limit int) error {

@@ -579,6 +579,7 @@ type Adopt struct {
 	Carriers      []*Adoption            `protobuf:"bytes,2,rep,name=carriers,proto3" json:"carriers,omitempty"`
 	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
 	Rights        *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
+	Tie           Tie                    `protobuf:"varint,5,opt,name=tie,proto3,enum=rootfence.internal.v1.Tie" json:"tie,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +640,13 @@ func (x *Adopt) GetRights() *Rights {
 		return x.Rights
 	}
 	return nil
+}
+
+func (x *Adopt) GetTie() Tie {
+	if x != nil {
+		return x.Tie
+	}
+	return Tie_TIE_UNSPECIFIED
 }
 
 // A revoked root's shard to the carriers' home shard. Reply: Releases, with those that have an answer yet.
@@ -790,12 +798,13 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x125\n" +
 	"\bchildren\x18\x03 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\">\n" +
 	"\x06Adopts\x124\n" +
-	"\x06adopts\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.AdoptR\x06adopts\"\xa5\x01\n" +
+	"\x06adopts\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.AdoptR\x06adopts\"\xd3\x01\n" +
 	"\x05Adopt\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12;\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\bcarriers\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
-	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\"^\n" +
+	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12,\n" +
+	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"^\n" +
 	"\bReleases\x12>\n" +
 	"\breleases\x18\x01 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x12\n" +
 	"\x04live\x18\x02 \x03(\fR\x04live\"[\n" +
@@ -834,7 +843,8 @@ var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*apiv1.CarrierSpec)(nil), // 14: rootfence.v1.CarrierSpec
 	(*Adoption)(nil),          // 15: rootfence.internal.v1.Adoption
 	(*Rights)(nil),            // 16: rootfence.internal.v1.Rights
-	(*Release)(nil),           // 17: rootfence.internal.v1.Release
+	(Tie)(0),                  // 17: rootfence.internal.v1.Tie
+	(*Release)(nil),           // 18: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
@@ -846,13 +856,14 @@ var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	9,  // 6: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
 	15, // 7: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
 	16, // 8: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
-	11, // 9: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	17, // 10: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	17, // 9: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
+	11, // 10: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	18, // 11: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }

@@ -943,6 +943,7 @@ type Hold struct {
 	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Actor         string                 `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
+	Tie           Tie                    `protobuf:"varint,5,opt,name=tie,proto3,enum=rootfence.internal.v1.Tie" json:"tie,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1004,13 @@ func (x *Hold) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *Hold) GetTie() Tie {
+	if x != nil {
+		return x.Tie
+	}
+	return Tie_TIE_UNSPECIFIED
 }
 
 // Fixes the answers to a cut root's releases of its own carriers, if each has a live holder. Since version 3.
@@ -2418,12 +2426,13 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"scopedKeys\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x90\x01\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05actor\x18\x04 \x01(\tR\x05actor\"5\n" +
+	"\x05actor\x18\x04 \x01(\tR\x05actor\x12,\n" +
+	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"5\n" +
 	"\vNameHolders\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04live\x18\x02 \x03(\fR\x04live\"\xd3\x03\n" +
@@ -2633,18 +2642,19 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Suspend)(nil),           // 52: rootfence.internal.v1.Suspend
 	(*Resume)(nil),            // 53: rootfence.internal.v1.Resume
 	(*apiv1.CarrierSpec)(nil), // 54: rootfence.v1.CarrierSpec
-	(*PartitionLeaf)(nil),     // 55: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 56: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 57: rootfence.internal.v1.Adoption
-	(*SuspensionRecord)(nil),  // 58: rootfence.internal.v1.SuspensionRecord
-	(*CutRecord)(nil),         // 59: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 60: rootfence.internal.v1.Location
-	(Residence)(0),            // 61: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 62: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 63: rootfence.v1.Survivor
-	(*Release)(nil),           // 64: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 65: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 66: rootfence.internal.v1.Extent
+	(Tie)(0),                  // 55: rootfence.internal.v1.Tie
+	(*PartitionLeaf)(nil),     // 56: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 57: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 58: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 59: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 60: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 61: rootfence.internal.v1.Location
+	(Residence)(0),            // 62: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 63: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 64: rootfence.v1.Survivor
+	(*Release)(nil),           // 65: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 66: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 67: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2682,39 +2692,40 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	7,  // 32: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
 	54, // 33: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
 	25, // 34: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	55, // 35: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	56, // 36: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	26, // 37: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 38: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	27, // 39: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	57, // 40: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 41: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	28, // 42: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	58, // 43: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
-	59, // 44: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 45: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	60, // 46: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	61, // 47: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	62, // 48: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	63, // 49: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	56, // 50: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	64, // 51: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	65, // 52: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	29, // 53: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	19, // 54: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
-	17, // 55: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
-	12, // 56: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
-	30, // 57: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	66, // 58: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	31, // 59: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	24, // 60: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	32, // 61: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	22, // 62: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	55, // 35: rootfence.internal.v1.Hold.tie:type_name -> rootfence.internal.v1.Tie
+	56, // 36: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	57, // 37: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	26, // 38: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	11, // 39: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	27, // 40: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	58, // 41: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	14, // 42: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	28, // 43: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	59, // 44: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	60, // 45: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	13, // 46: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	61, // 47: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	62, // 48: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	63, // 49: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	64, // 50: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	57, // 51: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	65, // 52: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	66, // 53: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	29, // 54: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	19, // 55: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	17, // 56: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	12, // 57: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	30, // 58: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	67, // 59: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	31, // 60: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	24, // 61: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	32, // 62: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	22, // 63: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }

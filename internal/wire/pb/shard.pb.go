@@ -24,6 +24,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What the carriers of a rebind have to do with steps, which have the roots of their parents. Since version 6.
+type Tie int32
+
+const (
+	// A caller has named the carriers.
+	Tie_TIE_UNSPECIFIED Tie = 0
+	// The first carrier is the parent of the others. None of them is rebound unless that one is.
+	Tie_TIE_FAMILY Tie = 1
+	// They are steps, whose parent was rebound to the root after their own birth root held it.
+	Tie_TIE_NEWER_ROOT Tie = 2
+	// They are steps, whose parent had the root before their own birth root. They go on acting under the birth root.
+	Tie_TIE_OLDER_ROOT Tie = 3
+)
+
+// Enum value maps for Tie.
+var (
+	Tie_name = map[int32]string{
+		0: "TIE_UNSPECIFIED",
+		1: "TIE_FAMILY",
+		2: "TIE_NEWER_ROOT",
+		3: "TIE_OLDER_ROOT",
+	}
+	Tie_value = map[string]int32{
+		"TIE_UNSPECIFIED": 0,
+		"TIE_FAMILY":      1,
+		"TIE_NEWER_ROOT":  2,
+		"TIE_OLDER_ROOT":  3,
+	}
+)
+
+func (x Tie) Enum() *Tie {
+	p := new(Tie)
+	*p = x
+	return p
+}
+
+func (x Tie) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Tie) Descriptor() protoreflect.EnumDescriptor {
+	return file_rootfence_internal_v1_shard_proto_enumTypes[0].Descriptor()
+}
+
+func (Tie) Type() protoreflect.EnumType {
+	return &file_rootfence_internal_v1_shard_proto_enumTypes[0]
+}
+
+func (x Tie) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Tie.Descriptor instead.
+func (Tie) EnumDescriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -561,6 +618,7 @@ type Rebind struct {
 	To            []byte                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
 	Rights        *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
+	Tie           Tie                    `protobuf:"varint,5,opt,name=tie,proto3,enum=rootfence.internal.v1.Tie" json:"tie,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +679,13 @@ func (x *Rebind) GetRights() *Rights {
 		return x.Rights
 	}
 	return nil
+}
+
+func (x *Rebind) GetTie() Tie {
+	if x != nil {
+		return x.Tie
+	}
+	return Tie_TIE_UNSPECIFIED
 }
 
 type CarrierResultsList struct {
@@ -2253,12 +2318,13 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
 	"\aRebinds\x127\n" +
-	"\arebinds\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.RebindR\arebinds\"\x81\x01\n" +
+	"\arebinds\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.RebindR\arebinds\"\xaf\x01\n" +
 	"\x06Rebind\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
-	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\"U\n" +
+	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12,\n" +
+	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"U\n" +
 	"\x12CarrierResultsList\x12?\n" +
 	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"=\n" +
 	"\x0eCarrierResults\x12+\n" +
@@ -2383,7 +2449,13 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
-	"\anumbers\x18- \x03(\x04R\anumbersB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\anumbers\x18- \x03(\x04R\anumbers*R\n" +
+	"\x03Tie\x12\x13\n" +
+	"\x0fTIE_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"TIE_FAMILY\x10\x01\x12\x12\n" +
+	"\x0eTIE_NEWER_ROOT\x10\x02\x12\x12\n" +
+	"\x0eTIE_OLDER_ROOT\x10\x03B1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_shard_proto_rawDescOnce sync.Once
@@ -2397,103 +2469,106 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_shard_proto_rawDescData
 }
 
+var file_rootfence_internal_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
-	(*Empty)(nil),                  // 0: rootfence.internal.v1.Empty
-	(*Authorize)(nil),              // 1: rootfence.internal.v1.Authorize
-	(*Rights)(nil),                 // 2: rootfence.internal.v1.Rights
-	(*Spawns)(nil),                 // 3: rootfence.internal.v1.Spawns
-	(*Spawn)(nil),                  // 4: rootfence.internal.v1.Spawn
-	(*SpawnReplies)(nil),           // 5: rootfence.internal.v1.SpawnReplies
-	(*SpawnReply)(nil),             // 6: rootfence.internal.v1.SpawnReply
-	(*RootLayouts)(nil),            // 7: rootfence.internal.v1.RootLayouts
-	(*Rebinds)(nil),                // 8: rootfence.internal.v1.Rebinds
-	(*Rebind)(nil),                 // 9: rootfence.internal.v1.Rebind
-	(*CarrierResultsList)(nil),     // 10: rootfence.internal.v1.CarrierResultsList
-	(*CarrierResults)(nil),         // 11: rootfence.internal.v1.CarrierResults
-	(*Cut)(nil),                    // 12: rootfence.internal.v1.Cut
-	(*Await)(nil),                  // 13: rootfence.internal.v1.Await
-	(*CheckRoots)(nil),             // 14: rootfence.internal.v1.CheckRoots
-	(*Revocations)(nil),            // 15: rootfence.internal.v1.Revocations
-	(*GetEnded)(nil),               // 16: rootfence.internal.v1.GetEnded
-	(*Ended)(nil),                  // 17: rootfence.internal.v1.Ended
-	(*Pin)(nil),                    // 18: rootfence.internal.v1.Pin
-	(*SelectRoots)(nil),            // 19: rootfence.internal.v1.SelectRoots
-	(*ListRoots)(nil),              // 20: rootfence.internal.v1.ListRoots
-	(*RootPage)(nil),               // 21: rootfence.internal.v1.RootPage
-	(*Inspect)(nil),                // 22: rootfence.internal.v1.Inspect
-	(*RootDetail)(nil),             // 23: rootfence.internal.v1.RootDetail
-	(*AwaitFinal)(nil),             // 24: rootfence.internal.v1.AwaitFinal
-	(*RootDetails)(nil),            // 25: rootfence.internal.v1.RootDetails
-	(*Adoption)(nil),               // 26: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),              // 27: rootfence.internal.v1.CutRecord
-	(*Evidence)(nil),               // 28: rootfence.internal.v1.Evidence
-	(*SignedLeaves)(nil),           // 29: rootfence.internal.v1.SignedLeaves
-	(*PartitionLeaf)(nil),          // 30: rootfence.internal.v1.PartitionLeaf
-	(*Release)(nil),                // 31: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 32: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 33: rootfence.internal.v1.AuditPage
-	nil,                            // 34: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 35: rootfence.internal.v1.Authorize.LayoutsEntry
-	nil,                            // 36: rootfence.internal.v1.RootLayouts.LayoutsEntry
-	nil,                            // 37: rootfence.internal.v1.SelectRoots.LabelsEntry
-	nil,                            // 38: rootfence.internal.v1.RootDetail.LayoutsEntry
-	nil,                            // 39: rootfence.internal.v1.Adoption.LayoutsEntry
-	(*apiv1.CarrierSpec)(nil),      // 40: rootfence.v1.CarrierSpec
-	(*commonv1.Error)(nil),         // 41: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),     // 42: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),    // 43: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 44: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 45: rootfence.v1.Root
-	(*Revision)(nil),               // 46: rootfence.internal.v1.Revision
-	(*Loss)(nil),                   // 47: rootfence.internal.v1.Loss
-	(*leafv1.SignedLeaf)(nil),      // 48: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 49: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 50: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 51: rootfence.v1.AuditEvent
+	(Tie)(0),                       // 0: rootfence.internal.v1.Tie
+	(*Empty)(nil),                  // 1: rootfence.internal.v1.Empty
+	(*Authorize)(nil),              // 2: rootfence.internal.v1.Authorize
+	(*Rights)(nil),                 // 3: rootfence.internal.v1.Rights
+	(*Spawns)(nil),                 // 4: rootfence.internal.v1.Spawns
+	(*Spawn)(nil),                  // 5: rootfence.internal.v1.Spawn
+	(*SpawnReplies)(nil),           // 6: rootfence.internal.v1.SpawnReplies
+	(*SpawnReply)(nil),             // 7: rootfence.internal.v1.SpawnReply
+	(*RootLayouts)(nil),            // 8: rootfence.internal.v1.RootLayouts
+	(*Rebinds)(nil),                // 9: rootfence.internal.v1.Rebinds
+	(*Rebind)(nil),                 // 10: rootfence.internal.v1.Rebind
+	(*CarrierResultsList)(nil),     // 11: rootfence.internal.v1.CarrierResultsList
+	(*CarrierResults)(nil),         // 12: rootfence.internal.v1.CarrierResults
+	(*Cut)(nil),                    // 13: rootfence.internal.v1.Cut
+	(*Await)(nil),                  // 14: rootfence.internal.v1.Await
+	(*CheckRoots)(nil),             // 15: rootfence.internal.v1.CheckRoots
+	(*Revocations)(nil),            // 16: rootfence.internal.v1.Revocations
+	(*GetEnded)(nil),               // 17: rootfence.internal.v1.GetEnded
+	(*Ended)(nil),                  // 18: rootfence.internal.v1.Ended
+	(*Pin)(nil),                    // 19: rootfence.internal.v1.Pin
+	(*SelectRoots)(nil),            // 20: rootfence.internal.v1.SelectRoots
+	(*ListRoots)(nil),              // 21: rootfence.internal.v1.ListRoots
+	(*RootPage)(nil),               // 22: rootfence.internal.v1.RootPage
+	(*Inspect)(nil),                // 23: rootfence.internal.v1.Inspect
+	(*RootDetail)(nil),             // 24: rootfence.internal.v1.RootDetail
+	(*AwaitFinal)(nil),             // 25: rootfence.internal.v1.AwaitFinal
+	(*RootDetails)(nil),            // 26: rootfence.internal.v1.RootDetails
+	(*Adoption)(nil),               // 27: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),              // 28: rootfence.internal.v1.CutRecord
+	(*Evidence)(nil),               // 29: rootfence.internal.v1.Evidence
+	(*SignedLeaves)(nil),           // 30: rootfence.internal.v1.SignedLeaves
+	(*PartitionLeaf)(nil),          // 31: rootfence.internal.v1.PartitionLeaf
+	(*Release)(nil),                // 32: rootfence.internal.v1.Release
+	(*ListAudit)(nil),              // 33: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),              // 34: rootfence.internal.v1.AuditPage
+	nil,                            // 35: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                            // 36: rootfence.internal.v1.Authorize.LayoutsEntry
+	nil,                            // 37: rootfence.internal.v1.RootLayouts.LayoutsEntry
+	nil,                            // 38: rootfence.internal.v1.SelectRoots.LabelsEntry
+	nil,                            // 39: rootfence.internal.v1.RootDetail.LayoutsEntry
+	nil,                            // 40: rootfence.internal.v1.Adoption.LayoutsEntry
+	(*apiv1.CarrierSpec)(nil),      // 41: rootfence.v1.CarrierSpec
+	(*commonv1.Error)(nil),         // 42: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),     // 43: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),    // 44: rootfence.v1.Revocation
+	(*apiv1.ListRootsRequest)(nil), // 45: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 46: rootfence.v1.Root
+	(*Revision)(nil),               // 47: rootfence.internal.v1.Revision
+	(*Loss)(nil),                   // 48: rootfence.internal.v1.Loss
+	(*leafv1.SignedLeaf)(nil),      // 49: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 50: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 51: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 52: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
-	34, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
-	2,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
-	35, // 2: rootfence.internal.v1.Authorize.layouts:type_name -> rootfence.internal.v1.Authorize.LayoutsEntry
-	4,  // 3: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	40, // 4: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
-	6,  // 5: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	41, // 6: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
-	7,  // 7: rootfence.internal.v1.SpawnReply.layouts:type_name -> rootfence.internal.v1.RootLayouts
-	36, // 8: rootfence.internal.v1.RootLayouts.layouts:type_name -> rootfence.internal.v1.RootLayouts.LayoutsEntry
-	9,  // 9: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
-	2,  // 10: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
-	11, // 11: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
-	41, // 12: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	42, // 13: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	43, // 14: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	37, // 15: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	44, // 16: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	45, // 17: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	42, // 18: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	45, // 19: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
-	26, // 20: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
-	27, // 21: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
-	28, // 22: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
-	46, // 23: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
-	38, // 24: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
-	47, // 25: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
-	23, // 26: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
-	40, // 27: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	39, // 28: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
-	30, // 29: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	31, // 30: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	48, // 31: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
-	48, // 32: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	49, // 33: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	50, // 34: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	51, // 35: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	35, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
+	3,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
+	36, // 2: rootfence.internal.v1.Authorize.layouts:type_name -> rootfence.internal.v1.Authorize.LayoutsEntry
+	5,  // 3: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
+	41, // 4: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	7,  // 5: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
+	42, // 6: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	8,  // 7: rootfence.internal.v1.SpawnReply.layouts:type_name -> rootfence.internal.v1.RootLayouts
+	37, // 8: rootfence.internal.v1.RootLayouts.layouts:type_name -> rootfence.internal.v1.RootLayouts.LayoutsEntry
+	10, // 9: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
+	3,  // 10: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
+	0,  // 11: rootfence.internal.v1.Rebind.tie:type_name -> rootfence.internal.v1.Tie
+	12, // 12: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
+	42, // 13: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	43, // 14: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	44, // 15: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	38, // 16: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	45, // 17: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	46, // 18: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	43, // 19: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	46, // 20: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	27, // 21: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	28, // 22: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	29, // 23: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	47, // 24: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
+	39, // 25: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
+	48, // 26: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
+	24, // 27: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
+	41, // 28: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	40, // 29: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
+	31, // 30: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	32, // 31: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	49, // 32: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
+	49, // 33: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	50, // 34: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	51, // 35: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	52, // 36: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -2508,13 +2583,14 @@ func file_rootfence_internal_v1_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_rootfence_internal_v1_shard_proto_goTypes,
 		DependencyIndexes: file_rootfence_internal_v1_shard_proto_depIdxs,
+		EnumInfos:         file_rootfence_internal_v1_shard_proto_enumTypes,
 		MessageInfos:      file_rootfence_internal_v1_shard_proto_msgTypes,
 	}.Build()
 	File_rootfence_internal_v1_shard_proto = out.File

@@ -53,7 +53,7 @@ export interface CarrierSpec {
   name: string;
   services: readonly string[];
   /** The default is "task". */
-  kind?: "task" | "job" | "callback" | "reservation" | "call";
+  kind?: "task" | "job" | "callback" | "reservation" | "call" | "step";
   /**
    * The only calls that it and its descendants may make, such as "POST /v1/mail/*" or "tool:read_*".
    * By default it has its parent's scope. An empty list is INVALID.

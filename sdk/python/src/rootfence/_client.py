@@ -64,7 +64,7 @@ class CarrierSpec:
     name: str
     """Unique under its parent. Spawning it again gives the same carrier."""
     services: Sequence[str]
-    kind: Literal["task", "job", "callback", "reservation", "call"] = "task"
+    kind: Literal["task", "job", "callback", "reservation", "call", "step"] = "task"
     allow: Sequence[str] | None = None
     """The only calls that it and its descendants may make, such as "POST /v1/mail/*" or "tool:read_*".
     By default it has its parent's scope. An empty list is INVALID."""

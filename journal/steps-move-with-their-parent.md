@@ -1,0 +1,64 @@
+# Steps move with their parent
+
+Temporal gives an activity no life apart from its workflow, and `rebind` treated the two as unrelated carriers. Three scripts showed the results:
+
+| what the operator did | what happened |
+|---|---|
+| rebound a workflow whose activity was between two effects | The activity failed with `REVOKED`, and so did the workflow that was certified `rebound` |
+| rebound an activity, and not its workflow | The activity was certified `rebound`, and Temporal cancelled it with its workflow |
+| rebound a child, whose parent has the usual `defer cancel()` | The parent met `REVOKED`, returned, and cancelled the child |
+
+The first had been patched twice, with a *successor*: a new carrier for an activity that a final certificate showed as idle. It helped no activity that had acted or had one attempt,
+and [once paid twice](bugs/temporal/temporal-successor-pays-twice.md). [Five other attempts](bugs/temporal/temporal-rebound-workflows-running-activity.md) had shown that no interceptor can do better. So the authority now knows of the tie, and the successor is deleted in both languages.
+
+## How the tie is stored
+
+| option | verdict |
+|---|---|
+| A sixth kind, `step` | Chosen. Manifests, the archive, leaves' digests and certificates already carry a kind, and a node of version 5 refuses an unknown one |
+| A flag beside the kind | An old node drops unknown fields of a spawn, so it would make an untied carrier without a word. It also needs a new format for manifests |
+| The activity uses its workflow's token, with a prefix on its keys | Nothing would have to move, and manifests would not fill. But certificates would lose activities, and an activity under way at the upgrade would repeat its effects |
+
+The cost of a new kind is that a verifier of release 0.5.0 refuses a certificate that has a step.
+
+## The order of a rebind
+
+The plan was to rebind the parent, and then list and rebind its steps. That misses no step, but a cut between the two leaves a rebound workflow with dead activities, and a full manifest is found too late.
+Steps first is worse: a rebind that is refused would leave steps alive under the new root.
+
+So the parent and its steps are adopted in one entry, which takes all or none if room is short. One more entry holds the parent and the steps that share its home. The shard then lists the steps again,
+for those born meanwhile or under other roots, and answers `IN_PROGRESS` until their homes have rebound them. The list comes from an index in the manifest, and a carrier's first rebind reads nothing more from the disk.
+
+## A step that is born after the rebind
+
+We first overlooked this. A new child is born under its parent's newest root, Q. If Q is revoked while the first root R lives, the workflow goes on and its activity dies: the same bug, mirrored.
+
+| option | verdict |
+|---|---|
+| Bear the step under R, and rebind it to Q | R may be cut between the two, long after the operator's rebind was answered. That puts a race into the usual case to mend the rare one |
+| Bear it under Q, and rebind it to R | A sink tries the last grant first, so the step would act under R, and R's revoke would wait for it |
+| The same, followed by a grant of Q itself | Chosen. Sinks need no change, since a list of grants may name the birth root |
+
+Such a spawn takes two more commits, and a place in R's manifest, for as long as R lives.
+
+## A revoked parent and its children
+
+The tried patch marked the failure of an activity that found its workflow ended, and held back cancellations after that. It passed the script. But a parent can also return because another child failed,
+or because it has finished, and then no activity tells it. The scenario `deferred cancel` has all three.
+
+A workflow now asks the cluster before it cancels a child, in a local activity within the same workflow task. If the cluster is silent for a quarter of that task's timeout, it goes by whether an activity or child has failed with `REVOKED`.
+This adds a version marker and one local activity to a run that cancels a child. Histories without the marker replay as they ran.
+
+## Heartbeats
+
+The tests had dropped the heartbeat timeout of activities with one attempt, because they failed on a crowded machine. Putting it back showed a bug behind that: the interceptor's spawn sent no heartbeat, so a slow authority used up the activity's timeout
+before its code began. The interceptor now sends heartbeats while it waits. Go's SDK cannot repeat an earlier attempt's details without knowing their number, so there it sends none if such details exist.
+The test workers also send heartbeats each second, where the SDKs hold them back for four of the five seconds.
+
+## What is left
+
+- A cut that overtakes a rebind before its answer can stop a step that was born during that rebind, or under another root. So can a cut of Q during the spawn of a step. The step has then made no effect under a root that it should not have.
+- Steps whose work is over move too, since the cluster cannot know that. A rebind therefore no longer gives a long workflow an empty manifest.
+- An activity that an earlier worker spawned is a `job`, and stays one.
+
+**Tests.** `internal/core/authority/steps_test.go`; the scenarios `running activity`, `untied activity`, `deferred cancel` and `slow spawn` in test/integration/temporal, for both languages.
