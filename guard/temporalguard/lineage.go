@@ -23,8 +23,10 @@ const (
 	headerName = "rootfence"
 
 	workflowKind = "task"
-	activityKind = "job"
+	activityKind = "step"
 	probeKind    = "call"
+	// untiedKind is that of an activity whose carrier was spawned before release 0.6.0, or cluster version 6.
+	untiedKind = "job"
 
 	// maxDepth bounds the spawns that one header can ask for.
 	maxDepth = 64
@@ -93,6 +95,15 @@ func (f *Fence) workflowToken(ctx context.Context, l lineage) (string, error) {
 		if err == nil {
 			text, err = f.spawn(ctx, text, id, workflowKind)
 		}
+	}
+	return text, err
+}
+
+// spawnActivity returns an activity's token. Its carrier is a step, which a rebind of the workflow takes along.
+func (f *Fence) spawnActivity(ctx context.Context, workflow, name string) (string, error) {
+	text, err := f.spawn(ctx, workflow, name, activityKind)
+	if errors.Is(err, reason.KeyReused) || errors.Is(err, reason.Invalid) {
+		text, err = f.spawn(ctx, workflow, name, untiedKind)
 	}
 	return text, err
 }

@@ -1,7 +1,7 @@
 // Gives an activity its token, and tells Temporal what a refusal means.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createHash } from "node:crypto";
-import type { Info } from "@temporalio/activity";
+import type { Context } from "@temporalio/activity";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
 import { type Carriers, EndedToken, reasonAmong } from "./carriers.js";
@@ -12,7 +12,7 @@ import { CopiedHeader } from "./seal.js";
 const running = new AsyncLocalStorage<{ token: string | Error; name: string } | undefined>();
 
 /**
- * Returns the token of the running activity, whose attempts have the same carrier once that has acted. It is empty if
+ * Returns the token of the running activity, which is the same in all its attempts. It is empty if
  * the activity is exempt, or its workflow was started outside withParent. It throws TOO_LARGE if the manifest is full.
  */
 export function activityToken(): string {
@@ -33,22 +33,21 @@ export function activityKey(name: string): string {
 export function activityInterceptor(
   carriers: Carriers,
   exempt: boolean,
-  { activityType, attempt, workflowExecution }: Info,
+  context: Context,
 ): ActivityInboundCallsInterceptor {
+  const { activityType, attempt, workflowExecution } = context.info;
   const workflowId = workflowExecution?.workflowId ?? "";
   return {
     async execute(input, next) {
       const lineage = readLineage(input.headers);
       if (!lineage || (exempt && !lineage.wait)) return running.run(undefined, next, input);
       const name = lineage.activity ?? "";
-      const workflow = carriers.workflowToken(lineageAt(lineage, workflowId));
-      const successor = async (token: string) => carriers.successor(await workflow, name, token);
-      const spawned = workflow
-        .then((parent) => carriers.spawn(parent, name, lineage.child ? "task" : "job"))
-        // If this fails and the carrier has ended, afterRevoke asks again.
-        .then(async (token) =>
-          !lineage.child && (attempt > 1 || lineage.wait) ? (await successor(token)).token : token,
-        );
+      const spawned = carriers
+        .workflowToken(lineageAt(lineage, workflowId))
+        .then((workflow) =>
+          lineage.child ? carriers.spawn(workflow, name, "task") : carriers.spawnActivity(workflow, name),
+        )
+        .finally(heartbeatMeanwhile(context));
       if (lineage.wait || activityType === watchType) {
         await awaitResume(carriers, spawned, lineage.wait);
         // A watch says that it has had to wait.
@@ -60,10 +59,7 @@ export function activityInterceptor(
           if (reasonAmong(error, "TOO_LARGE")) return error as Error;
           throw error;
         });
-        return await running.run({ token, name }, next, input).catch(async (error) => {
-          if (token instanceof Error || !reasonAmong(error, "REVOKED")) throw error;
-          throw afterRevoke(error, token, await successor(token));
-        });
+        return await running.run({ token, name }, next, input);
       } catch (error) {
         throw endingRetries(error);
       }
@@ -71,12 +67,15 @@ export function activityInterceptor(
   };
 }
 
-/** Returns the failure of an attempt that met REVOKED. It is retryable if another may get a new carrier. */
-function afterRevoke(met: Error, used: string, next: { token: string; error?: unknown }): unknown {
-  if (reasonAmong(next.error, "SUSPENDED")) return next.error;
-  if (next.token === used && !mayPass(next.error)) return met;
-  const message = `${met.message}; it is tried again, since its workflow may have been rebound`;
-  return ApplicationFailure.retryable(message, "REVOKED");
+/**
+ * Keeps a slow cluster from using up the activity's heartbeat timeout before its code has begun, until the function that
+ * it returns is called. Each heartbeat repeats the last attempt's details, or it would erase them.
+ */
+function heartbeatMeanwhile(context: Context): () => void {
+  const { heartbeatTimeoutMs, heartbeatDetails } = context.info;
+  if (!heartbeatTimeoutMs) return () => {};
+  const timer = setInterval(() => context.heartbeat(heartbeatDetails), heartbeatTimeoutMs / 4);
+  return () => clearInterval(timer);
 }
 
 /** Reports a failure to get the cluster's answer. */

@@ -66,6 +66,17 @@ export class Carriers {
     return token;
   }
 
+  /**
+   * Returns an activity's token. Its carrier is a step, which a rebind of the workflow takes along.
+   * It is a job if it was spawned before release 0.6.0, or cluster version 6.
+   */
+  spawnActivity(workflow: string, name: string): Promise<string> {
+    return this.spawn(workflow, name, "step").catch((error) => {
+      if (!reasonAmong(error, "KEY_REUSED", "INVALID")) throw error;
+      return this.spawn(workflow, name, "job");
+    });
+  }
+
   /** Returns the token of the parent's child of that name. By default it has all of the parent's services. */
   async spawn(parent: string, name: string, kind: CarrierSpec["kind"], only?: readonly string[]): Promise<string> {
     const services = only ?? parseToken(parent).audiences.filter((audience) => audience !== "authority");
@@ -89,50 +100,6 @@ export class Carriers {
     const { root, epoch } = parseToken(carrier);
     return (await this.#client.getRevocation({ root, epoch })).state !== "live";
   }
-
-  /**
-   * Returns the carrier that has taken the place of an activity's, or else that one. An activity stops with the root
-   * that it was born under, also if its workflow was rebound. It is then replaced, but only if it did nothing that would
-   * be done again. With an error comes the last carrier found, which is safe, since one that was replaced cannot act.
-   */
-  async successor(workflow: string, name: string, token: string): Promise<{ token: string; error?: unknown }> {
-    try {
-      while (await this.#isCut(token)) {
-        const { root, epoch } = parseToken(token);
-        // A workflow that has ended is refused a new name.
-        const next = await this.spawn(workflow, `${name} after ${root}/${epoch}`, "job");
-        if (!(await this.#didNothing(token))) break;
-        token = next;
-      }
-      return { token };
-    } catch (error) {
-      return { token, error };
-    }
-  }
-
-  /** Reports whether the final certificate of the carrier's first root shows it as idle. */
-  async #didNothing(token: string): Promise<boolean> {
-    const { root, epoch, carrier } = parseToken(token);
-    const { envelope, final } = await this.#client.getCertificate({ root, epoch });
-    if (!final) throw new RootfenceError("UNAVAILABLE", "its certificate is not final yet");
-    return certifiedIdle(envelope, carrier);
-  }
-}
-
-/**
- * Reports whether the carrier and all its descendants are rejected, and were held by no other root.
- * A certificate says nothing of what a shared carrier did or spawned under another.
- */
-export function certifiedIdle(envelope: string, carrier: string): boolean {
-  const { predicate } = JSON.parse(Buffer.from(JSON.parse(envelope).payload, "base64").toString());
-  // A parent comes before its children.
-  const family = new Set<string>();
-  for (const { id, parent, bucket, shared } of predicate.carriers) {
-    if (id !== carrier && !family.has(parent)) continue;
-    if (bucket !== "rejected" || shared) return false;
-    family.add(id);
-  }
-  return family.size > 0;
 }
 
 /** Returns the first of the reasons that an error, or one of its causes, has. */

@@ -3,6 +3,7 @@ import {
   ApplicationFailure,
   CancellationScope,
   condition,
+  patched,
   scheduleLocalActivity,
   workflowInfo,
 } from "@temporalio/workflow";
@@ -28,11 +29,25 @@ interface Start {
   ready?: { own?: Lineage };
 }
 
+/** A child's cancellation that waits to hear whether this workflow is revoked. */
+interface Cancellation {
+  command?: Command;
+  fate: "undecided" | "send" | "drop";
+}
+
 export class ChildRelay {
   readonly #held = new Map<number, Start>();
+  readonly #cancellations = new Map<number, Cancellation>();
+  /** The children whose starts have gone to the core, until they end. */
+  readonly #running = new Set<number>();
   /** The running children that this run's close would end. */
   readonly #bound = new Set<number>();
+  /** The question that decides the cancellations, while it is open. */
+  #asking: Promise<void> | undefined;
   #swept = false;
+  /** Set once an activity or a child has failed with REVOKED. */
+  #metRevoked = false;
+  #closed = false;
 
   /** Holds back the start that the SDK is about to make. */
   hold(seq: number, lineage: Promise<Lineage>): void {
@@ -45,6 +60,25 @@ export class ChildRelay {
       });
   }
 
+  /**
+   * Holds back the cancellation of the child that the SDK is about to start, since the workflow may be revoked by then
+   * and not know it yet. See journal/steps-move-with-their-parent.md.
+   */
+  watchCancellation(seq: number, own: Lineage): void {
+    const scope = CancellationScope.current();
+    if (!scope.cancellable) return;
+    // This runs before the SDK's own handler, which makes the command.
+    scope.cancelRequested.catch(() => {
+      if (this.#swept || this.#closed || !this.#running.has(seq) || !patched("rootfence-asks-before-cancel")) return;
+      this.#cancellations.set(seq, { fate: "undecided" });
+      this.#asking ??= CancellationScope.nonCancellable(async () => {
+        const fate = (await isRevoked(own, this.#metRevoked)) ? "drop" : "send";
+        for (const one of this.#cancellations.values()) if (one.fate === "undecided") one.fate = fate;
+        this.#asking = undefined;
+      });
+    });
+  }
+
   /** Returns what the core is to get, in place of one of the SDK's commands. */
   pass(command: Command): Command[] {
     const start = this.#held.get(command.startChildWorkflowExecution?.seq ?? 0);
@@ -54,13 +88,24 @@ export class ChildRelay {
     }
     const seq = command.cancelChildWorkflowExecution?.childWorkflowSeq ?? 0;
     if (this.#held.has(seq)) return [...this.#release(seq), command];
+    const cancellation = this.#cancellations.get(seq);
+    if (cancellation) {
+      cancellation.command = command;
+      return [];
+    }
     // The sweeper judges each child by its own carrier.
     return seq && this.#swept ? [] : [this.#noted(command)];
   }
 
   /** Returns the commands that are no longer held back. Call it after `pass` has seen all of an activation's. */
   released(): Command[] {
-    return [...this.#held].flatMap(([seq, { ready }]) => (ready ? this.#release(seq) : []));
+    const commands = [...this.#held].flatMap(([seq, { ready }]) => (ready ? this.#release(seq) : []));
+    for (const [seq, { command, fate }] of this.#cancellations) {
+      if (fate === "undecided") continue;
+      this.#cancellations.delete(seq);
+      if (command && fate === "send" && this.#running.has(seq)) commands.push(command);
+    }
+    return commands;
   }
 
   #release(seq: number): Command[] {
@@ -74,14 +119,20 @@ export class ChildRelay {
 
   #noted(command: Command): Command {
     const start = command.startChildWorkflowExecution;
+    if (start?.seq) this.#running.add(start.seq);
     if (start?.seq && start.parentClosePolicy !== abandon) this.#bound.add(start.seq);
     return command;
   }
 
-  note({ cancelWorkflow, resolveChildWorkflowExecution: ended, resolveChildWorkflowExecutionStart: began }: Job): void {
-    this.#swept ||= cancelWorkflow?.reason === cancelReason;
-    this.#bound.delete(ended?.seq ?? 0);
-    if (began && !began.succeeded) this.#bound.delete(began.seq ?? 0);
+  note(job: Job): void {
+    const { resolveChildWorkflowExecution: ended, resolveChildWorkflowExecutionStart: began } = job;
+    this.#swept ||= job.cancelWorkflow?.reason === cancelReason;
+    let failure = (job.resolveActivity ?? ended)?.result?.failed?.failure;
+    while (failure && !failure.applicationFailureInfo) failure = failure.cause;
+    this.#metRevoked ||= failure?.applicationFailureInfo?.type === "REVOKED";
+    const seq = ended?.seq ?? (began?.succeeded ? 0 : began?.seq) ?? 0;
+    this.#running.delete(seq);
+    this.#bound.delete(seq);
   }
 
   /**
@@ -89,24 +140,29 @@ export class ChildRelay {
    * A live one must close in this workflow task, or it would accept signals after its code has returned.
    */
   async spare(own: Lineage, end: unknown, mayAsk: () => boolean): Promise<void> {
-    if (this.#bound.size === 0) return;
-    await CancellationScope.nonCancellable(async () => {
-      if (this.#swept || (mayAsk() && (await isRevoked(own, end)))) {
-        await condition(() => this.#bound.size === 0);
-      }
-    });
+    if (this.#bound.size > 0) {
+      await CancellationScope.nonCancellable(async () => {
+        if (this.#swept || (mayAsk() && (await isRevoked(own, saysRevoked(end))))) {
+          await condition(() => this.#bound.size === 0);
+        }
+      });
+    }
+    while (this.#asking) await this.#asking;
+    this.#closed = true;
   }
 }
 
-/** Asks once. With no answer it goes by how the workflow has ended. */
-function isRevoked(own: Lineage, end: unknown): Promise<unknown> {
+/** Asks the cluster once, within this workflow task. With no answer it returns the guess. */
+function isRevoked(own: Lineage, guess: boolean): Promise<unknown> {
   const options = {
     scheduleToCloseTimeout: Math.ceil(workflowInfo().taskTimeoutMs / 4),
     retry: { maximumAttempts: 1 },
   };
-  return scheduleLocalActivity(isRevokedType, [own], options).catch(() => {
-    let cause = end;
-    while (cause instanceof Error && !(cause instanceof ApplicationFailure)) cause = cause.cause;
-    return cause instanceof ApplicationFailure && cause.type === "REVOKED";
-  });
+  return scheduleLocalActivity(isRevokedType, [own], options).catch(() => guess);
+}
+
+function saysRevoked(error: unknown): boolean {
+  let cause = error;
+  while (cause instanceof Error && !(cause instanceof ApplicationFailure)) cause = cause.cause;
+  return cause instanceof ApplicationFailure && cause.type === "REVOKED";
 }

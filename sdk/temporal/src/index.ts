@@ -82,8 +82,8 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
   }
 
   configureWorker(options: WorkerOptions): WorkerOptions {
-    const intercept = ({ info }: ActivityContext) => ({
-      inbound: activityInterceptor(this.#carriers, this.exempt.includes(info.activityType), info),
+    const intercept = (context: ActivityContext) => ({
+      inbound: activityInterceptor(this.#carriers, this.exempt.includes(context.info.activityType), context),
     });
     const activity = [...(options.interceptors?.activity ?? []), intercept];
     const client = this.#clientInterceptors(options, options.interceptors?.client);

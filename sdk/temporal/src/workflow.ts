@@ -47,6 +47,7 @@ export function interceptors(): WorkflowInterceptors {
       if (!own) return start();
       const id = input.options.workflowId ?? "";
       const spawn = (shared?: Watches) => spawnChild(own, id, nameOf(id, "children"), shared);
+      if (input.options.cancellationType !== "ABANDON") children.watchCancellation(input.seq, own);
       // Histories from before 0.4.0 lack the spawn.
       if (!keepsOrder()) return patched("rootfence-child-token") ? spawn().then(start) : start(own);
       if (!CancellationScope.current().consideredCancelled) children.hold(input.seq, spawn(watches));

@@ -77,6 +77,10 @@ async function take(step: Step): Promise<string[]> {
     case "start":
       await workflow.startChild("agent", child);
       return [];
+    case "scoped": {
+      const scope = new workflow.CancellationScope();
+      return scope.run(() => agent(step.steps ?? [])).finally(() => scope.cancel());
+    }
     case "say":
       return [step.id ?? ""];
     case "race":
@@ -95,10 +99,7 @@ async function take(step: Step): Promise<string[]> {
     case "gated":
       // With this threshold a retry goes through a timer, and so through the interceptors again.
       return workflow.proxyLocalActivities<Activities>({ ...options, localRetryThreshold: 1 }).act(step.do);
-    default: {
-      // This brings the next attempt after a kill. An only attempt would just fail on a crowded machine.
-      const heartbeatTimeout = step.attempts === 1 ? undefined : "5s";
-      return workflow.proxyActivities<Activities>({ ...options, heartbeatTimeout }).act(step.do);
-    }
+    default:
+      return workflow.proxyActivities<Activities>({ ...options, heartbeatTimeout: "5s" }).act(step.do);
   }
 }

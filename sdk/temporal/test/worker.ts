@@ -83,7 +83,9 @@ if (command === "work") {
     configureWorker: (options) => ({ ...options, activities: { ...options.activities, ...activities } }),
   };
   const given = taskQueue === "plugged" ? { plugins: [fence, tools] } : { activities, plugins };
-  const worker = await Worker.create({ connection, taskQueue, workflowsPath, ...given });
+  // By default the SDK holds a heartbeat back for four fifths of its timeout, which leaves a busy machine no slack.
+  const maxHeartbeatThrottleInterval = "1s";
+  const worker = await Worker.create({ connection, taskQueue, workflowsPath, maxHeartbeatThrottleInterval, ...given });
   void fence.cancelRevoked(temporal);
   await worker.run();
 } else if (command === "replay") {

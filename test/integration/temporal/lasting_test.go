@@ -3,6 +3,8 @@
 package temporal
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -176,21 +178,94 @@ func childOfAStoppedRoot(r *rig) {
 	r.wantTree("stopped", "/waiting 0", "/waiting/held 0", "/waiting/held/act 1", "/late 0")
 }
 
-// runningActivity rebinds workflows, and not their activities. Only one that has not acted may begin again.
+// runningActivity rebinds workflows whose activities are under way, and have only one attempt.
 func runningActivity(r *rig) {
-	idle := r.run("sinking", "unstarted", step{Do: "late"}, once)
-	r.untilCarrier("sinking", "act")
-	busy := r.run("sinking", "half done", step{Do: "stream"})
+	idle := r.run("sinking", "unstarted", step{Do: "late", Attempts: 1}, once)
+	activity := r.untilCarrier("sinking", "act")
+	busy := r.run("sinking", "half done", step{Do: "stream", Attempts: 1, Shielded: true})
 	r.Until("the stream has begun", func() bool { return r.effects("sinking") > 0 })
 	r.createRoot("afloat")
+	r.Want(r.Rebind(activity, "afloat"), reason.Invalid)
 	for _, id := range []string{"unstarted", "half done"} {
 		r.Must(r.Rebind(r.untilCarrier("sinking", id), "afloat"))
 	}
 	r.Acknowledge("sinking")
 	r.wantResults(idle, fresh, fresh)
+	filed := r.effects("afloat")
+	r.Until("the stream goes on", func() bool {
+		if r.describe("half done").WorkflowExecutionInfo.CloseTime != nil {
+			r.Fatalf("the rebound workflow ended with %v", busy.Get(r.Ctx, nil))
+		}
+		return r.effects("afloat") > filed
+	})
+	r.Acknowledge("afloat")
 	r.wantRevoked(busy)
-	if n := r.effects("afloat"); n != 2 {
-		r.Errorf("the second root has %d effects, want 2", n)
+	seen := map[string]bool{}
+	for _, root := range []string{"sinking", "afloat"} {
+		for row, err := range r.Client.Acceptances(r.Ctx, fleet.First(root)) {
+			if r.Must(err); seen[row.Key] {
+				r.Errorf("the ticket %s was filed twice", row.Key)
+			}
+			seen[row.Key] = true
+		}
+	}
+}
+
+// untiedActivity has an activity whose carrier a worker of release 0.5.0 has spawned, and has acted with.
+func untiedActivity(r *rig) {
+	run := r.run("untied", "untied", signal, once)
+	spawn := func(parent, name, kind string) *apiv1.SpawnedCarrier {
+		spec := &apiv1.CarrierSpec{Name: name, Kind: kind, Services: []string{"tickets"}}
+		return must.Get(r.Client.Spawn(r.Ctx, &apiv1.SpawnRequest{Token: parent, Carriers: []*apiv1.CarrierSpec{spec}})).Carriers[0]
+	}
+	start := must.Get(r.Client.ListCarriers(r.Ctx, fleet.First("untied"))).Carriers[0]
+	name := "act " + run.GetRunID() + "/1"
+	activity := spawn(spawn(r.createRoot("untied"), start.Name, "task").Token, name, "job")
+	digest := sha256.Sum256([]byte(name))
+	r.Commit("tickets", &apiv1.CommitRequest{Token: activity.Token, Key: fmt.Sprintf("ticket-0-%x", digest[:16])})
+	r.signal("untied")
+	r.wantResults(run, replayed)
+}
+
+// deferredCancel has parents cancel their children's context as they end. They were cancelled before, so that they do
+// not hear from the sweeper. One learns of its revoke from an activity, one from another child, and one not at all.
+func deferredCancel(r *rig) {
+	start := func(root, id string, last ...step) temporalclient.WorkflowRun {
+		steps := append([]step{{Do: "start", ID: id + " heir", Steps: []step{signal, once}}, signal}, last...)
+		run := r.run(root, id, step{Do: "scoped", Shielded: true, Steps: steps})
+		r.untilEvent(id, enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED)
+		r.Must(r.temporal.CancelWorkflow(r.Ctx, id, ""))
+		return run
+	}
+	cancelsChild := func(id string) bool {
+		return slices.ContainsFunc(r.history(id, "").Events,
+			is(enumspb.EVENT_TYPE_REQUEST_CANCEL_EXTERNAL_WORKFLOW_EXECUTION_INITIATED))
+	}
+	live := start("not deferred", "lives")
+	r.signal("lives")
+	if r.wantResults(live); !cancelsChild("lives") {
+		r.Errorf("a live workflow has not cancelled its child")
+	}
+
+	r.createRoot("deferred heirs")
+	parents := map[string][]step{
+		"pays": {once}, "delegates": {{Do: "child", Steps: []step{{Do: "once", Shielded: true}}}}, "finishes": nil,
+	}
+	for id, last := range parents {
+		start("deferred", id, last...)
+		r.Must(r.Rebind(r.untilCarrier("deferred", id+" heir"), "deferred heirs"))
+	}
+	r.Acknowledge("deferred")
+	for id := range parents {
+		r.signal(id)
+		r.Until(id+" has come to its end", func() bool {
+			if cancelsChild(id) {
+				r.Fatalf("%s has cancelled its rebound child", id)
+			}
+			return strings.Contains(r.history(id, "").String(), "rootfenceIsRevoked")
+		})
+		r.signal(id + " heir")
+		r.wantResults(r.temporal.GetWorkflow(r.Ctx, id+" heir", ""), fresh)
 	}
 }
 

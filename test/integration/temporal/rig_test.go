@@ -46,7 +46,8 @@ type step struct {
 	// local "flaky" file one, and hang or fail unless that was a replay. "idle" takes no token, "key" returns its
 	// key, and "undo" is exempt. "fail once" fails the workflow's first attempt. "frozen" fails as SUSPENDED.
 	// "late" files a ticket once the root "sinking" is revoked, and the local "gated" once the root "gate" exists.
-	// "start" starts a child and does not wait, and "say" returns the ID. The rest are in unchanged_test.go.
+	// "start" starts a child and does not wait, and "say" returns the ID. "scoped" takes its steps in a context
+	// that it then cancels. The rest are in unchanged_test.go.
 	Do string `json:"do"`
 	// ID and Steps are a child's.
 	ID    string `json:"id,omitempty"`
@@ -195,6 +196,7 @@ var anyToken = regexp.MustCompile(token.Prefix + `[\w-]`)
 // replayAll requires that no run's history holds a token, and that the worker replays each of them.
 // It must also replay those of earlier releases. In 0.3.0 a child is started with no spawn before it.
 // In 0.4.0 a timer beats an activity, and activities, a local one and a child wait out a suspension.
+// In 0.5.0 a child is cancelled with no question before it.
 func (r *rig) replayAll(language string) {
 	listed, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{})
 	r.Must(err)

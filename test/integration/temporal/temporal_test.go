@@ -50,11 +50,13 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 		"new start": newStartOfAnID, "bound child": reboundBoundChild, "copied header": copiedHeader,
 		"cancelled while held": cancelledWhileHeld, "running activity": runningActivity,
 		"continuing parent": continuingParent, "ended token": endedToken, "long suspension": longSuspension,
+		"untied activity": untiedActivity, "deferred cancel": deferredCancel,
 	} {
 		running.Go(func() { r.runScenario(name, scenario) })
 	}
 	running.Wait()
 	r.runScenario("outage", closeInAnOutage)
+	r.runScenario("slow spawn", slowSpawn)
 	r.runScenario("load", load)
 	r.runScenario("replay", func(r *rig) { r.replayAll(language) })
 }

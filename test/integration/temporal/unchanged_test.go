@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	commonpb "go.temporal.io/api/common/v1"
@@ -181,6 +182,26 @@ func closeInAnOutage(r *rig) {
 		r.signal(run.GetID())
 		r.wantResults(run)
 	}
+}
+
+// slowSpawn has the authority silent for longer than the heartbeat timeout of an activity's only attempt.
+func slowSpawn(r *rig) {
+	run := r.run("slow", "slow", signal, step{Do: "once", Attempts: 1})
+	r.Each(r.Cluster.Pause, r.Nodes("authority")...)
+	resume := sync.OnceFunc(func() { r.Each(r.Cluster.Resume, r.Nodes("authority")...) })
+	defer resume()
+	r.signal("slow")
+	r.Until("the activity has outlasted its heartbeat timeout", func() bool {
+		described := r.describe("slow")
+		for _, pending := range described.PendingActivities {
+			if pending.LastStartedTime != nil {
+				return pending.LastHeartbeatTime.AsTime().Sub(pending.LastStartedTime.AsTime()) > 5*time.Second
+			}
+		}
+		return described.WorkflowExecutionInfo.CloseTime != nil
+	})
+	resume()
+	r.wantResults(run, fresh)
 }
 
 func copiedHeader(r *rig) {

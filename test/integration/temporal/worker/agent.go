@@ -60,6 +60,10 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 		case "start":
 			ctx = workflow.WithWorkflowID(ctx, s.ID)
 			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).GetChildWorkflowExecution().Get(ctx, nil)
+		case "scoped":
+			scope, cancel := workflow.WithCancel(ctx)
+			more, err = agent(scope, s.Steps)
+			cancel()
 		case "say":
 			more = []string{s.ID}
 		case "race", "batch", "brood", "two locals":
@@ -70,12 +74,9 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 			})
 			err = workflow.ExecuteLocalActivity(ctx, "act", s.Do).Get(ctx, &more)
 		default:
-			options := workflow.ActivityOptions{StartToCloseTimeout: time.Hour, RetryPolicy: retry}
-			if s.Attempts != 1 {
-				// This brings the next attempt after a kill. An only attempt would just fail on a crowded machine.
-				options.HeartbeatTimeout = 5 * time.Second
-			}
-			ctx = workflow.WithActivityOptions(ctx, options)
+			ctx = workflow.WithActivityOptions(ctx, workflow.ActivityOptions{
+				StartToCloseTimeout: time.Hour, HeartbeatTimeout: 5 * time.Second, RetryPolicy: retry,
+			})
 			// A selector takes only the SDK's own futures.
 			workflow.NewSelector(ctx).AddFuture(workflow.ExecuteActivity(ctx, "act", s.Do), func(f workflow.Future) {
 				err = f.Get(ctx, &more)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log"
 	"os"
+	"time"
 
 	"go.temporal.io/sdk/activity"
 	temporalclient "go.temporal.io/sdk/client"
@@ -29,7 +30,11 @@ func main() {
 		HostPort: os.Getenv("TEMPORAL"), Interceptors: []interceptor.ClientInterceptor{fence},
 	}))
 	go fence.CancelRevoked(ctx, temporal)
-	w := worker.New(temporal, os.Args[2], worker.Options{Interceptors: []interceptor.WorkerInterceptor{&wrapping{}}})
+	w := worker.New(temporal, os.Args[2], worker.Options{
+		Interceptors: []interceptor.WorkerInterceptor{&wrapping{}},
+		// By default the SDK holds a heartbeat back for four fifths of its timeout, which leaves a busy machine no slack.
+		MaxHeartbeatThrottleInterval: time.Second,
+	})
 	w.RegisterWorkflow(agent)
 	w.RegisterActivityWithOptions(tickets{c}.act, activity.RegisterOptions{Name: "act"})
 	w.RegisterActivity(undo)

@@ -1,0 +1,103 @@
+package temporalguard
+
+import (
+	"context"
+	"errors"
+
+	"go.temporal.io/sdk/temporal"
+	"go.temporal.io/sdk/workflow"
+
+	"github.com/rootfence/rootfence/reason"
+)
+
+// A revoked workflow must not end a child that was rebound. So it neither cancels its children nor closes before
+// them, and the sweeper judges each child by its own carrier. See journal/steps-move-with-their-parent.md.
+
+// asksFirstChange marks the runs that ask the cluster before they cancel a child. Release 0.6.0 began that.
+const asksFirstChange = "rootfence-asks-before-cancel"
+
+// RequestCancelChildWorkflow holds the request back, since the workflow may be revoked and not know it yet.
+// The SDK may call it outside every coroutine, so watchCancellations does the asking.
+func (t *childTap) RequestCancelChildWorkflow(namespace, workflowID, why string) {
+	send := func() { t.environment.RequestCancelChildWorkflow(namespace, workflowID, why) }
+	switch {
+	case t.GetCancellationReason() == cancelReason:
+	case t.GetVersion(asksFirstChange, workflow.DefaultVersion, 1, nil) == workflow.DefaultVersion:
+		send()
+	default:
+		*t.calls.cancellations = append(*t.calls.cancellations, func() {
+			if t.running {
+				send()
+			}
+		})
+	}
+}
+
+// watchCancellations starts the run's one coroutine that sends or drops the cancellations that are held back.
+func (c *workflowCalls) watchCancellations(ctx workflow.Context) {
+	if c.cancellations != nil {
+		return
+	}
+	held := new([]func())
+	c.cancellations = held
+	ctx, _ = workflow.NewDisconnectedContext(ctx)
+	workflow.Go(ctx, func(ctx workflow.Context) {
+		for workflow.Await(ctx, func() bool { return len(*held) > 0 }) == nil {
+			if !c.isRevoked(ctx, c.metRevoked) {
+				for _, send := range *held {
+					send()
+				}
+			}
+			*held = nil
+		}
+	})
+}
+
+// spareChildren keeps a revoked workflow open until its children have ended, since its close would end them too.
+// A live one must close in this workflow task, or it would accept signals that its code will never read.
+func (c *workflowCalls) spareChildren(ctx workflow.Context, end error) {
+	if c.cancellations == nil {
+		return
+	}
+	ctx, _ = workflow.NewDisconnectedContext(ctx)
+	_ = workflow.Await(ctx, func() bool { return len(*c.cancellations) == 0 })
+	if c.boundChildren == 0 {
+		return
+	}
+	env, _ := environmentOf(ctx)
+	if env.GetCancellationReason() == cancelReason || c.keepsOrder(ctx) && c.isRevoked(ctx, saysRevoked(end)) {
+		_ = workflow.Await(ctx, func() bool { return c.boundChildren == 0 })
+	}
+}
+
+// isRevoked asks the cluster once, within this workflow task. With no answer it returns the guess.
+func (c *workflowCalls) isRevoked(ctx workflow.Context, guess bool) (revoked bool) {
+	ctx = workflow.WithLocalActivityOptions(forOwnActivity(ctx), workflow.LocalActivityOptions{
+		ScheduleToCloseTimeout: workflow.GetInfo(ctx).WorkflowTaskTimeout / 4,
+		RetryPolicy:            &temporal.RetryPolicy{MaximumAttempts: 1},
+	})
+	if workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceIsRevoked, *c.lineage).Get(ctx, &revoked) != nil {
+		return guess
+	}
+	return revoked
+}
+
+func (c *workflowCalls) noteFailure(err error) { c.metRevoked = c.metRevoked || saysRevoked(err) }
+
+func saysRevoked(err error) bool {
+	failure, ok := errors.AsType[*temporal.ApplicationError](err)
+	return ok && failure.Type() == string(reason.Revoked)
+}
+
+// rootfenceIsRevoked reports whether the workflow's carrier has ended. Its name is in histories.
+func (f *Fence) rootfenceIsRevoked(ctx context.Context, l lineage) (bool, error) {
+	text, err := f.workflowToken(ctx, l)
+	if err == nil {
+		err = f.checkHeld(ctx, text, f.isCut)
+	}
+	if r := reason.Of(err); r != reason.Suspended && (r.Temporary() || r.Uncertain()) {
+		return false, err
+	}
+	// A worker without the auditor's key cannot tell.
+	return errors.Is(err, reason.Revoked), nil
+}
