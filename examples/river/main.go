@@ -16,7 +16,6 @@ import (
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/riverdriver/riverpgxv5"
 	"github.com/riverqueue/river/rivermigrate"
-	"github.com/riverqueue/river/rivertype"
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/client"
@@ -103,9 +102,8 @@ func (a *app) migrate(ctx context.Context, _ []string) error {
 }
 
 func (a *app) enqueue(ctx context.Context, args []string) error {
-	queue, err := river.NewClient(riverpgxv5.New(a.pool), &river.Config{
-		Middleware: []rivertype.Middleware{&riverguard.Middleware{Client: a.fence, Service: service}},
-	})
+	queue, err := riverguard.NewClient(riverpgxv5.New(a.pool), &river.Config{}, nil,
+		&riverguard.Fence{Client: a.fence, Service: service})
 	if err != nil {
 		return err
 	}
@@ -135,14 +133,13 @@ func (a *app) work(ctx context.Context, _ []string) (err error) {
 		defer cancel()
 		err = errors.Join(err, db.Close(closing))
 	}()
-	workers := river.NewWorkers()
-	river.AddWorker(workers, &invoicer{db: db})
-	queue, err := river.NewClient(riverpgxv5.New(a.pool), &river.Config{
-		Middleware: []rivertype.Middleware{&riverguard.Middleware{
-			Client: a.fence, Service: service, Guard: db.Guard(), OnlyAct: []string{invoice{}.Kind()},
-		}},
-		Queues:  map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 16}},
-		Workers: workers, JobTimeout: jobTimeout, RescueStuckJobsAfter: jobTimeout,
+	workers := riverguard.NewWorkers()
+	riverguard.AddWorker(workers, &invoicer{db: db})
+	queue, err := riverguard.NewClient(riverpgxv5.New(a.pool), &river.Config{
+		Queues:     map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 16}},
+		JobTimeout: jobTimeout, RescueStuckJobsAfter: jobTimeout,
+	}, workers, &riverguard.Fence{
+		Client: a.fence, Service: service, Guard: db.Guard(), OnlyAct: []string{invoice{}.Kind()},
 	})
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ func Act(ctx context.Context, upstream guard.Upstream) error {
 	switch {
 	case !ok:
 		return errors.New("riverguard.Act was called outside a fenced job; " +
-			"add riverguard.Middleware to the client that works it")
+			"work it with a client from riverguard.NewClient, and do not exempt its kind")
 	case d.calledAct:
 		return errors.New("riverguard.Act was called twice; a job is one effect, so insert another for the next")
 	}

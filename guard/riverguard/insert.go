@@ -42,39 +42,37 @@ func WithParent(ctx context.Context, token, key string) context.Context {
 	return context.WithValue(ctx, parentKey{}, parent{token, key})
 }
 
-// InsertMany spawns a carrier for each job, and puts it into the job's metadata.
+// attachCarriers spawns a carrier for each job, and puts it into the job's metadata.
 // If a spawn is refused no job is inserted, and the error has the reason.
 // A unique job is unique among the jobs of its root.
-func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertParams,
-	insert func(context.Context) ([]*rivertype.JobInsertResult, error),
-) ([]*rivertype.JobInsertResult, error) {
-	exempt := func(job *rivertype.JobInsertParams) bool { return m.exempts(job.Kind) }
+func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertParams) error {
+	exempt := func(job *rivertype.JobInsertParams) bool { return f.exempts(job.Kind) }
 	jobs := slices.DeleteFunc(slices.Clone(all), exempt)
 	if len(jobs) == 0 {
-		return insert(ctx)
+		return nil
 	}
 	p, ok := ctx.Value(parentKey{}).(parent)
 	if !ok {
-		return nil, reason.Invalid.Errorf("a job of kind %q has no parent; "+
+		return reason.Invalid.Errorf("a job of kind %q has no parent; "+
 			"insert it with riverguard.WithParent, or exempt the kind", jobs[0].Kind)
 	}
-	specs, metadata, err := m.describe(p.key, jobs)
+	specs, metadata, err := f.describe(p.key, jobs)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	carriers, err := m.spawn(ctx, p.token, specs)
+	carriers, err := f.spawn(ctx, p.token, specs)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, job := range jobs {
 		// Metadata that was copied from another job says nothing about this one's carrier.
 		delete(metadata[i], usedKeysKey)
 		delete(metadata[i], ReceiptKey)
-		if metadata[i][CarrierKey], err = m.encode(carriers[i]); err != nil {
-			return nil, err
+		if metadata[i][CarrierKey], err = f.encode(carriers[i]); err != nil {
+			return err
 		}
 		if job.Metadata, err = json.Marshal(metadata[i]); err != nil {
-			return nil, err
+			return err
 		}
 		if job.UniqueKey != nil {
 			// Another root's job cannot stand in for this one: it ends with that root, and holds that root's token.
@@ -83,15 +81,15 @@ func (m *Middleware) InsertMany(ctx context.Context, all []*rivertype.JobInsertP
 			job.UniqueKey = key[:]
 		}
 	}
-	return insert(ctx)
+	return nil
 }
 
-func (m *Middleware) encode(spawned *apiv1.SpawnedCarrier) (json.RawMessage, error) {
+func (f *Fence) encode(spawned *apiv1.SpawnedCarrier) (json.RawMessage, error) {
 	parsed, err := token.Parse(spawned.Token)
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := parsed.Seal(m.Service)
+	sealed, err := parsed.Seal(f.Service)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +97,7 @@ func (m *Middleware) encode(spawned *apiv1.SpawnedCarrier) (json.RawMessage, err
 }
 
 // describe checks all the jobs before any is spawned, and returns their carriers' specifications and their metadata.
-func (m *Middleware) describe(
+func (f *Fence) describe(
 	key string, jobs []*rivertype.JobInsertParams,
 ) (specs []*apiv1.CarrierSpec, metadata []map[string]json.RawMessage, err error) {
 	if err := limits.Text("the key of riverguard.WithParent", key, MaxKey); err != nil {
@@ -113,7 +111,7 @@ func (m *Middleware) describe(
 		}
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q%s", job.Kind, job.EncodedArgs))
 		spec := &apiv1.CarrierSpec{
-			Name: fmt.Sprintf("%s#%x", key, digest[:digestSize]), Kind: jobKind, Services: []string{m.Service},
+			Name: fmt.Sprintf("%s#%x", key, digest[:digestSize]), Kind: jobKind, Services: []string{f.Service},
 		}
 		if job.State == rivertype.JobStateScheduled {
 			spec.Kind = callbackKind
@@ -130,13 +128,13 @@ func (m *Middleware) describe(
 	return specs, metadata, nil
 }
 
-func (m *Middleware) spawn(
+func (f *Fence) spawn(
 	ctx context.Context, token string, specs []*apiv1.CarrierSpec,
 ) (carriers []*apiv1.SpawnedCarrier, err error) {
 	ctx, cancel := context.WithTimeout(ctx, spawnTimeout)
 	defer cancel()
 	for chunk := range slices.Chunk(specs, limits.CarriersPerSpawn) {
-		spawned, err := m.spawnAsFirstInserted(ctx, token, chunk)
+		spawned, err := f.spawnAsFirstInserted(ctx, token, chunk)
 		if err != nil {
 			return nil, fmt.Errorf("no job was inserted: %w", err)
 		}
@@ -146,22 +144,22 @@ func (m *Middleware) spawn(
 }
 
 // spawnAsFirstInserted gives a repeated insert its first carrier, which has the other kind if only one was scheduled.
-func (m *Middleware) spawnAsFirstInserted(
+func (f *Fence) spawnAsFirstInserted(
 	ctx context.Context, token string, specs []*apiv1.CarrierSpec,
 ) ([]*apiv1.SpawnedCarrier, error) {
-	spawned, err := m.Client.Spawn(ctx, &apiv1.SpawnRequest{Token: token, Carriers: specs})
+	spawned, err := f.Client.Spawn(ctx, &apiv1.SpawnRequest{Token: token, Carriers: specs})
 	if !errors.Is(err, reason.KeyReused) {
 		return spawned.GetCarriers(), err
 	}
 	if len(specs) == 1 {
 		specs[0].Kind = map[string]string{jobKind: callbackKind, callbackKind: jobKind}[specs[0].Kind]
-		spawned, err = m.Client.Spawn(ctx, &apiv1.SpawnRequest{Token: token, Carriers: specs})
+		spawned, err = f.Client.Spawn(ctx, &apiv1.SpawnRequest{Token: token, Carriers: specs})
 		return spawned.GetCarriers(), err
 	}
-	first, err := m.spawnAsFirstInserted(ctx, token, specs[:len(specs)/2])
+	first, err := f.spawnAsFirstInserted(ctx, token, specs[:len(specs)/2])
 	if err != nil {
 		return nil, err
 	}
-	second, err := m.spawnAsFirstInserted(ctx, token, specs[len(specs)/2:])
+	second, err := f.spawnAsFirstInserted(ctx, token, specs[len(specs)/2:])
 	return append(first, second...), err
 }

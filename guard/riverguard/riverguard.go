@@ -1,4 +1,4 @@
-// Package riverguard is middleware that fences the jobs of a River queue.
+// Package riverguard fences the jobs of a River queue.
 //
 // A job is a carrier, spawned before the job is inserted. Its effect runs only under an
 // open permit, and never again once it has succeeded. A run that ends in the worker's own
@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/rivertype"
 
 	"github.com/rootfence/rootfence/client"
@@ -30,8 +29,8 @@ const (
 	ReceiptKey = "rootfence_receipt"
 	// usedKeysKey has how many of the carrier's keys this row's runs have used up. It saves asking about them again.
 	usedKeysKey = "rootfence_used_keys"
-	// stoppedKey has the last attempt whose worker called Act, and then stopped with an error.
-	stoppedKey = "rootfence_stopped_attempt"
+	// finishedKey has the last attempt whose worker ran to its end, if that alone did not commit its permit.
+	finishedKey = "rootfence_finished_attempt"
 )
 
 // The versions of a job's carrier.
@@ -42,12 +41,9 @@ const (
 	sealedVersion = 2
 )
 
-// Middleware goes in river.Config.Middleware, of every client that inserts or works jobs. A job's permit covers
-// the middleware that is listed after it. It works no job while other worker middleware is listed before it,
-// or in Config.Plugins, unless that is in NoEffects.
-type Middleware struct {
-	river.MiddlewareDefaults
-
+// Fence makes the jobs of a client effects of one service.
+// Give it to NewClient, in every program that inserts or works them.
+type Fence struct {
 	// Client spawns carriers, for which it needs no key.
 	Client *client.Client
 	// Service is the external service that the jobs are effects of, and the only one that their carriers reach.
@@ -60,17 +56,13 @@ type Middleware struct {
 	// a resolver can decide it if the process stops or dies. Their other code does not start once the job's root
 	// is revoked, but a revoke does not wait for it.
 	OnlyAct []string
-	// NoEffects lists the worker middleware that runs outside the permit and does nothing for a job's agent, such as
-	// tracing. An entry stands for all of its type, and a function only for itself.
-	NoEffects []rivertype.WorkerMiddleware
+	// HandlersHaveNoEffects lets the client have an ErrorHandler, a RetryPolicy and a JobStuckHandler. River calls
+	// them outside the job's permit, so it is off by default. Turn it on if they do nothing for a job's agent, and
+	// only log, count or compute a time. See journal/river-client-wraps-every-worker.md.
+	HandlersHaveNoEffects bool
 }
 
-var (
-	_ rivertype.JobInsertMiddleware = (*Middleware)(nil)
-	_ rivertype.WorkerMiddleware    = (*Middleware)(nil)
-)
-
-func (m *Middleware) exempts(kind string) bool { return slices.Contains(m.Exempt, kind) }
+func (f *Fence) exempts(kind string) bool { return slices.Contains(f.Exempt, kind) }
 
 // carrier is the value of CarrierKey.
 type carrier struct {
@@ -94,7 +86,7 @@ func readMetadata(job *rivertype.JobRow) (c carrier, usedKeys uint64, err error)
 		return c, 0, err
 	}
 	if fields[CarrierKey] == nil {
-		return c, 0, fmt.Errorf("job %d has no carrier; insert it through riverguard.Middleware, or exempt the kind %q",
+		return c, 0, fmt.Errorf("job %d has no carrier; insert it through riverguard.NewClient, or exempt the kind %q",
 			job.ID, job.Kind)
 	}
 	if json.Unmarshal(fields[CarrierKey], &c) != nil || c.Version != plainVersion && c.Version != sealedVersion {
@@ -107,9 +99,9 @@ func readMetadata(job *rivertype.JobRow) (c carrier, usedKeys uint64, err error)
 	return c, usedKeys, nil
 }
 
-// stoppedAttempt returns the value of stoppedKey, or "".
-func stoppedAttempt(job *rivertype.JobRow) (id string) {
+// finishedAttempt returns the value of finishedKey, or "".
+func finishedAttempt(job *rivertype.JobRow) (id string) {
 	fields, _ := parseMetadata(job.Metadata)
-	_ = json.Unmarshal(fields[stoppedKey], &id)
+	_ = json.Unmarshal(fields[finishedKey], &id)
 	return id
 }

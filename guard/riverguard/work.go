@@ -40,39 +40,23 @@ type delivery struct {
 	end   ending
 	// stepBeforeAct is set if Act's effect is not known to be done, so that the next run must reach Act again.
 	stepBeforeAct *string
-	// stopped is the value of stoppedKey. That attempt's Act may turn out to be done, but not the rest of its worker.
-	stopped string
+	// onlyActs says that the job's kind is in OnlyAct.
+	onlyActs bool
+	// finished is the value of finishedKey.
+	finished string
 }
 
 type deliveryKey struct{}
 
-// Work runs the job's worker under a permit. Nil commits it, and an error that guard.NotDone, guard.ResultLost or
+// work runs the job's worker under a permit. Nil commits it, and an error that guard.NotDone, guard.ResultLost or
 // Finished has marked ends it. Any other error, or a panic, leaves it open: the worker may have given up on a call
 // that still runs. The job is then snoozed until that permit is settled.
-func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
-	config, err := configOf(ctx)
-	if m.exempts(job.Kind) {
-		if err == nil && anyFences(config, job.Kind) {
-			return work(ctx) // That fence runs the worker's own middleware, under its permit.
-		}
-		return m.wholeWorker(ctx, job, work)(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	unit, err := unitOf(config, job)
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(m.checkOutermost(config), checkWrapped(ctx, unit, job)); err != nil {
-		return m.refuseUnfenced(ctx, job, err)
-	}
-	work = m.wholeWorker(ctx, job, work)
+func (f *Fence) work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
 	steps, err := stepsOf(ctx)
 	if err != nil {
 		return err
 	}
-	token, usedKeys, err := m.openCarrier(ctx, job)
+	token, usedKeys, err := f.openCarrier(ctx, job)
 	if err != nil {
 		return err
 	}
@@ -80,15 +64,15 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 		Token: token, Payload: job.EncodedArgs, Distinct: true,
 		Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind,
 	}
-	d := &delivery{keys: keys{m.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}, steps: steps}
-	d.stopped = stoppedAttempt(job)
+	d := &delivery{keys: keys{f.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}, steps: steps}
+	d.onlyActs, d.finished = slices.Contains(f.OnlyAct, job.Kind), finishedAttempt(job)
 	defer func() {
 		if d.keys.used > usedKeys {
 			_ = river.MetadataSet(ctx, usedKeysKey, d.keys.used) // Without it, the next delivery asks the sink.
 		}
 	}()
-	if d.begin(ctx, slices.Contains(m.OnlyAct, job.Kind)) {
-		return d.report(ctx, d.run(ctx, markingUnreadable(unit, work)))
+	if d.begin(ctx) {
+		return d.report(ctx, d.run(ctx, work))
 	}
 	if err = d.report(ctx, nil); err == nil {
 		steps.skipAll()
@@ -97,38 +81,25 @@ func (m *Middleware) Work(ctx context.Context, job *rivertype.JobRow, work func(
 }
 
 // openCarrier returns the job's token, or else what River is to do with the job.
-func (m *Middleware) openCarrier(ctx context.Context, job *rivertype.JobRow) (token string, used uint64, err error) {
-	if m.Guard == nil {
-		return "", 0, errors.New("riverguard.Middleware has no Guard; set it in a client that works jobs")
+func (f *Fence) openCarrier(ctx context.Context, job *rivertype.JobRow) (token string, used uint64, err error) {
+	if f.Guard == nil {
+		return "", 0, errors.New("the riverguard.Fence has no Guard; set it in a client that works jobs")
 	}
 	c, used, err := readMetadata(job)
 	if err != nil {
 		return "", 0, err
 	}
 	if c.Version == sealedVersion {
-		if c.Token, err = m.Guard.OpenToken(ctx, c.Sealed); err != nil {
+		if c.Token, err = f.Guard.OpenToken(ctx, c.Sealed); err != nil {
 			return "", 0, refused(err)
 		}
 	}
 	return c.Token, used, nil
 }
 
-// refuseUnfenced fails a job of which some middleware has run outside the fence.
-// That runs again at each attempt, so a job whose carrier has ended gets no more.
-func (m *Middleware) refuseUnfenced(ctx context.Context, job *rivertype.JobRow, why error) error {
-	token, _, err := m.openCarrier(ctx, job)
-	if err == nil {
-		err = m.Guard.CheckToken(ctx, token)
-	}
-	if errors.Is(err, reason.Revoked) {
-		return river.JobCancel(errors.Join(err, why))
-	}
-	return why
-}
-
 // begin reports whether the worker may run. If not, d.end says why.
-func (d *delivery) begin(ctx context.Context, onlyActs bool) bool {
-	if !onlyActs {
+func (d *delivery) begin(ctx context.Context) bool {
+	if !d.onlyActs {
 		d.permit, d.end = d.keys.open(ctx)
 		return d.permit != nil
 	}
@@ -145,17 +116,17 @@ func (d *delivery) begin(ctx context.Context, onlyActs bool) bool {
 
 // run calls the worker, and settles its permit, also if it panics.
 func (d *delivery) run(ctx context.Context, work func(context.Context) error) (workErr error) {
+	finished := false
 	if d.permit != nil {
-		defer func() { d.end = d.permit.settle(d.lastWord(workErr)) }()
+		defer func() {
+			d.end = d.permit.settle(d.lastWord(workErr))
+			if r := d.end.receipt; finished && (r.GetOutcome() != ident.Committed.String() || r.SettledBy != "") {
+				d.finished = d.permit.attempt.ID
+				_ = river.MetadataSet(ctx, finishedKey, d.finished) // It fails only outside a job.
+			}
+		}()
 	}
 	workErr = errPanicked
-	finished := false
-	defer func() {
-		if !finished && d.permit != nil && d.acted != nil {
-			d.stopped = d.permit.attempt.ID
-			_ = river.MetadataSet(ctx, stoppedKey, d.stopped) // It fails only outside a job.
-		}
-	}()
 	workErr = work(context.WithValue(ctx, deliveryKey{}, d))
 	finished = workErr == nil && *d.steps.err == nil
 	if d.stepBeforeAct != nil {
@@ -235,9 +206,11 @@ func (d *delivery) reportReceipt(ctx context.Context, workErr, actErr error) err
 		return cmp.Or(workErr, actErr)
 	}
 	err := d.end.unlessDone()
-	if err == nil && d.stopped != "" && receipt.AttemptId == d.stopped {
-		return river.JobCancel(fmt.Errorf("the job's Act is done, so it will not run again, "+
-			"but the rest of its worker has not finished; see its receipt %s, and do the rest by hand", receipt.Id))
+	// A person can see that an effect has happened, but not that a worker has come to its end.
+	if err == nil && !d.onlyActs && receipt.SettledBy != "" && receipt.AttemptId != d.finished {
+		return river.JobCancel(fmt.Errorf("%s has settled the job's effect as done, so it will not run again, but the "+
+			"rest of its worker may not have run; see its receipt %s, and do what is left by hand",
+			receipt.SettledBy, receipt.Id))
 	}
 	if receipt.Outcome == ident.Unknown.String() && workErr != nil {
 		// The worker's error is given as text, since River would obey a snooze in it.

@@ -2,32 +2,53 @@ package riverguard
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
+	"runtime"
 	"slices"
+	"sync"
+	"time"
+	"weak"
 
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/rivertype"
 )
 
-var errNoMiddleware = errors.New("this worker was wrapped with riverguard.Worker, " +
-	"so its client needs riverguard.Middleware")
+// Workers takes the place of river.Workers. River alone would run a worker's own middleware, and its NextRetry,
+// outside every middleware of the client, and so outside the fence.
+type Workers struct{ wrapped *river.Workers }
 
-// Worker wraps a worker that has middleware of its own, which then runs under the job's permit, inside the
-// client's. River alone would run it outside. Middleware refuses to work such a worker's jobs without this.
-//
-//	river.AddWorker(workers, riverguard.Worker(&invoicer{}))
-func Worker[T river.JobArgs](worker river.Worker[T]) river.Worker[T] { return wrapped[T]{worker} }
+// NewWorkers returns an empty set of workers for NewClient.
+func NewWorkers() *Workers { return &Workers{river.NewWorkers()} }
 
-type wrapped[T river.JobArgs] struct{ river.Worker[T] }
+// AddWorker is river.AddWorker for a fenced client. It panics if the kind has a worker already.
+func AddWorker[T river.JobArgs](workers *Workers, worker river.Worker[T]) {
+	river.AddWorker(workers.wrapped, &wrapped[T]{Worker: worker})
+}
 
-// handover takes a worker's own middleware from where River calls it to Middleware.
+// AddWorkerSafely returns an error where AddWorker panics.
+func AddWorkerSafely[T river.JobArgs](workers *Workers, worker river.Worker[T]) error {
+	return river.AddWorkerSafely(workers.wrapped, &wrapped[T]{Worker: worker})
+}
+
+// wrapped hands the parts of a worker that River runs outside the fence over to it.
+type wrapped[T river.JobArgs] struct {
+	river.Worker[T]
+
+	// retries has what NextRetry said in each failed run. River may never ask, so an entry goes with its job.
+	retries sync.Map
+}
+
+// handover takes one run of a wrapped worker from where River calls its middleware to the fence.
 type handover struct {
 	river.MiddlewareDefaults
 
-	middleware []rivertype.WorkerMiddleware
-	// takenBy is the fence that runs it.
-	takenBy *Middleware
+	job        *rivertype.JobRow
+	middleware func() []rivertype.WorkerMiddleware
+	// decode does what River does with the job's arguments just before it calls the worker.
+	decode func() error
+	// planRetry is set once the worker has been called.
+	planRetry func()
 }
 
 type handoverKey struct{}
@@ -36,68 +57,72 @@ func (h *handover) Work(ctx context.Context, _ *rivertype.JobRow, work func(cont
 	return work(context.WithValue(ctx, handoverKey{}, h))
 }
 
-func (w wrapped[T]) Middleware(job *rivertype.JobRow) []rivertype.WorkerMiddleware {
-	h := &handover{}
-	for _, middleware := range w.Worker.Middleware(job) {
-		if inner, isWrapped := middleware.(*handover); isWrapped {
-			h.middleware = append(h.middleware, inner.middleware...)
-		} else {
-			h.middleware = append(h.middleware, middleware)
-		}
-	}
-	return []rivertype.WorkerMiddleware{h}
+func (w *wrapped[T]) Middleware(job *rivertype.JobRow) []rivertype.WorkerMiddleware {
+	return []rivertype.WorkerMiddleware{&handover{
+		job:        job,
+		middleware: func() []rivertype.WorkerMiddleware { return w.Worker.Middleware(job) },
+		decode:     func() error { return json.Unmarshal(job.EncodedArgs, new(T)) },
+	}}
 }
 
-func (w wrapped[T]) Work(ctx context.Context, job *river.Job[T]) error {
-	if h, ok := ctx.Value(handoverKey{}).(*handover); ok && h.takenBy == nil {
-		return errNoMiddleware
+func (w *wrapped[T]) Work(ctx context.Context, job *river.Job[T]) error {
+	// Middleware may have given the worker a context of its own.
+	if h, ok := ctx.Value(handoverKey{}).(*handover); ok {
+		h.planRetry = func() {
+			if at, key := w.Worker.NextRetry(job), weak.Make(job); !at.IsZero() {
+				w.retries.Store(key, at)
+				runtime.AddCleanup(job, w.retries.Delete, any(key))
+			}
+		}
 	}
 	return w.Worker.Work(ctx, job)
 }
 
-// wholeWorker returns work inside the middleware that Worker has handed over, unless another fence has taken that.
-func (m *Middleware) wholeWorker(
-	ctx context.Context, job *rivertype.JobRow, work func(context.Context) error,
-) func(context.Context) error {
-	h, isWrapped := ctx.Value(handoverKey{}).(*handover)
-	if !isWrapped || h.takenBy != nil {
-		return work
-	}
-	h.takenBy = m
-	for _, middleware := range slices.Backward(h.middleware) {
-		inner := work
-		work = func(ctx context.Context) error { return middleware.Work(ctx, job, inner) }
-	}
-	return work
+// NextRetry leaves a job that was rescued from a dead process to the client's policy.
+func (w *wrapped[T]) NextRetry(job *river.Job[T]) time.Time {
+	planned, _ := w.retries.Load(weak.Make(job))
+	at, _ := planned.(time.Time)
+	return at
 }
 
-// checkWrapped refuses a worker of which a part runs outside the permit.
-func checkWrapped(ctx context.Context, unit workUnit, job *rivertype.JobRow) error {
-	h, isWrapped := ctx.Value(handoverKey{}).(*handover)
-	if isWrapped && h.takenBy != nil && h.takenBy.exempts(job.Kind) {
-		return fmt.Errorf("a fence that exempts the kind %q has run its worker's middleware; "+
-			"list each riverguard.Middleware in Config.Middleware itself", job.Kind)
+// around returns work inside the worker's own middleware. After a failure it asks for the time of the retry.
+func (h *handover) around(work func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) (err error) {
+		whole := work
+		for _, middleware := range slices.Backward(h.middleware()) {
+			inner := whole
+			whole = func(ctx context.Context) error { return middleware.Work(ctx, h.job, inner) }
+		}
+		err = errPanicked
+		defer func() {
+			if h.planRetry != nil && h.job.Attempt < h.job.MaxAttempts && asksForRetry(ctx, err) {
+				h.planRetry()
+			}
+		}()
+		return whole(ctx)
 	}
-	own := unit.Middleware()
-	if len(own) == 1 {
-		_, isWrapped = own[0].(*handover)
+}
+
+// asksForRetry reports whether River takes a worker's end for a failed attempt.
+func asksForRetry(ctx context.Context, err error) bool {
+	if err == nil {
+		steps, unknown := stepsOf(ctx)
+		return unknown == nil && *steps.err != nil
 	}
-	if len(own) > 1 || len(own) == 1 && !isWrapped {
-		return fmt.Errorf("the worker of kind %q has middleware of its own, which River runs outside the fence; "+
-			"add it as river.AddWorker(workers, riverguard.Worker(worker)), with nothing around that", job.Kind)
-	}
-	return nil
+	_, cancels := errors.AsType[*rivertype.JobCancelError](err)
+	_, snoozes := errors.AsType[*rivertype.JobSnoozeError](err)
+	return !cancels && !snoozes
 }
 
 // markingUnreadable returns work, whose error is marked if it is River's failure to decode the job's arguments.
 // Work was then never called, but hooks and middleware have run. They may change the arguments, so it looks afterwards.
-func markingUnreadable(unit workUnit, work func(context.Context) error) func(context.Context) error {
+func markingUnreadable(decode func() error, work func(context.Context) error) func(context.Context) error {
 	return func(ctx context.Context) error {
 		err := work(ctx)
 		if hasEnded(err) {
 			return err
 		}
-		if unreadable := unit.UnmarshalJob(); unreadable != nil {
+		if unreadable := decode(); unreadable != nil {
 			for cause := err; cause != nil; cause = errors.Unwrap(cause) {
 				if cause.Error() == unreadable.Error() {
 					return Finished(err)

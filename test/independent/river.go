@@ -21,7 +21,6 @@ import (
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/riverdriver/riverpgxv5"
 	"github.com/riverqueue/river/rivermigrate"
-	"github.com/riverqueue/river/rivertype"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
@@ -67,9 +66,8 @@ func (q *queue) start(ctx context.Context, fence *client.Client) (err error) {
 	if _, err := q.pool.Exec(ctx, pgguard.Schema+"CREATE TABLE effects (request text NOT NULL)"); err != nil {
 		return err
 	}
-	q.inserter, err = river.NewClient(riverpgxv5.New(q.pool), &river.Config{
-		Middleware: []rivertype.Middleware{&riverguard.Middleware{Client: fence, Service: jobs}},
-	})
+	q.inserter, err = riverguard.NewClient(riverpgxv5.New(q.pool), &river.Config{}, nil,
+		&riverguard.Fence{Client: fence, Service: jobs})
 	return err
 }
 
@@ -180,20 +178,19 @@ func runWorker(clusterFile, databaseURL, upstreamURL string) error {
 	if w.db, err = pgguard.Open(ctx, pool, fence, jobs); err != nil {
 		return err
 	}
-	workers := river.NewWorkers()
-	river.AddWorker(workers, river.WorkFunc(func(ctx context.Context, job *river.Job[plainJob]) error {
+	workers := riverguard.NewWorkers()
+	riverguard.AddWorker(workers, river.WorkFunc(func(ctx context.Context, job *river.Job[plainJob]) error {
 		return w.work(ctx, job.Args.jobArgs)
 	}))
-	river.AddWorker(workers, river.WorkFunc(func(ctx context.Context, job *river.Job[actJob]) error {
+	riverguard.AddWorker(workers, river.WorkFunc(func(ctx context.Context, job *river.Job[actJob]) error {
 		return w.work(ctx, job.Args.jobArgs)
 	}))
-	working, err := river.NewClient(riverpgxv5.New(pool), &river.Config{
-		Middleware: []rivertype.Middleware{&riverguard.Middleware{
-			Client: fence, Service: jobs, Guard: w.db.Guard(), OnlyAct: []string{actJob{}.Kind()},
-		}},
-		Queues:  map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 128}},
-		Workers: workers, JobTimeout: 10 * time.Second, RescueStuckJobsAfter: 10 * time.Second,
+	working, err := riverguard.NewClient(riverpgxv5.New(pool), &river.Config{
+		Queues:     map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 128}},
+		JobTimeout: 10 * time.Second, RescueStuckJobsAfter: 10 * time.Second,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
+	}, workers, &riverguard.Fence{
+		Client: fence, Service: jobs, Guard: w.db.Guard(), OnlyAct: []string{actJob{}.Kind()},
 	})
 	if err != nil {
 		return err

@@ -36,21 +36,10 @@ func BenchmarkJob(b *testing.B) {
 	for _, size := range []int{1, 1000} {
 		for _, way := range []string{"alone", "whole", "Act", "OnlyAct"} {
 			b.Run(fmt.Sprintf("batch=%d/%s", size, way), func(b *testing.B) {
-				var working sync.WaitGroup
-				middleware := []rivertype.Middleware{
-					river.WorkerMiddlewareFunc(
-						func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
-							err := work(ctx)
-							if err == nil {
-								working.Done()
-							}
-							return err
-						},
-					),
-				}
-				fence, work := &riverguard.Middleware{Client: operator, Service: service, Guard: g}, succeed
+				fence, work := &riverguard.Fence{Client: operator, Service: service, Guard: g}, succeed
+				var fences []*riverguard.Fence
 				if way != "alone" {
-					middleware = append(middleware, fence)
+					fences = append(fences, fence)
 				}
 				if way == "Act" || way == "OnlyAct" {
 					work = func(ctx context.Context, _ *river.Job[invoice]) error {
@@ -61,7 +50,15 @@ func BenchmarkJob(b *testing.B) {
 					fence.OnlyAct = []string{invoice{}.Kind()}
 				}
 				roots++
-				q := startWorking(b, pg.Pool, 0, work, middleware...)
+				var working sync.WaitGroup
+				// River cancels a job's context once the job has left all middleware.
+				ended := river.WorkerMiddlewareFunc(
+					func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
+						context.AfterFunc(ctx, working.Done)
+						return work(ctx)
+					})
+				config := &river.Config{Middleware: []rivertype.Middleware{ended}}
+				q := startWorker(b, pg.Pool, river.WorkFunc(work), config, fences...)
 				token, jobs := localtest.Carrier(b, operator, fmt.Sprint(roots), service), batch(b.N)
 				b.ResetTimer()
 				for chunk := range slices.Chunk(jobs, size) {

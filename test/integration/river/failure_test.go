@@ -31,7 +31,7 @@ func TestAWorkerThatNeverCallsActIsNotVoidedByTheDatabasesResolver(t *testing.T)
 	agent := r.agent("run")
 	mail := r.enqueue(agent, "mail", nil)
 	running, release := make(chan struct{}), make(chan struct{})
-	m := &riverguard.Middleware{Service: service, Guard: db.Guard()}
+	m := &riverguard.Fence{Service: service, Guard: db.Guard()}
 	r.worker(m,
 		func(ctx context.Context, job *river.Job[invoice]) error {
 			if job.ID != mail {
@@ -238,7 +238,7 @@ func TestAKindThatOnlyActsHoldsNoPermitBeforeAct(t *testing.T) {
 	r := start(t)
 	db := r.openDB()
 	job := r.enqueue(r.agent("run"), "acme", nil)
-	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard(), OnlyAct: []string{"invoice"}},
+	r.worker(&riverguard.Fence{Service: service, Guard: db.Guard(), OnlyAct: []string{"invoice"}},
 		func(ctx context.Context, job *river.Job[invoice]) error {
 			if _, err := r.Client.RevokeAndWait(ctx, fleet.Revocation("run")); err != nil {
 				return err

@@ -49,7 +49,7 @@ func TestAFailedJobWithNoEffectsRunsAgain(t *testing.T) {
 			var begun, succeeded sync.Map
 			g := r.Client.Guard(service)
 			r.Cleanup(func() { r.Must(g.Close(context.Background())) })
-			r.worker(&riverguard.Middleware{Service: service, Guard: g, OnlyAct: onlyAct},
+			r.worker(&riverguard.Fence{Service: service, Guard: g, OnlyAct: onlyAct},
 				func(ctx context.Context, job *river.Job[invoice]) error {
 					if _, again := begun.LoadOrStore(job.ID, true); !again {
 						err := firstRuns[job.Args.Customer](ctx)

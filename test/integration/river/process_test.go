@@ -118,6 +118,22 @@ func TestAKilledWholeWorkerHoldsTheRevokeAndDoesNotActAgain(t *testing.T) {
 	}
 }
 
+func TestAKilledWholeWorkersJobIsCancelledIfAPersonFindsItsEffect(t *testing.T) {
+	r := start(t)
+	r.program = defaultWorker
+	job, _ := r.inMidEffect("rootfence.attempts_v1", "NEW.id::text NOT LIKE 'postgres/%'", (*pgtest.Program).Kill)
+	r.reaches(job, snoozed)
+	for permit, err := range r.Client.Permits(r.Ctx, &apiv1.ListPermitsRequest{Root: "run"}) {
+		r.Must(err)
+		must.Get(r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
+			Permit: permit.Permit, Outcome: "committed", ExternalRef: "invoice 1", UpstreamFinished: true, Note: "it is there",
+		}))
+	}
+	r.reaches(job, "finalized_at IS NOT NULL")
+	r.pg.Want("cancelled true", "SELECT state || ' ' || (errors::text LIKE '%rest of its worker%') FROM river_job")
+	r.pg.Want("1", "SELECT count(*) FROM invoices")
+}
+
 func TestRevokesRaceABusyQueueWhileWorkersStopAndDie(t *testing.T) {
 	r := start(t)
 	const roots, each = 4, 500

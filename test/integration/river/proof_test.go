@@ -77,7 +77,7 @@ func TestAWorkerThatHasStartedIsNeverRejected(t *testing.T) {
 	revoked := r.enqueue(r.agent("revoked"), "revoked", nil)
 	rolledBack := r.enqueue(r.agent("rolled-back"), "rolled back", &river.InsertOpts{MaxAttempts: 1})
 	fenced, goOn := context.WithCancel(t.Context())
-	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard()},
+	r.worker(&riverguard.Fence{Service: service, Guard: db.Guard()},
 		func(ctx context.Context, job *river.Job[invoice]) error {
 			// Here the worker has sent mail.
 			if job.ID == revoked {
@@ -103,7 +103,7 @@ func TestARevokeWaitsForWhatAWorkerDoesAfterItsAct(t *testing.T) {
 	r := start(t)
 	db, job := r.openDB(), r.enqueue(r.agent("run"), "acme", nil)
 	mailing, sent := context.WithCancel(t.Context())
-	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard()},
+	r.worker(&riverguard.Fence{Service: service, Guard: db.Guard()},
 		func(ctx context.Context, job *river.Job[invoice]) error {
 			err := issue(db)(ctx, job)
 			<-mailing.Done()

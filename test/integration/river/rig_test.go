@@ -15,7 +15,6 @@ import (
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/riverdriver/riverpgxv5"
 	"github.com/riverqueue/river/rivermigrate"
-	"github.com/riverqueue/river/rivertype"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -55,9 +54,8 @@ func start(t *testing.T) *rig {
 	r := &rig{Fleet: fleet.Start(t, local.Spec{Services: fleet.StandIns(service)}), pg: pgtest.Start(t)}
 	r.Must(migrate(r.Ctx, r.pg.Pool))
 	var err error
-	r.inserter, err = river.NewClient(riverpgxv5.New(r.pg.Pool), &river.Config{
-		Middleware: []rivertype.Middleware{&riverguard.Middleware{Client: r.Client, Service: service}},
-	})
+	r.inserter, err = riverguard.NewClient(riverpgxv5.New(r.pg.Pool), &river.Config{}, nil,
+		&riverguard.Fence{Client: r.Client, Service: service})
 	r.Must(err)
 	return r
 }
@@ -76,27 +74,23 @@ func migrate(ctx context.Context, pool *pgxpool.Pool) error {
 	return err
 }
 
-// startWorking works invoices in this process until the test ends.
-func startWorking(
-	t testing.TB, pool *pgxpool.Pool, timeout time.Duration,
-	work func(context.Context, *river.Job[invoice]) error, middleware ...rivertype.Middleware,
-) queue {
-	return startWorker(t, pool, timeout, river.WorkFunc(work), middleware...)
-}
-
+// startWorker works invoices in this process until the test ends. With no fence it uses River alone.
 func startWorker(
-	t testing.TB, pool *pgxpool.Pool, timeout time.Duration,
-	worker river.Worker[invoice], middleware ...rivertype.Middleware,
-) queue {
-	return startConfigured(t, pool, worker, &river.Config{Middleware: middleware, JobTimeout: timeout})
-}
-
-func startConfigured(t testing.TB, pool *pgxpool.Pool, worker river.Worker[invoice], config *river.Config) queue {
-	config.Workers, config.Logger = river.NewWorkers(), slog.New(slog.DiscardHandler)
+	t testing.TB, pool *pgxpool.Pool, worker river.Worker[invoice], config *river.Config, fences ...*riverguard.Fence,
+) (q queue) {
+	config.Logger = slog.New(slog.DiscardHandler)
 	config.Queues = map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 256}}
 	config.FetchCooldown, config.FetchPollInterval = time.Millisecond, 50*time.Millisecond
-	river.AddWorker(config.Workers, worker)
-	q, err := river.NewClient(riverpgxv5.New(pool), config)
+	var err error
+	if len(fences) == 0 {
+		config.Workers = river.NewWorkers()
+		river.AddWorker(config.Workers, worker)
+		q, err = river.NewClient(riverpgxv5.New(pool), config)
+	} else {
+		workers := riverguard.NewWorkers()
+		riverguard.AddWorker(workers, worker)
+		q, err = riverguard.NewClient(riverpgxv5.New(pool), config, workers, fences...)
+	}
 	if err == nil {
 		err = q.Start(t.Context())
 	}
@@ -119,14 +113,14 @@ func (r *rig) openDB() *pgguard.DB {
 func (r *rig) plainWorker(work func(context.Context, *river.Job[invoice]) error, exempt ...string) queue {
 	g := r.Client.Guard(service)
 	r.Cleanup(func() { r.Must(g.Close(context.Background())) })
-	return r.worker(&riverguard.Middleware{Client: r.Client, Service: service, Guard: g, Exempt: exempt}, work)
+	return r.worker(&riverguard.Fence{Client: r.Client, Service: service, Guard: g, Exempt: exempt}, work)
 }
 
-func (r *rig) worker(m *riverguard.Middleware, work func(context.Context, *river.Job[invoice]) error) queue {
-	return startWorking(r.T, r.pg.Pool, r.jobTimeout, func(ctx context.Context, job *river.Job[invoice]) error {
+func (r *rig) worker(m *riverguard.Fence, work func(context.Context, *river.Job[invoice]) error) queue {
+	return startWorker(r.T, r.pg.Pool, river.WorkFunc(func(ctx context.Context, job *river.Job[invoice]) error {
 		r.runs.Add(1)
 		return work(ctx, job)
-	}, m)
+	}), &river.Config{JobTimeout: r.jobTimeout}, m)
 }
 
 func succeed(context.Context, *river.Job[invoice]) error { return nil }

@@ -82,7 +82,7 @@ func (w layered) Middleware(*rivertype.JobRow) []rivertype.WorkerMiddleware {
 }
 
 func (r *rig) startFenced(worker river.Worker[invoice]) {
-	startWorker(r.T, r.pg.Pool, 0, worker, &riverguard.Middleware{Service: service, Guard: r.openDB().Guard()})
+	startWorker(r.T, r.pg.Pool, worker, &river.Config{}, &riverguard.Fence{Service: service, Guard: r.openDB().Guard()})
 }
 
 func TestAWorkersOwnMiddlewareRunsUnderThePermit(t *testing.T) {
@@ -90,7 +90,7 @@ func TestAWorkersOwnMiddlewareRunsUnderThePermit(t *testing.T) {
 	queued, running := r.enqueue(r.agent("queued"), "acme", nil), r.enqueue(r.agent("running"), "globex", nil)
 	r.Acknowledge("queued")
 	committing, commit := context.WithCancel(t.Context())
-	r.startFenced(riverguard.Worker(layered{
+	r.startFenced(layered{
 		river.WorkFunc(succeed),
 		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
 			err := work(ctx)
@@ -98,7 +98,7 @@ func TestAWorkersOwnMiddlewareRunsUnderThePermit(t *testing.T) {
 			<-committing.Done()
 			return err
 		},
-	}))
+	})
 	r.reaches(queued, cancelledAsRevoked)
 	r.Until("the work is done", func() bool { return r.runs.Load() > 0 })
 	r.Pending(fleet.Revocation("running"))
@@ -106,54 +106,6 @@ func TestAWorkersOwnMiddlewareRunsUnderThePermit(t *testing.T) {
 	r.Acknowledge("running")
 	r.ran(1)
 	r.Certified("running", r.carrier(running), certificate.AcceptedBeforeCut, 1)
-}
-
-func TestAWorkerWhoseMiddlewareIsOutsideTheFenceIsRefused(t *testing.T) {
-	r := start(t)
-	job := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1})
-	r.startFenced(layered{
-		river.WorkFunc(func(context.Context, *river.Job[invoice]) error { r.runs.Add(1); return nil }),
-		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
-			return work(ctx)
-		},
-	})
-	r.reaches(job, "state = 'discarded' AND errors::text LIKE '%riverguard.Worker%'")
-	r.ran(0)
-}
-
-func TestMiddlewareOutsideTheFenceIsRefused(t *testing.T) {
-	other := river.WorkerMiddlewareFunc(
-		func(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
-			return work(ctx)
-		})
-	const refused, completed = "state = 'discarded' AND errors::text LIKE '%NoEffects%'", "state = 'completed'"
-	for name, c := range map[string]struct {
-		place func(*river.Config, *riverguard.Middleware)
-		want  string
-	}{
-		"before": {func(c *river.Config, m *riverguard.Middleware) {
-			c.Middleware = []rivertype.Middleware{other, m}
-		}, refused},
-		"a plugin": {func(c *river.Config, m *riverguard.Middleware) {
-			c.Middleware, c.Plugins = []rivertype.Middleware{m}, []rivertype.Plugin{other}
-		}, refused},
-		"after": {func(c *river.Config, m *riverguard.Middleware) {
-			c.Middleware = []rivertype.Middleware{m, other}
-		}, completed},
-		"with no effects": {func(c *river.Config, m *riverguard.Middleware) {
-			c.Middleware, c.Plugins = []rivertype.Middleware{m}, []rivertype.Plugin{other}
-			m.NoEffects = []rivertype.WorkerMiddleware{other}
-		}, completed},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := start(t)
-			job := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1})
-			config := &river.Config{}
-			c.place(config, &riverguard.Middleware{Service: service, Guard: r.openDB().Guard()})
-			startConfigured(t, r.pg.Pool, river.WorkFunc(succeed), config)
-			r.reaches(job, c.want)
-		})
-	}
 }
 
 func TestAStepWhoseActWasNotDoneRunsAgain(t *testing.T) {
@@ -175,7 +127,7 @@ func TestAStepWhoseActWasNotDoneRunsAgain(t *testing.T) {
 				}
 				return guard.Result{Status: 201}, nil
 			})
-			fence := &riverguard.Middleware{Service: service, Guard: r.openDB().Guard(), OnlyAct: c.onlyAct}
+			fence := &riverguard.Fence{Service: service, Guard: r.openDB().Guard(), OnlyAct: c.onlyAct}
 			r.worker(fence, func(ctx context.Context, _ *river.Job[invoice]) error {
 				river.ResumableStep(ctx, "pay", nil, func(ctx context.Context) error {
 					return riverguard.Act(ctx, pay)
@@ -210,7 +162,7 @@ func TestAKindThatOnlyActsDoesNotStartAfterTheRevoke(t *testing.T) {
 	db, agent := r.openDB(), r.agent("run")
 	done := r.enqueue(agent, "acme", nil)
 	later := r.enqueue(agent, "globex", &river.InsertOpts{ScheduledAt: time.Now().Add(time.Hour)})
-	q := r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard(), OnlyAct: []string{"invoice"}}, issue(db))
+	q := r.worker(&riverguard.Fence{Service: service, Guard: db.Guard(), OnlyAct: []string{"invoice"}}, issue(db))
 	r.reaches(done, "state = 'completed'")
 	r.Acknowledge("run")
 	for _, job := range []int64{done, later} {
@@ -280,6 +232,7 @@ func TestAJobDoesNotCompleteWithoutTheRestOfItsWorker(t *testing.T) {
 		river.ResumableStep(ctx, "ship", nil, ship)
 		return nil
 	}
+	failFirst := func(context.Context, func(context.Context) error, func(context.Context) error) error { return errBroke }
 	const cancelled = "state = 'cancelled' AND errors::text LIKE '%rest of its worker%'"
 	for name, c := range map[string]struct {
 		work    func(ctx context.Context, pay, ship func(context.Context) error) error
@@ -287,11 +240,12 @@ func TestAJobDoesNotCompleteWithoutTheRestOfItsWorker(t *testing.T) {
 		shipErr error
 		want    string
 	}{
-		"no answer":       {inOrder, answer(guard.Result{}, errBroke), nil, cancelled},
-		"503":             {inOrder, answer(guard.Result{Status: 503}, nil), nil, cancelled},
-		"503 in a step":   {inSteps, answer(guard.Result{Status: 503}, nil), nil, cancelled},
-		"the rest failed": {inOrder, answer(guard.Result{}, nil), errBroke, cancelled},
-		"202":             {inOrder, answer(guard.Result{Status: 202}, nil), nil, "state = 'completed'"},
+		"no answer":                    {inOrder, answer(guard.Result{}, errBroke), nil, cancelled},
+		"503":                          {inOrder, answer(guard.Result{Status: 503}, nil), nil, cancelled},
+		"503 in a step":                {inSteps, answer(guard.Result{Status: 503}, nil), nil, cancelled},
+		"the rest failed":              {inOrder, answer(guard.Result{}, nil), errBroke, cancelled},
+		"the worker failed before Act": {failFirst, nil, nil, cancelled},
+		"202":                          {inOrder, answer(guard.Result{Status: 202}, nil), nil, "state = 'completed'"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t)
@@ -310,63 +264,6 @@ func TestAJobDoesNotCompleteWithoutTheRestOfItsWorker(t *testing.T) {
 			r.reaches(job, "finalized_at IS NOT NULL")
 			r.pg.Want("true", "SELECT ("+c.want+")::text FROM river_job WHERE id = $1", job)
 			r.ran(1)
-		})
-	}
-}
-
-// decorated adds middleware outside that of its worker.
-type decorated layered
-
-func (w decorated) Middleware(job *rivertype.JobRow) []rivertype.WorkerMiddleware {
-	return append([]rivertype.WorkerMiddleware{w.around}, w.Worker.Middleware(job)...)
-}
-
-// counting is middleware that counts as a run.
-func (r *rig) counting(ctx context.Context, _ *rivertype.JobRow, work func(context.Context) error) error {
-	r.runs.Add(1)
-	return work(ctx)
-}
-
-func TestMiddlewareAroundAWrappedWorkerIsRefused(t *testing.T) {
-	r := start(t)
-	live := r.enqueue(r.agent("live"), "acme", &river.InsertOpts{MaxAttempts: 1})
-	revoked := r.enqueue(r.agent("revoked"), "acme", nil)
-	r.Acknowledge("revoked")
-	r.startFenced(decorated{riverguard.Worker(river.WorkFunc(succeed)), r.counting})
-	r.reaches(live, "finalized_at IS NOT NULL")
-	r.pg.Want("true", "SELECT (errors::text LIKE '%riverguard.Worker%')::text FROM river_job WHERE id = $1", live)
-	// Each further attempt would run the middleware again.
-	r.reaches(revoked, cancelledAsRevoked)
-}
-
-func TestAWorkerMayBeWrappedTwice(t *testing.T) {
-	r := start(t)
-	job := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1})
-	inner := riverguard.Worker(layered{river.WorkFunc(succeed), r.counting})
-	r.startFenced(riverguard.Worker(decorated{inner, r.counting}))
-	r.reaches(job, "finalized_at IS NOT NULL")
-	r.pg.Want("completed", "SELECT state::text FROM river_job WHERE id = $1", job)
-	r.ran(2)
-}
-
-func TestAFenceThatExemptsAJobLeavesItsMiddlewareToTheOneThatFencesIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		exempt []string
-		want   string
-		runs   int64
-	}{
-		"the second fences it": {nil, cancelledAsRevoked, 0},
-		"both exempt it":       {[]string{"invoice"}, "state = 'completed'", 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := start(t)
-			job := r.enqueue(r.agent("run"), "acme", nil)
-			r.Acknowledge("run")
-			startWorker(t, r.pg.Pool, 0, riverguard.Worker(layered{river.WorkFunc(succeed), r.counting}),
-				&riverguard.Middleware{Service: "mail", Exempt: []string{"invoice"}},
-				&riverguard.Middleware{Service: service, Guard: r.openDB().Guard(), Exempt: c.exempt})
-			r.reaches(job, c.want)
-			r.ran(c.runs)
 		})
 	}
 }

@@ -75,7 +75,7 @@ func TestAJobReboundInMidEffectActsOnceUnderItsNewRoot(t *testing.T) {
 	r.agent("heir")
 	job, gate := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1}), r.pg.Gate("invoices", "true")
 	db := r.openDB()
-	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard(), OnlyAct: []string{"invoice"}}, issue(db))
+	r.worker(&riverguard.Fence{Service: service, Guard: db.Guard(), OnlyAct: []string{"invoice"}}, issue(db))
 	gate.Reached()
 	r.Must(r.Rebind(r.carrier(job), "heir"))
 	r.Acknowledge("run")
@@ -90,7 +90,7 @@ func TestAWholeWorkerReboundInMidEffectActsOnceUnderItsOldRoot(t *testing.T) {
 	r.agent("heir")
 	job, gate := r.enqueue(r.agent("run"), "acme", &river.InsertOpts{MaxAttempts: 1}), r.pg.Gate("invoices", "true")
 	db := r.openDB()
-	r.worker(&riverguard.Middleware{Service: service, Guard: db.Guard()}, issue(db))
+	r.worker(&riverguard.Fence{Service: service, Guard: db.Guard()}, issue(db))
 	gate.Reached()
 	r.Must(r.Rebind(r.carrier(job), "heir"))
 	r.Pending(fleet.Revocation("run"))
@@ -190,7 +190,7 @@ func checkFirstRuns(r *rig, onlyAct []string, cases map[string]firstRun) {
 	for name := range cases {
 		jobs[name] = r.enqueue(agent, name, nil)
 	}
-	r.worker(&riverguard.Middleware{Service: service, Guard: r.openDB().Guard(), OnlyAct: onlyAct},
+	r.worker(&riverguard.Fence{Service: service, Guard: r.openDB().Guard(), OnlyAct: onlyAct},
 		func(ctx context.Context, job *river.Job[invoice]) error {
 			if job.Attempt > 1 {
 				return riverguard.Act(ctx, answer(guard.Result{}, nil))

@@ -25,12 +25,12 @@ func (job) Kind() string { return "job" }
 
 // onRiver inserts a job for each call, and answers once that has been delivered and has ended.
 func onRiver(fence *client.Client, style string) adapter {
-	middleware := &riverguard.Middleware{Client: fence, Service: service, Guard: fence.Guard(service)}
+	jobs := &riverguard.Fence{Client: fence, Service: service, Guard: fence.Guard(service)}
 	// River's own retry of a worker with no Act is another effect, with another key.
 	options := &river.InsertOpts{Queue: service, MaxAttempts: 1}
 	work := callForError
 	if style == "river-only-act" {
-		middleware.OnlyAct = []string{job{}.Kind()}
+		jobs.OnlyAct = []string{job{}.Kind()}
 	}
 	if style != "river" {
 		options.MaxAttempts = 0
@@ -41,16 +41,16 @@ func onRiver(fence *client.Client, style string) adapter {
 			return riverguard.Act(ctx, guard.Func(act))
 		}
 	}
-	workers := river.NewWorkers()
-	river.AddWorker(workers, river.WorkFunc(func(ctx context.Context, j *river.Job[job]) error {
+	workers := riverguard.NewWorkers()
+	riverguard.AddWorker(workers, river.WorkFunc(func(ctx context.Context, j *river.Job[job]) error {
 		return work(ctx, j.Args.Cell)
 	}))
 	pool := must.Get(pgxpool.New(context.Background(), os.Getenv("DATABASE_URL")+"&pool_max_conns=8"))
-	queue := must.Get(river.NewClient(riverpgxv5.New(pool), &river.Config{
-		Middleware: []rivertype.Middleware{middleware}, Workers: workers, JobTimeout: timeout,
-		Queues: map[string]river.QueueConfig{service: {MaxWorkers: 256}}, Logger: slog.New(slog.DiscardHandler),
+	queue := must.Get(riverguard.NewClient(riverpgxv5.New(pool), &river.Config{
+		JobTimeout: timeout,
+		Queues:     map[string]river.QueueConfig{service: {MaxWorkers: 256}}, Logger: slog.New(slog.DiscardHandler),
 		FetchCooldown: 10 * time.Millisecond, FetchPollInterval: 100 * time.Millisecond,
-	}))
+	}, workers, jobs))
 	var ends sync.Map
 	endOf := func(id int64) chan *rivertype.JobRow {
 		end, _ := ends.LoadOrStore(id, make(chan *rivertype.JobRow, 1))

@@ -1,4 +1,4 @@
-// Command worker works invoices as examples/river does, but with the middleware's defaults: its kind is not in
+// Command worker works invoices as examples/river does, but with the fence's defaults: its kind is not in
 // OnlyAct, so each job runs whole under one permit. The tests kill and pause it.
 package main
 
@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/riverdriver/riverpgxv5"
-	"github.com/riverqueue/river/rivertype"
 
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
@@ -44,15 +43,14 @@ func main() {
 	fence := must.Get(client.Open(ctx, os.Getenv("ROOTFENCE_CLUSTER")))
 	pool := must.Get(pgxpool.New(ctx, os.Getenv("DATABASE_URL")))
 	db := must.Get(pgguard.Open(ctx, pool, fence, service))
-	workers := river.NewWorkers()
-	river.AddWorker(workers, river.WorkFunc(func(ctx context.Context, job *river.Job[invoice]) error {
+	workers := riverguard.NewWorkers()
+	riverguard.AddWorker(workers, river.WorkFunc(func(ctx context.Context, job *river.Job[invoice]) error {
 		return riverguard.Act(ctx, db.Transaction(pgx.TxOptions{}, job.Args.issue))
 	}))
-	queue := must.Get(river.NewClient(riverpgxv5.New(pool), &river.Config{
-		Middleware: []rivertype.Middleware{&riverguard.Middleware{Client: fence, Service: service, Guard: db.Guard()}},
+	queue := must.Get(riverguard.NewClient(riverpgxv5.New(pool), &river.Config{
 		Queues:     map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 16}},
-		Workers:    workers, JobTimeout: jobTimeout, RescueStuckJobsAfter: jobTimeout,
-	}))
+		JobTimeout: jobTimeout, RescueStuckJobsAfter: jobTimeout,
+	}, workers, &riverguard.Fence{Client: fence, Service: service, Guard: db.Guard()}))
 	if err := queue.Start(ctx); err != nil {
 		log.Fatal(err)
 	}
