@@ -68,8 +68,8 @@ func (s fenceSet) of(kind string) (found *Fence, err error) {
 			continue
 		}
 		if found != nil {
-			return nil, fmt.Errorf("the fences of %q and %q both take the kind %q, and a job is an effect of one service; "+
-				"list it in the other's Exempt", found.Service, f.Service, kind)
+			return nil, fmt.Errorf("the fences of %q and %q both take the kind %q, "+
+				"and a job is an effect of one service; list it in the other's Exempt", found.Service, f.Service, kind)
 		}
 		found = f
 	}

@@ -163,8 +163,8 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 		b := n.rebinds[0]
 		n.rebinds[0], n.rebinds = nil, n.rebinds[1:]
 		seen += max(len(b.Carriers), 1)
-		// Every refusal rests on a fact that never changes, except that a carrier is unknown, or a step has not followed
-		// its parent: a newer leader may know better.
+		// Every refusal rests on a fact that never changes, except that a carrier is unknown, or a step has not
+		// followed its parent: a newer leader may know better.
 		if !b.confirmed && !all(b.Carriers, func(key []byte) bool {
 			carrier := ident.CarrierFromKey(key)
 			return r.knows(carrier) && r.checkNotAlone(carrier, b.Rebind) == nil
@@ -285,7 +285,8 @@ func (r *rebinder) proposeHold(b *rebind) {
 // they stand now. That covers the grants of an earlier try too.
 func (r *rebinder) awaitGrants(b *rebind) {
 	if b.Tie == pb.Tie_TIE_OLDER_ROOT {
-		r.finishRebind(b) // The steps need that root only after their birth root's fence, which follows in the same feeds.
+		// The steps need that root only after their birth root's fence, which follows in the same feeds.
+		r.finishRebind(b)
 		return
 	}
 	for _, i := range b.remaining() {

@@ -26,14 +26,12 @@ import (
 // The parent's home shard orders its rebinds and its steps' births. Each looks for the other after its own entry, so
 // the later one always sees the earlier. See journal/steps-move-with-their-parent.md.
 
-var errStepsTooEarly = reason.Unavailable.Errorf("a shard has not reached cluster version 6 yet; try again")
-
 // checkTie refuses what this shard's log may not have yet.
 func (r *leadership) checkTie(tie pb.Tie) error {
-	if tie != pb.Tie_TIE_UNSPECIFIED && r.leader.Version() < topology.SixthVersion {
-		return errStepsTooEarly
+	if tie == pb.Tie_TIE_UNSPECIFIED {
+		return nil
 	}
-	return nil
+	return r.checkVersion(topology.SixthVersion)
 }
 
 // follows reports a rebind that no caller has asked for. The parent's rebind has been checked and audited.
@@ -55,14 +53,12 @@ func (m *machine) hasRoot(carrier ident.Carrier, root []byte) bool {
 // checkStepsParent keeps the rule of steps to one level, under a carrier that can be rebound.
 func (r spawner) checkStepsParent(parent ident.Carrier) error {
 	switch {
-	case r.leader.Version() < topology.SixthVersion:
-		return errStepsTooEarly
 	case parent.Ordinal == 0:
 		return reason.Invalid.Errorf("a step needs a carrier as its parent; choose another kind under a root")
 	case r.group.Owns(parent.Home()) && r.isLiveStep(parent):
-		return reason.Invalid.Errorf("a step cannot have steps; choose another kind, or spawn it under the step's parent")
+		return reason.Invalid.Errorf("a step cannot have steps; choose another kind")
 	}
-	return nil
+	return r.checkVersion(topology.SixthVersion)
 }
 
 // checkNotAlone refuses a step that a caller has named, unless it has followed its parent there already.
@@ -72,7 +68,8 @@ func (m *machine) checkNotAlone(carrier ident.Carrier, request *pb.Rebind) error
 	}
 	parent := m.manifests.Get(carrier.Birth, m.peek(carrier.Birth)).At(carrier.Ordinal).Parent(carrier.Birth)
 	return reason.Invalid.Errorf(
-		"carrier %s is a step, which moves only with its parent; rebind %s, which takes its steps along", carrier, parent)
+		"carrier %s is a step, which moves only with its parent; rebind %s, which takes its steps along",
+		carrier, parent)
 }
 
 // stepsLacking returns the parent's steps that may lack the root. Only the home of a step that was born under
@@ -83,7 +80,8 @@ func (m *machine) stepsLacking(parent ident.Carrier, root []byte) (atHome [][]by
 	}
 	birth := m.peek(parent.Birth)
 	for _, ordinal := range m.manifests.Get(parent.Birth, birth).Steps(parent.Ordinal) {
-		if step := (ident.Carrier{Birth: parent.Birth, Ordinal: ordinal}); !m.carrierEnded(step) && !m.hasRoot(step, root) {
+		step := ident.Carrier{Birth: parent.Birth, Ordinal: ordinal}
+		if !m.carrierEnded(step) && !m.hasRoot(step, root) {
 			atHome = append(atHome, step.Key())
 		}
 	}
@@ -190,7 +188,8 @@ func (m *machine) preferBirthRoot(carrier ident.Carrier, birth *pb.RootRecord) {
 	m.feeds.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
 }
 
-// bringSteps rebinds the steps that a rebound parent has left behind. A failure is no refusal, since the parent has moved.
+// bringSteps rebinds the steps that a rebound parent has left behind.
+// A failure is no refusal, since the parent has moved.
 func (r *rebinder) bringSteps(parent ident.Carrier, root []byte, failure *error, all *waitGroup) {
 	steps, elsewhere := r.stepsLacking(parent, root)
 	for _, child := range elsewhere {

@@ -11,7 +11,7 @@ var stepKind = uint8(slices.Index(limits.Kinds, limits.StepKind))
 // IsStep reports that the carrier is rebound with its parent.
 func (e Entry) IsStep() bool { return e.Kind == stepKind }
 
-// Steps returns the ordinals of the steps of a carrier of this manifest, but for those that were born under other roots.
+// Steps returns the ordinals of the steps that a carrier has in its own manifest.
 func (f *Manifest) Steps(parent uint32) []uint32 { return slices.Clip(f.steps[parent]) }
 
 // noteStep takes the entry that was last added.

@@ -126,7 +126,8 @@ func TestAKilledWholeWorkersJobIsCancelledIfAPersonFindsItsEffect(t *testing.T) 
 	for permit, err := range r.Client.Permits(r.Ctx, &apiv1.ListPermitsRequest{Root: "run"}) {
 		r.Must(err)
 		must.Get(r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
-			Permit: permit.Permit, Outcome: "committed", ExternalRef: "invoice 1", UpstreamFinished: true, Note: "it is there",
+			Permit: permit.Permit, Outcome: "committed", ExternalRef: "invoice 1",
+			UpstreamFinished: true, Note: "it is there",
 		}))
 	}
 	r.reaches(job, "finalized_at IS NOT NULL")

@@ -232,7 +232,7 @@ func TestAJobDoesNotCompleteWithoutTheRestOfItsWorker(t *testing.T) {
 		river.ResumableStep(ctx, "ship", nil, ship)
 		return nil
 	}
-	failFirst := func(context.Context, func(context.Context) error, func(context.Context) error) error { return errBroke }
+	failFirst := func(_ context.Context, _, _ func(context.Context) error) error { return errBroke }
 	const cancelled = "state = 'cancelled' AND errors::text LIKE '%rest of its worker%'"
 	for name, c := range map[string]struct {
 		work    func(ctx context.Context, pay, ship func(context.Context) error) error

@@ -216,7 +216,8 @@ func untiedActivity(r *rig) {
 	run := r.run("untied", "untied", signal, once)
 	spawn := func(parent, name, kind string) *apiv1.SpawnedCarrier {
 		spec := &apiv1.CarrierSpec{Name: name, Kind: kind, Services: []string{"tickets"}}
-		return must.Get(r.Client.Spawn(r.Ctx, &apiv1.SpawnRequest{Token: parent, Carriers: []*apiv1.CarrierSpec{spec}})).Carriers[0]
+		request := &apiv1.SpawnRequest{Token: parent, Carriers: []*apiv1.CarrierSpec{spec}}
+		return must.Get(r.Client.Spawn(r.Ctx, request)).Carriers[0]
 	}
 	start := must.Get(r.Client.ListCarriers(r.Ctx, fleet.First("untied"))).Carriers[0]
 	name := "act " + run.GetRunID() + "/1"

@@ -204,15 +204,24 @@ func slowSpawn(r *rig) {
 	r.wantResults(run, fresh)
 }
 
+// copiedHeader starts workflows with another's header. It is useless under another id. Under the same id it has no more
+// than the first run's carrier: the certificate counts what it does, and the revoke stops it.
 func copiedHeader(r *rig) {
-	r.run("copied", "victim", once, sleep)
-	started := r.history("victim", "").Events[0].GetWorkflowExecutionStartedEventAttributes()
-	must.Get(r.temporal.WorkflowService().StartWorkflowExecution(r.Ctx, &workflowservice.StartWorkflowExecutionRequest{
-		Namespace: "default", WorkflowId: "thief", RequestId: "thief", WorkflowType: started.WorkflowType,
-		TaskQueue: started.TaskQueue, Header: started.Header,
-		Input: must.Get(converter.GetDefaultDataConverter().ToPayloads([]step{once})),
-	}))
-	r.wantFailure(r.temporal.GetWorkflow(r.Ctx, "thief", ""), "FORBIDDEN")
+	r.wantResults(r.run("copied", "source", once), fresh)
+	started := r.history("source", "").Events[0].GetWorkflowExecutionStartedEventAttributes()
+	startCopy := func(id, request string) temporalclient.WorkflowRun {
+		input := must.Get(converter.GetDefaultDataConverter().ToPayloads([]step{{Do: "once", Shielded: true}}))
+		service := r.temporal.WorkflowService()
+		run := must.Get(service.StartWorkflowExecution(r.Ctx, &workflowservice.StartWorkflowExecutionRequest{
+			Namespace: "default", WorkflowId: id, RequestId: request, WorkflowType: started.WorkflowType,
+			TaskQueue: started.TaskQueue, Header: started.Header, Input: input,
+		}))
+		return r.temporal.GetWorkflow(r.Ctx, id, run.RunId)
+	}
+	r.wantFailure(startCopy("other", "first"), "FORBIDDEN")
+	r.wantResults(startCopy("source", "second"), fresh)
+	r.wantTree("copied", "/source 0", "/source/act 1", "/source/act 1")
+	r.wantRevoked(startCopy("source", "third"))
 }
 
 // keyed is a codec that reads only what was written for the same activity, or for the workflow.

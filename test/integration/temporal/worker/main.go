@@ -32,7 +32,7 @@ func main() {
 	go fence.CancelRevoked(ctx, temporal)
 	w := worker.New(temporal, os.Args[2], worker.Options{
 		Interceptors: []interceptor.WorkerInterceptor{&wrapping{}},
-		// By default the SDK holds a heartbeat back for four fifths of its timeout, which leaves a busy machine no slack.
+		// The SDK's default of four fifths of the heartbeat timeout leaves a busy machine no slack.
 		MaxHeartbeatThrottleInterval: time.Second,
 	})
 	w.RegisterWorkflow(agent)
