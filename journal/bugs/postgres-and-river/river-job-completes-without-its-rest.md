@@ -1,6 +1,6 @@
 # A River job completed without the rest of its worker
 
-Status: fixed.
+Status: fixed. See [riverguard makes River's client](../../river-client-wraps-every-worker.md).
 
 Found by reading the middleware. A worker outside `OnlyAct` paid in `Act`, got a 503, and returned before it shipped. A person found the payment and settled the permit as `committed`.
 The job then completed, with nothing shipped. An unmarked error after a successful `Act` did the same.

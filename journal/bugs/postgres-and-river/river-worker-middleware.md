@@ -1,6 +1,6 @@
 # A River worker's own middleware ran outside the permit
 
-Status: fixed in part.
+Status: fixed. See [riverguard makes River's client](../../river-client-wraps-every-worker.md).
 
 A tester of the clients gave a worker a `Middleware` method that wrote a notice and committed a transaction around `Work`.
 A job that was certified `rejected` wrote its notice, and another's `COMMIT` landed after the acknowledgement.

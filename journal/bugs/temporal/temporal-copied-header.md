@@ -1,6 +1,6 @@
 # A header that was copied from a history worked for any workflow
 
-Status: fixed.
+Status: fixed. The rest is [an assumption](../../who-may-write-to-a-temporal-namespace.md).
 
 A reader of the manual listed it. Whoever could read histories and start workflows could run any workflow under another's carrier.
 

@@ -1,6 +1,6 @@
 # A revoked Temporal parent's `defer cancel()` cancels its rebound child
 
-Status: open.
+Status: fixed. See [steps move with their parent](../../steps-move-with-their-parent.md).
 
 **Found by** the tester of workflows. It is open.
 

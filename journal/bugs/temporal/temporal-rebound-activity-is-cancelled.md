@@ -1,6 +1,6 @@
 # The sweeper cancels a rebound Temporal activity, through its workflow
 
-Status: open.
+Status: fixed. See [steps move with their parent](../../steps-move-with-their-parent.md).
 
 **Found by** the tester of workflows. It is open.
 

@@ -1,6 +1,6 @@
 # A rebound workflow's running activity stopped with the first root
 
-Status: fixed in part.
+Status: fixed. See [steps move with their parent](../../steps-move-with-their-parent.md).
 
 Found by a tester of the Temporal interceptors. The workflow was certified `rebound`, and then failed with its activity's `REVOKED`.
 

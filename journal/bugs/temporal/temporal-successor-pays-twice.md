@@ -1,6 +1,6 @@
 # A Temporal activity that paid under a root it was rebound to paid again
 
-Status: fixed.
+Status: fixed. Successors have since been [replaced by steps](../../steps-move-with-their-parent.md).
 
 **Found by** the tester of workflows.
 
