@@ -29,6 +29,8 @@ Steps first is worse: a rebind that is refused would leave steps alive under the
 So the parent and its steps are adopted in one entry, which takes all or none if room is short. One more entry holds the parent and the steps that share its home. The shard then lists the steps again,
 for those born meanwhile or under other roots, and answers `IN_PROGRESS` until their homes have rebound them. The list comes from an index in the manifest, and a carrier's first rebind reads nothing more from the disk.
 
+On one shard of three nodes, on a crowded 32-core VM, a rebind with 5,000 to 7,000 steps took 60 to 210 ms, and 0.7 s just after a node was killed.
+
 ## A step that is born after the rebind
 
 We first overlooked this. A new child is born under its parent's newest root, Q. If Q is revoked while the first root R lives, the workflow goes on and its activity dies: the same bug, mirrored.
@@ -40,6 +42,9 @@ We first overlooked this. A new child is born under its parent's newest root, Q.
 | The same, followed by a grant of Q itself | Chosen. Sinks need no change, since a list of grants may name the birth root |
 
 Such a spawn takes two more commits, and a place in R's manifest, for as long as R lives.
+
+A spawn under Q takes two entries, one in Q's manifest and one that names the child at the parent's home. A whole rebind to a third root, and Q's cut, fit between them. The step then took its name and was dead.
+The naming now carries the parent's newest root, and is refused if that has changed. The spawn is repeated, under the third root.
 
 ## A revoked parent and its children
 
@@ -57,8 +62,9 @@ The test workers also send heartbeats each second, where the SDKs hold them back
 
 ## What is left
 
-- A cut that overtakes a rebind before its answer can stop a step that was born during that rebind, or under another root. So can a cut of Q during the spawn of a step. The step has then made no effect under a root that it should not have.
+- A cut that overtakes a rebind before its answer can stop a step that was born during that rebind, or under another root. So can a cut of the parent's *newest* root during a step's spawn, before the step has the older ones.
+  Its activity then fails with `REVOKED`, and nothing acts under a root that has ended.
 - Steps whose work is over move too, since the cluster cannot know that. A rebind therefore no longer gives a long workflow an empty manifest.
 - An activity that an earlier worker spawned is a `job`, and stays one.
 
-**Tests.** `internal/core/authority/steps_test.go`; the scenarios `running activity`, `untied activity`, `deferred cancel` and `slow spawn` in test/integration/temporal, for both languages.
+**Tests.** `internal/core/authority/steps_test.go`; `TestStepsFollowTheirParentFromRootToRoot` in test/field; the scenarios `running activity`, `untied activity`, `deferred cancel` and `slow spawn` in test/integration/temporal, for both languages.

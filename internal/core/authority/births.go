@@ -19,6 +19,8 @@ type born struct {
 	carriers [][]byte
 	// elsewhere has the roots that the parent was rebound to, oldest first, if any child is yet to be born.
 	elsewhere [][]byte
+	// newest is the last of those roots.
+	newest []byte
 	// enrolled says that children were entered in another root's manifest on the way.
 	enrolled bool
 	// suspended is the refusal of one of those roots that is suspended, if one that was tried is.
@@ -105,7 +107,7 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 	case missing == 0:
 		return out, false
 	case len(holding.GetHolders()) > 0 && !b.LastResort:
-		out.elsewhere = slices.Clone(holding.Holders)
+		out.elsewhere, out.newest = slices.Clone(holding.Holders), holding.Holders[len(holding.Holders)-1]
 		return out, false
 	case record.Cut != nil:
 		return born{err: cannotSpawn(root, record, holding)}, false
@@ -174,6 +176,9 @@ func (m *machine) name(n *pb.Naming) born {
 		// After its release the root may be acknowledged at any moment, and must get no new carrier.
 		if key == nil && !holds(holding, n.Root) {
 			return born{err: cannotSpawn(parent.Birth, record, holding)}
+		}
+		if key == nil && missedRebind(n, holding) {
+			return born{err: reason.Unavailable.Errorf("the parent was rebound meanwhile")}
 		}
 		out.carriers = append(out.carriers, key)
 	}

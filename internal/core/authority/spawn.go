@@ -216,7 +216,7 @@ func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierS
 			case err != nil:
 				done(born{err: err})
 			default:
-				r.proposeNaming(enroll, enrolled, found.carriers, func(named born) {
+				r.proposeNaming(enroll, enrolled, found, func(named born) {
 					named.enrolled = true
 					done(named)
 				})
@@ -224,10 +224,13 @@ func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierS
 		})
 }
 
-// proposeNaming fills the gaps in carriers with the children that win their names.
-func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, carriers [][]byte, done func(born)) {
-	layouts := LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
+// proposeNaming fills the gaps in found with the children that win their names.
+func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, found born, done func(born)) {
+	carriers, layouts := found.carriers, LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
 	naming := &pb.Naming{Parent: enroll.Parent, Root: enroll.Root}
+	if slices.ContainsFunc(enroll.Children, isStepSpec) {
+		naming.NewestHolder = found.newest
+	}
 	for i, spec := range enroll.Children {
 		child := &pb.Child{Carrier: enrolled.Carriers[i], Spec: spec, Layouts: layouts}
 		child.ScopedKeys = HasScopedKeys(enrolled, i)

@@ -181,6 +181,12 @@ func (m *machine) checkFamilyHold(command *pb.Hold) (err error) {
 	return err
 }
 
+// missedRebind reports that the parent has a newer root than when its steps' spawn began. That rebind could not list
+// them, so the root that they were entered under may be cut already, and they must not take their names.
+func missedRebind(n *pb.Naming, parent *pb.Holding) bool {
+	return n.NewestHolder != nil && !bytes.Equal(n.NewestHolder, parent.Holders[len(parent.Holders)-1])
+}
+
 // preferBirthRoot follows the grant of an older root. A sink tries the last grant first, and a step must act under the
 // root that its parent acts under.
 func (m *machine) preferBirthRoot(carrier ident.Carrier, birth *pb.RootRecord) {

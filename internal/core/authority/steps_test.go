@@ -195,3 +195,31 @@ func TestARootWithoutRoomForTheStepsTakesNothing(t *testing.T) {
 	w.Acknowledge(r)
 	wantActsUnder(w, steps[len(steps)-1], "k", roomy)
 }
+
+func TestASpawnThatARebindOvertakesGivesNoStepOfTheFormerRoot(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	w.Acknowledge(r)
+	third := w.Root("third", 0, coretest.Both...)
+	var answer func()
+	w.Intercept = func(request proto.Message, deliver func()) bool {
+		_, enrolls := request.(*pb.Enroll)
+		if enrolls {
+			answer = deliver
+		}
+		return enrolls
+	}
+	spawn := startSteps(w, c, "step")
+	w.Run(2 * coretest.Tick)
+	w.Intercept = nil
+	w.Must(w.Rebind(c, third))
+	// The former root is cut, and has yet to let the parent go.
+	coretest.HoldAll[*pb.Releases](w, "")
+	w.Ask(w.Shard(q), &pb.Cut{Roots: [][]byte{[]byte(q)}, Actor: "operator"})
+	answer()
+	_, err := spawn.Spawned()
+	w.Want(err, reason.OutcomeUnknown)
+	w.Hold = nil
+	w.Acknowledge(q)
+	wantActsUnder(w, stepOf(w, c, "step"), "k", third)
+}

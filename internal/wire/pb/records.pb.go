@@ -807,10 +807,12 @@ func (x *Birth) GetLastResort() bool {
 
 // Records the children that a rebound parent got under another root.
 type Naming struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parent        []byte                 `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	Children      []*Child               `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Parent   []byte                 `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Root     []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Children []*Child               `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
+	// If a child is a step: the last root that the parent was rebound to when the spawn began. Since version 6.
+	NewestHolder  []byte `protobuf:"bytes,4,opt,name=newest_holder,json=newestHolder,proto3" json:"newest_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +864,13 @@ func (x *Naming) GetRoot() []byte {
 func (x *Naming) GetChildren() []*Child {
 	if x != nil {
 		return x.Children
+	}
+	return nil
+}
+
+func (x *Naming) GetNewestHolder() []byte {
+	if x != nil {
+		return x.NewestHolder
 	}
 	return nil
 }
@@ -2413,11 +2422,12 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\fR\aentries\x12\x1f\n" +
 	"\vlast_resort\x18\x03 \x01(\bR\n" +
-	"lastResort\"n\n" +
+	"lastResort\"\x93\x01\n" +
 	"\x06Naming\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x128\n" +
-	"\bchildren\x18\x03 \x03(\v2\x1c.rootfence.internal.v1.ChildR\bchildren\"\xf2\x01\n" +
+	"\bchildren\x18\x03 \x03(\v2\x1c.rootfence.internal.v1.ChildR\bchildren\x12#\n" +
+	"\rnewest_holder\x18\x04 \x01(\fR\fnewestHolder\"\xf2\x01\n" +
 	"\x05Child\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12-\n" +
 	"\x04spec\x18\x02 \x01(\v2\x19.rootfence.v1.CarrierSpecR\x04spec\x12C\n" +
