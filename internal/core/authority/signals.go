@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/selector"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -26,7 +27,9 @@ const (
 	signalMemory = limits.SignalAge + 24*time.Hour
 	// forgottenPerSignal is above 1, so that the table shrinks after a burst.
 	forgottenPerSignal = 4
-	signalsPrefix      = 'I'
+	// uncheckedPerID bounds the signatures that the retry of one event may have to check.
+	uncheckedPerID = 4
+	signalsPrefix  = 'I'
 	// The keys of the table: the queue's span, the queue, and each digest.
 	signalSpanKey, signalQueue, signalDigest = "s", "q", "d"
 )
@@ -52,11 +55,39 @@ func (s signals) claim(c *pb.ClaimSignal, timeMs int64) error {
 // fix keeps the first bound that a signal comes with.
 func (s signals) fix(f *pb.FixSignal, timeMs int64) *pb.FixSignal {
 	s.add(f.Digest, store.Encode(&pb.FixSignal{BeforeMs: f.BeforeMs}), timeMs)
+	if f.Unchecked != nil {
+		s.keepUnchecked(f.Unchecked, timeMs)
+	}
 	first := &pb.FixSignal{}
 	if err := store.Decode(s.table.Get(signalDigest+string(f.Digest)), first); err != nil {
 		return f // The digest is of another kind.
 	}
 	return first
+}
+
+func uncheckedDigest(token []byte) []byte {
+	digest := sha256.Sum256(append([]byte("unchecked "), token...))
+	return digest[:]
+}
+
+// unchecked returns the events with that token's id which no node could check.
+func (s signals) unchecked(token []byte) [][]byte {
+	kept := &pb.SignalState{}
+	if err := store.Decode(s.table.Get(signalDigest+string(uncheckedDigest(token))), kept); err != nil {
+		panic(&store.ReadError{Err: err})
+	}
+	return kept.Unchecked
+}
+
+// keepUnchecked keeps the first few with one id. Without the others, a retry only revokes more.
+func (s signals) keepUnchecked(e *pb.UncheckedEvent, timeMs int64) {
+	kept, digest := s.unchecked(e.Token), uncheckedDigest(e.Token)
+	isSame := func(text []byte) bool { return bytes.Equal(text, e.Text) }
+	if len(kept) < uncheckedPerID && !slices.ContainsFunc(kept, isSame) {
+		value := store.Encode(&pb.SignalState{Unchecked: append(kept, e.Text)})
+		s.add(digest, value, timeMs)
+		s.table.Put(signalDigest+string(digest), value)
+	}
 }
 
 func (s signals) add(digest, value []byte, timeMs int64) {
@@ -97,11 +128,14 @@ func (m *machine) recordReport(report *pb.RecordEvent, timeMs int64) {
 // findSignal needs the leadership to be confirmed.
 func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb.SignalState]) {
 	token := signalDigest + string(request.Token)
-	fetch := r.signals.table.Fetch(r.signals.table.Fetch(nil, token), signalDigest+string(request.Digest))
+	fetch := r.signals.table.Fetch(nil,
+		token, signalDigest+string(request.Digest), signalDigest+string(uncheckedDigest(request.Token)))
 	r.readAhead(replica.Urgent, fetch, func() {
 		// A token that is only claimed has a digest as its value.
 		doneAtThird := bytes.Equal(r.signals.table.Get(token), member)
-		reply(&pb.SignalState{Done: doneAtThird || r.signals.isDone(request.Digest)}, nil)
+		reply(&pb.SignalState{
+			Done: doneAtThird || r.signals.isDone(request.Digest), Unchecked: r.signals.unchecked(request.Token),
+		}, nil)
 	})
 }
 
@@ -116,6 +150,10 @@ func (r *leadership) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answ
 }
 
 func (r *leadership) takeFixSignal(request *pb.FixSignal, reply replica.Answer[*pb.FixSignal]) {
+	if err := r.checkVersion(topology.SixthVersion); err != nil && request.Unchecked != nil {
+		reply(nil, err)
+		return
+	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_FixSignal{FixSignal: request}}
 	r.submitSignal(entry, request.Digest, func(res result) { reply(res.fixed, res.refusal) })
 }

@@ -3,6 +3,7 @@ package authority
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
 func TestASignalIsRememberedWhileItCouldBeAcceptedAndThenForgotten(t *testing.T) {
@@ -114,6 +117,29 @@ func TestASignalThatVersion3HasDoneStaysDone(t *testing.T) {
 	for token, want := range map[[sha256.Size]byte]bool{done: true, claimed: false} {
 		if got := g.tell(&pb.FindSignal{Digest: whole[:], Token: token[:]}).(*pb.SignalState).Done; got != want {
 			t.Errorf("a signal whose token is done: %t; the shard says %t", want, got)
+		}
+	}
+}
+
+func TestAShardKeepsTheFirstFewUncheckedEventsOfAnID(t *testing.T) {
+	g := newRig(t)
+	token, other := sha256.Sum256([]byte("token")), sha256.Sum256([]byte("other"))
+	fix := func(text string) *pb.FixSignal {
+		digest := sha256.Sum256([]byte(text))
+		return &pb.FixSignal{Digest: digest[:], Unchecked: &pb.UncheckedEvent{Token: token[:], Text: []byte(text)}}
+	}
+	g.version = topology.FifthVersion
+	_, err := g.ask(g.nameIn("any", 0), fix("early"))
+	g.want(err, reason.Unavailable)
+	g.version = topology.SixthVersion
+	for _, text := range []string{"a", "b", "a", "c", "d", "e"} {
+		g.tell(fix(text))
+		g.restart()
+	}
+	for token, want := range map[[sha256.Size]byte]string{token: "abcd", other: ""} {
+		state := g.tell(&pb.FindSignal{Digest: token[:], Token: token[:]}).(*pb.SignalState)
+		if got := string(slices.Concat(state.Unchecked...)); got != want || state.Done {
+			t.Errorf("the shard has %q, want %q, and says that it is done: %t", got, want, state.Done)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package providers
 import (
 	"context"
 	"crypto/sha256"
+	"math"
 
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
@@ -22,25 +23,27 @@ func boundKey(signal [sha256.Size]byte) []byte {
 	return key[:]
 }
 
-// fix returns the signal's bound at the shard.
-// If its delivery has come before, and could not be checked then, that time's bound is under the key unchecked.
-func (b bounds) fix(ctx context.Context, shard *topology.Group, key, unchecked []byte) (int64, error) {
+// fix returns the signal's bound at the shard. A delivery of it that could not be checked has left that time's bound
+// under one of the keys unchecked.
+func (b bounds) fix(ctx context.Context, shard *topology.Group, key []byte, unchecked [][]byte) (int64, error) {
 	beforeMs, err := b.current(ctx, shard)
 	if err != nil {
 		return 0, err
 	}
-	earlier, err := relay.Ask(ctx, b.caller, &pb.FindSignal{Digest: unchecked}, &relay.Call{To: shard, Urgent: true})
-	if earlier.GetDone() {
-		beforeMs, err = b.store(ctx, shard, unchecked, beforeMs)
+	earliestMs := int64(math.MaxInt64)
+	for _, key := range unchecked {
+		earlier, err := relay.Ask(ctx, b.caller, &pb.FindSignal{Digest: key}, &relay.Call{To: shard, Urgent: true})
+		if earlier.GetDone() {
+			var thenMs int64
+			thenMs, err = b.store(ctx, shard, debt{Key: key}, beforeMs)
+			earliestMs = min(earliestMs, thenMs)
+		}
+		if err != nil {
+			return 0, err
+		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	firstMs, err := b.store(ctx, shard, key, beforeMs)
-	if earlier.Done {
-		firstMs = min(firstMs, beforeMs)
-	}
-	return firstMs, err
+	firstMs, err := b.store(ctx, shard, debt{Key: key}, min(beforeMs, earliestMs))
+	return min(firstMs, earliestMs), err
 }
 
 // current returns the bound of a signal that arrives now.
@@ -56,9 +59,9 @@ func (b bounds) current(ctx context.Context, shard *topology.Group) (beforeMs in
 	}
 }
 
-// store returns the first bound that the shard was given under the key.
-func (b bounds) store(ctx context.Context, shard *topology.Group, key []byte, beforeMs int64) (int64, error) {
-	request := &pb.FixSignal{Digest: key, BeforeMs: beforeMs}
+// store returns the first bound that the shard was given under the debt's key.
+func (b bounds) store(ctx context.Context, shard *topology.Group, d debt, beforeMs int64) (int64, error) {
+	request := &pb.FixSignal{Digest: d.Key, BeforeMs: beforeMs, Unchecked: d.Unchecked}
 	first, err := relay.Ask(ctx, b.caller, request, &relay.Call{To: shard, Urgent: true})
 	return first.GetBeforeMs(), err
 }

@@ -28,6 +28,8 @@ type twoShards struct {
 	silent topology.GroupID
 	newest int64
 	fixed  map[string]int64
+	// unchecked has the stored events, by shard and token.
+	unchecked map[string][][]byte
 	// reached has the bound of each shard's last search for the person.
 	reached map[topology.GroupID]int64
 }
@@ -44,7 +46,10 @@ func (s *twoShards) Call(to topology.GroupID, request proto.Message, _ replica.C
 	}
 	switch request := request.(type) {
 	case *pb.FindSignal:
-		done(&pb.SignalState{Done: s.fixed[fmt.Sprintf("%d %x", to, request.Digest)] != 0}, nil)
+		done(&pb.SignalState{
+			Done:      s.fixed[fmt.Sprintf("%d %x", to, request.Digest)] != 0,
+			Unchecked: s.unchecked[fmt.Sprintf("%d %x", to, request.Token)],
+		}, nil)
 	case *pb.SelectSubject:
 		if len(request.Labels) > 0 {
 			s.reached[to] = request.BeforeMs
@@ -53,6 +58,10 @@ func (s *twoShards) Call(to topology.GroupID, request proto.Message, _ replica.C
 	case *pb.FixSignal:
 		key := fmt.Sprintf("%d %x", to, request.Digest)
 		s.fixed[key] = cmp.Or(s.fixed[key], request.BeforeMs)
+		if e := request.Unchecked; e != nil {
+			key := fmt.Sprintf("%d %x", to, e.Token)
+			s.unchecked[key] = append(s.unchecked[key], e.Text)
+		}
 		done(&pb.FixSignal{BeforeMs: s.fixed[key]}, nil)
 	case *pb.ListCuts:
 		done(request.ReplyType().ProtoReflect().Type().New().Interface(), nil)

@@ -77,7 +77,7 @@ func (c *cutter) cutAll(ctx context.Context, shards []*topology.Group) ([]ident.
 
 // cutIn cuts one shard's matching roots, a page at a time.
 func (c *cutter) cutIn(ctx context.Context, shard *topology.Group) (cut []ident.Root, err error) {
-	beforeMs, err := bounds{c.caller}.fix(ctx, shard, c.boundKey, c.signal.deliveryKey)
+	beforeMs, err := bounds{c.caller}.fix(ctx, shard, c.boundKey, c.signal.deliveryKeys)
 	if err != nil {
 		return nil, err
 	}

@@ -53,8 +53,23 @@ type debts struct {
 	unsaved atomic.Bool
 
 	mu sync.Mutex
-	// owed has the keys of each shard's bounds, oldest first.
-	owed map[topology.GroupID][][]byte
+	// owed has each shard's debts, oldest first.
+	owed map[topology.GroupID][]debt
+}
+
+// debt is one bound. For the event's keeper, it may come with an event that could not be checked.
+type debt struct {
+	Key       []byte
+	Unchecked *pb.UncheckedEvent `json:",omitempty"`
+}
+
+// UnmarshalJSON also reads the file of version 5, which has only the keys.
+func (d *debt) UnmarshalJSON(data []byte) error {
+	if bytes.HasPrefix(data, []byte(`"`)) {
+		return json.Unmarshal(data, &d.Key)
+	}
+	type fields debt
+	return json.Unmarshal(data, (*fields)(d))
 }
 
 func openDebts(config Config) *debts {
@@ -70,7 +85,7 @@ func openDebts(config Config) *debts {
 		d.log.Warn("a provider's event that is sent again may revoke later roots", "file", d.file, "error", err)
 	}
 	if err != nil || d.owed == nil {
-		d.owed = map[topology.GroupID][][]byte{}
+		d.owed = map[topology.GroupID][]debt{}
 	}
 	return d
 }
@@ -78,7 +93,8 @@ func openDebts(config Config) *debts {
 // Owe takes over what another node's Config.Share was given. It does not block.
 func (r *Receiver) Owe(bound *pb.OwedBound) {
 	if len(bound.Digest) == sha256.Size {
-		r.debts.owe(bound.Digest, slices.DeleteFunc(r.debts.shards(), func(shard topology.GroupID) bool {
+		owed := debt{bound.Digest, bound.Unchecked}
+		r.debts.owe(owed, slices.DeleteFunc(r.debts.shards(), func(shard topology.GroupID) bool {
 			return !slices.Contains(bound.Shards, uint32(shard))
 		}))
 	}
@@ -103,12 +119,12 @@ func (d *debts) shards() (ids []topology.GroupID) {
 }
 
 // incur fixes the bounds of a delivery that has failed, or sees to it that they will be fixed.
-func (d *debts) incur(ctx context.Context, key []byte) {
+func (d *debts) incur(ctx context.Context, owed debt) {
 	ctx, shards := context.WithoutCancel(ctx), d.caller.Map().Shards
-	d.owe(key, d.shards())
+	d.owe(owed, d.shards())
 	paying, cancel := context.WithTimeout(ctx, failureWait)
 	defer cancel()
-	left := &pb.OwedBound{Digest: key}
+	left := &pb.OwedBound{Digest: owed.Key, Unchecked: owed.Unchecked}
 	for i, err := range relay.Concurrently(len(shards), func(i int) error { return d.pay(paying, shards[i]) }) {
 		if err != nil {
 			left.Shards = append(left.Shards, uint32(shards[i].ID))
@@ -120,19 +136,23 @@ func (d *debts) incur(ctx context.Context, key []byte) {
 	d.save()
 }
 
-func (d *debts) owe(key []byte, shards []topology.GroupID) {
+func (d *debts) owe(whole debt, shards []topology.GroupID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	same := func(other []byte) bool { return bytes.Equal(other, key) }
+	same := func(other debt) bool { return bytes.Equal(other.Key, whole.Key) }
 	for _, shard := range shards {
+		part := debt{Key: whole.Key}
+		if e := whole.Unchecked; e != nil && keeperOf(d.caller.Map(), e.Token).ID == shard {
+			part = whole
+		}
 		if owed := d.owed[shard]; len(owed) < maxOwed && !slices.ContainsFunc(owed, same) {
-			d.owed[shard] = append(owed, key)
+			d.owed[shard] = append(owed, part)
 			d.unsaved.Store(true)
 		}
 	}
 }
 
-func (d *debts) to(shard *topology.Group) [][]byte {
+func (d *debts) to(shard *topology.Group) []debt {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.owed[shard.ID]
@@ -184,15 +204,15 @@ func (d *debts) pay(ctx context.Context, shard *topology.Group) error {
 	if err != nil {
 		return err
 	}
-	for keys := range slices.Chunk(owed, paidAtOnce) {
-		if err := cmp.Or(relay.Concurrently(len(keys), func(i int) error {
-			_, err := d.store(ctx, shard, keys[i], beforeMs)
+	for some := range slices.Chunk(owed, paidAtOnce) {
+		if err := cmp.Or(relay.Concurrently(len(some), func(i int) error {
+			_, err := d.store(ctx, shard, some[i], beforeMs)
 			return err
 		})...); err != nil {
 			return err
 		}
 		d.mu.Lock()
-		d.owed[shard.ID] = d.owed[shard.ID][len(keys):]
+		d.owed[shard.ID] = d.owed[shard.ID][len(some):]
 		d.mu.Unlock()
 		d.unsaved.Store(true)
 	}

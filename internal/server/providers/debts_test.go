@@ -25,7 +25,7 @@ var corp = &apiv1.Provider{Name: "corp", Issuer: "issuer", Audiences: []string{"
 // twoNodes returns receivers without a lease, which do not run. The first gives its debts to the second.
 func twoNodes(t *testing.T) (s *twoShards, first, second *Receiver) {
 	s = &twoShards{
-		layout: mapOfTwoShards(topology.FifthVersion), newest: 100,
+		layout: mapOfTwoShards(topology.SixthVersion), newest: 100, unchecked: map[string][][]byte{},
 		fixed: map[string]int64{}, reached: map[topology.GroupID]int64{},
 	}
 	state := control.InitialState(s.layout.Proto, access.NewKey())
@@ -39,8 +39,12 @@ func twoNodes(t *testing.T) (s *twoShards, first, second *Receiver) {
 	return s, New(config), second
 }
 
+func bearing(token, body string) delivery { return delivery{token, body, true} }
+
+func keysOf(d delivery) [][]byte { return [][]byte{d.key(corp)} }
+
 func aboutAda(d delivery) *signal {
-	return &signal{id: "1", labels: []*pb.SubjectLabel{{Name: "owner", Value: "ada"}}, deliveryKey: d.key(corp)}
+	return &signal{id: "1", labels: []*pb.SubjectLabel{{Name: "owner", Value: "ada"}}, deliveryKeys: keysOf(d)}
 }
 
 func (s *twoShards) wantReached(t *testing.T, want int64) {
@@ -72,6 +76,22 @@ func TestAnotherNodePaysForOneThatIsLostBeforeItMakesARoot(t *testing.T) {
 	}
 }
 
+// The others cannot tell its retry from a first delivery, so revoking more is the only safe answer.
+func TestAnEventThatNobodyHeardOfRevokesEveryLiveRoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, lost, other := twoNodes(t)
+		lost.debts.share, s.silent = func(context.Context, *pb.OwedBound) {}, s.layout.Shards[0].ID
+		if _, err := lost.revoke(t.Context(), corp, aboutAda(delivery{})); err == nil {
+			t.Fatal("the first delivery succeeded")
+		}
+		s.silent, s.newest = 0, 200
+		must.Get(other.revoke(t.Context(), corp, aboutAda(delivery{})))
+		if unaware, told := s.reached[2], s.reached[3]; unaware != 201 || told != 101 {
+			t.Errorf("the shard that heard nothing has the bound %d, and the other %d", unaware, told)
+		}
+	})
+}
+
 func TestADeliveryThatIsGivenUpBeforeItsTurnHasItsBounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, busy, other := twoNodes(t)
@@ -98,14 +118,14 @@ func tokenOf(signature string, after time.Duration) string {
 
 func TestAnUncheckedDeliveryBoundsOnlyItsOwnCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sent, early := delivery{tokenOf("right", 0), "ada"}, delivery{tokenOf("right", time.Hour), "ada"}
+		sent, early := bearing(tokenOf("right", 0), "ada"), bearing(tokenOf("right", time.Hour), "ada")
 		for name, c := range map[string]struct {
 			first, retry delivery
 			want         int64
 		}{
 			"a copy":            {sent, sent, 101},
-			"another signature": {delivery{tokenOf("wrong", 0), "ada"}, sent, 201},
-			"another body":      {delivery{sent.token, "bob"}, sent, 201},
+			"another signature": {bearing(tokenOf("wrong", 0), "ada"), sent, 201},
+			"another body":      {bearing(sent.token, "bob"), sent, 201},
 			"before its time":   {early, early, 201},
 		} {
 			t.Log(name)
@@ -137,14 +157,14 @@ func TestABearerTokensBoundIsOnlyForItsSubject(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for who, want := range map[string]int64{"ada": 101, "bob": 201} {
 			s, first, other := twoNodes(t)
-			request := aboutAda(delivery{"token", "ada"})
+			request := aboutAda(bearing("token", "ada"))
 			request.bearer, s.silent = true, s.layout.Shards[0].ID
 			if _, err := first.revoke(t.Context(), corp, request); err == nil {
 				t.Fatal("the first delivery succeeded")
 			}
 			s.silent = 0
 			must.Do(t, other.BeforeRoot(t.Context(), s.layout.Shards[0]))
-			s.newest, request.labels[0].Value, request.deliveryKey = 200, who, delivery{"token", who}.key(corp)
+			s.newest, request.labels[0].Value, request.deliveryKeys = 200, who, keysOf(bearing("token", who))
 			must.Get(other.revoke(t.Context(), corp, request))
 			s.wantReached(t, want)
 		}

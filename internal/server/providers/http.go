@@ -25,7 +25,7 @@ func (r *Receiver) Register(mux *http.ServeMux) {
 
 func (r *Receiver) serveRevocation(w http.ResponseWriter, request *http.Request) {
 	body, unread := readBody(w, request)
-	d := delivery{token: rpc.BearerKey(request.Header.Get("Authorization")), body: string(body)}
+	d := delivery{token: rpc.BearerKey(request.Header.Get("Authorization")), body: string(body), bearer: true}
 	err := r.take(request.Context(), request.PathValue("name"), d, func(p *apiv1.Provider) (*signal, error) {
 		if unread != nil {
 			return nil, unread

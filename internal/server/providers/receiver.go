@@ -130,8 +130,8 @@ type signal struct {
 	bearer bool
 	// before is set if it may be a replay, and spares the roots that were created since.
 	before time.Time
-	// deliveryKey is the key of the delivery that it came in.
-	deliveryKey []byte
+	// deliveryKeys has the key of the delivery that it came in, and of earlier ones that are now known to be genuine.
+	deliveryKeys [][]byte
 }
 
 // take acts on what read makes of the provider's settings. That is nil for a token that anyone could have sent.
@@ -160,7 +160,7 @@ func (r *Receiver) takeFrom(
 	if errors.Is(err, errNoKeys) {
 		r.leaveUnchecked(ctx, provider, d)
 	} else if err == nil && s.kind != "" {
-		s.deliveryKey = d.key(provider)
+		s.deliveryKeys = [][]byte{d.key(provider)}
 		result, err = r.revoke(ctx, provider, s)
 	}
 	refused, isRefusal := errors.AsType[*refusal](err)
@@ -184,20 +184,17 @@ func comesAgain(err error) bool {
 	return err != nil && !refused
 }
 
-// leaveUnchecked fixes the bounds of a delivery that the node cannot check now. The provider may be nil.
-func (r *Receiver) leaveUnchecked(ctx context.Context, p *apiv1.Provider, d delivery) {
-	if p == nil || !d.mayBeValid(p) {
-		return
-	}
-	if key := d.key(p); r.unchecked.covers(key) {
-		r.debts.incur(ctx, key)
-	}
+func tokenName(p *apiv1.Provider, id string) []byte { return fmt.Appendf(nil, "%q %q", p.Issuer, id) }
+
+// keeperOf returns the shard that remembers the signals with a token's digest.
+func keeperOf(m *topology.Map, token []byte) *topology.Group {
+	return m.Shard(ident.SlotOf(string(token)))
 }
 
 // digests name the token, and the token with what it says, since a provider may use a jti twice.
 // Only labelled changes with the provider's settings, and said is apart for each provider of an issuer.
 func (s *signal) digests(p *apiv1.Provider) (token, labelled, said [sha256.Size]byte) {
-	text := fmt.Appendf(nil, "%q %q", p.Issuer, s.id)
+	text := tokenName(p, s.id)
 	token, said = sha256.Sum256(text), sha256.Sum256(fmt.Appendf(nil, "said to %q %s %s", p.Name, text, s.said))
 	for _, l := range s.labels {
 		text = fmt.Appendf(text, " %q %q %q", l.Name, l.Value, l.Unless)
@@ -214,7 +211,7 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 	}
 	defer func() {
 		if comesAgain(err) {
-			r.debts.incur(ctx, bound)
+			r.debts.incur(ctx, debt{Key: bound})
 		}
 	}()
 	turn := r.revoking[token[0]%maxRevoking]
@@ -229,13 +226,16 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 	c := &cutter{
 		caller: r.config.Caller, signal: s, actor: actorOf(provider),
 		digest: labelled[:], labelled: labelled[:], token: token[:], boundKey: bound,
-		keeper: &relay.Call{To: m.Shard(ident.SlotOf(string(token[:]))), Urgent: true},
+		keeper: &relay.Call{To: keeperOf(m, token[:]), Urgent: true},
 	}
 	if !s.bearer { // A bearer token's claim refuses other labels.
 		c.digest = said[:]
 	}
 	if err = c.begin(ctx); errors.Is(err, errReused) {
 		return "", err
+	}
+	if err == nil && !s.bearer {
+		err = r.findUnchecked(ctx, provider, c)
 	}
 	var cut []ident.Root
 	if err == nil {

@@ -70,6 +70,15 @@ func unauthorized(code, format string, args ...any) *refusal {
 // verify checks all that the two kinds of token share. It returns claims with an error too, if the provider has
 // signed them and meant them as a signal.
 func (r *Receiver) verify(ctx context.Context, p *apiv1.Provider, text, wantType string) (*claims, error) {
+	c, err := r.verifySignature(ctx, p, text, wantType)
+	if err != nil {
+		return c, err
+	}
+	return c, c.check(p, time.Now())
+}
+
+// verifySignature is verify without the check of the claims.
+func (r *Receiver) verifySignature(ctx context.Context, p *apiv1.Provider, text, wantType string) (*claims, error) {
 	if len(text) > maxToken {
 		return nil, errTooLarge
 	}
@@ -97,7 +106,7 @@ func (r *Receiver) verify(ctx context.Context, p *apiv1.Provider, text, wantType
 	if malformed != nil {
 		return c, unauthorized(invalidRequest, "the token's claims are malformed: %.200s", malformed.Error())
 	}
-	return c, c.check(p, time.Now())
+	return c, nil
 }
 
 // signal has no labels yet. It is nil for nil claims.
@@ -127,13 +136,18 @@ func (c *claims) check(p *apiv1.Provider, now time.Time) error {
 	return nil
 }
 
-// readEvent verifies a Security Event Token. The signal has the subjects of all its events that revoke.
+// readEvent verifies a Security Event Token.
 func (r *Receiver) readEvent(ctx context.Context, p *apiv1.Provider, text string) (*signal, error) {
 	c, err := r.verify(ctx, p, text, eventType)
-	s := c.signal()
 	if err != nil {
-		return s, err
+		return c.signal(), err
 	}
+	return c.readEvents(p)
+}
+
+// readEvents returns a signal with the subjects of all the events that revoke.
+func (c *claims) readEvents(p *apiv1.Provider) (*signal, error) {
+	s := c.signal()
 	if len(c.Events) == 0 {
 		return s, refuse(http.StatusBadRequest, invalidRequest, "the token has no events; send one")
 	}

@@ -1441,8 +1441,10 @@ func (x *Probe) GetOwed() *OwedBound {
 type OwedBound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in FixSignal.
-	Digest        []byte   `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Shards        []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Digest []byte   `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Shards []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Since version 6. As in FixSignal.
+	Unchecked     *UncheckedEvent `protobuf:"bytes,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1487,6 +1489,13 @@ func (x *OwedBound) GetDigest() []byte {
 func (x *OwedBound) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *OwedBound) GetUnchecked() *UncheckedEvent {
+	if x != nil {
+		return x.Unchecked
 	}
 	return nil
 }
@@ -1662,7 +1671,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xf6\x05\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xf6\x05\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -1767,10 +1776,11 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04note\x18\a \x01(\v2\".rootfence.internal.v1.ServiceNoteR\x04note\x12=\n" +
 	"\x05proxy\x18\x96\x01 \x01(\v2&.rootfence.internal.v1.ConfiguredProxyR\x05proxy\x12D\n" +
 	"\vexamination\x18( \x01(\v2\".rootfence.internal.v1.ExaminationR\vexamination\x124\n" +
-	"\x04owed\x18< \x01(\v2 .rootfence.internal.v1.OwedBoundR\x04owed\";\n" +
+	"\x04owed\x18< \x01(\v2 .rootfence.internal.v1.OwedBoundR\x04owed\"\x80\x01\n" +
 	"\tOwedBound\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"=\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12C\n" +
+	"\tunchecked\x18\x03 \x01(\v2%.rootfence.internal.v1.UncheckedEventR\tunchecked\"=\n" +
 	"\vExamination\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\x04R\x05peers\x12\x18\n" +
 	"\aunheard\x18\x02 \x03(\x04R\aunheard\";\n" +
@@ -1847,6 +1857,7 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*apiv1.AuditEvent)(nil),            // 45: rootfence.v1.AuditEvent
 	(*Scrub)(nil),                       // 46: rootfence.internal.v1.Scrub
 	(*apiv1.NodeStatus)(nil),            // 47: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 48: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	21, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
@@ -1893,12 +1904,13 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	6,  // 41: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
 	17, // 42: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
 	16, // 43: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	20, // 44: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	48, // 44: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	20, // 45: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1907,6 +1919,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_observe_proto_init()
+	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_scrub_proto_init()
 	file_rootfence_internal_v1_control_proto_msgTypes[10].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),

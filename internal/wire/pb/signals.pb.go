@@ -219,7 +219,9 @@ type FixSignal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// As in SelectSubject.
-	BeforeMs      int64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	BeforeMs int64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	// Since version 6. Only the shard that FindSignal asks about the event is sent it. A reply never has it.
+	Unchecked     *UncheckedEvent `protobuf:"bytes,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,68 @@ func (x *FixSignal) GetBeforeMs() int64 {
 	return 0
 }
 
+func (x *FixSignal) GetUnchecked() *UncheckedEvent {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
+// An event that a node could not check. Anyone may have sent it.
+type UncheckedEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As FindSignal.token, by the id that the event claims to have.
+	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The Security Event Token, as it came.
+	Text          []byte `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UncheckedEvent) Reset() {
+	*x = UncheckedEvent{}
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UncheckedEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UncheckedEvent) ProtoMessage() {}
+
+func (x *UncheckedEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UncheckedEvent.ProtoReflect.Descriptor instead.
+func (*UncheckedEvent) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UncheckedEvent) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *UncheckedEvent) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 // A linearizable read, sent to the shard that owns ident.SlotOf(digest). Reply: SignalState.
 type FindSignal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -281,7 +345,7 @@ type FindSignal struct {
 
 func (x *FindSignal) Reset() {
 	*x = FindSignal{}
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +357,7 @@ func (x *FindSignal) String() string {
 func (*FindSignal) ProtoMessage() {}
 
 func (x *FindSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +370,7 @@ func (x *FindSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSignal.ProtoReflect.Descriptor instead.
 func (*FindSignal) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FindSignal) GetDigest() []byte {
@@ -324,15 +388,17 @@ func (x *FindSignal) GetToken() []byte {
 }
 
 type SignalState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Done          bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Done  bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	// Since version 6. The texts of the first few UncheckedEvents with the request's token.
+	Unchecked     [][]byte `protobuf:"bytes,2,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignalState) Reset() {
 	*x = SignalState{}
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +410,7 @@ func (x *SignalState) String() string {
 func (*SignalState) ProtoMessage() {}
 
 func (x *SignalState) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +423,7 @@ func (x *SignalState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalState.ProtoReflect.Descriptor instead.
 func (*SignalState) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SignalState) GetDone() bool {
@@ -365,6 +431,13 @@ func (x *SignalState) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *SignalState) GetUnchecked() [][]byte {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
 }
 
 // Records that an event's roots have all been cut. Reply: Empty.
@@ -377,7 +450,7 @@ type SignalDone struct {
 
 func (x *SignalDone) Reset() {
 	*x = SignalDone{}
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +462,7 @@ func (x *SignalDone) String() string {
 func (*SignalDone) ProtoMessage() {}
 
 func (x *SignalDone) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +475,7 @@ func (x *SignalDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalDone.ProtoReflect.Descriptor instead.
 func (*SignalDone) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignalDone) GetDigest() []byte {
@@ -424,7 +497,7 @@ type ClaimSignal struct {
 
 func (x *ClaimSignal) Reset() {
 	*x = ClaimSignal{}
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +509,7 @@ func (x *ClaimSignal) String() string {
 func (*ClaimSignal) ProtoMessage() {}
 
 func (x *ClaimSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_signals_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +522,7 @@ func (x *ClaimSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimSignal.ProtoReflect.Descriptor instead.
 func (*ClaimSignal) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_signals_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClaimSignal) GetToken() []byte {
@@ -484,16 +557,21 @@ const file_rootfence_internal_v1_signals_proto_rawDesc = "" +
 	"\vSubjectPage\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x1b\n" +
-	"\tnewest_ms\x18\x03 \x01(\x03R\bnewestMs\"@\n" +
+	"\tnewest_ms\x18\x03 \x01(\x03R\bnewestMs\"\x85\x01\n" +
 	"\tFixSignal\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1b\n" +
-	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\":\n" +
+	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\x12C\n" +
+	"\tunchecked\x18\x03 \x01(\v2%.rootfence.internal.v1.UncheckedEventR\tunchecked\":\n" +
+	"\x0eUncheckedEvent\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\":\n" +
 	"\n" +
 	"FindSignal\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"!\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"?\n" +
 	"\vSignalState\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"$\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12\x1c\n" +
+	"\tunchecked\x18\x02 \x03(\fR\tunchecked\"$\n" +
 	"\n" +
 	"SignalDone\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\";\n" +
@@ -513,24 +591,26 @@ func file_rootfence_internal_v1_signals_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_signals_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_signals_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_rootfence_internal_v1_signals_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rootfence_internal_v1_signals_proto_goTypes = []any{
-	(*SelectSubject)(nil), // 0: rootfence.internal.v1.SelectSubject
-	(*SubjectLabel)(nil),  // 1: rootfence.internal.v1.SubjectLabel
-	(*SubjectPage)(nil),   // 2: rootfence.internal.v1.SubjectPage
-	(*FixSignal)(nil),     // 3: rootfence.internal.v1.FixSignal
-	(*FindSignal)(nil),    // 4: rootfence.internal.v1.FindSignal
-	(*SignalState)(nil),   // 5: rootfence.internal.v1.SignalState
-	(*SignalDone)(nil),    // 6: rootfence.internal.v1.SignalDone
-	(*ClaimSignal)(nil),   // 7: rootfence.internal.v1.ClaimSignal
+	(*SelectSubject)(nil),  // 0: rootfence.internal.v1.SelectSubject
+	(*SubjectLabel)(nil),   // 1: rootfence.internal.v1.SubjectLabel
+	(*SubjectPage)(nil),    // 2: rootfence.internal.v1.SubjectPage
+	(*FixSignal)(nil),      // 3: rootfence.internal.v1.FixSignal
+	(*UncheckedEvent)(nil), // 4: rootfence.internal.v1.UncheckedEvent
+	(*FindSignal)(nil),     // 5: rootfence.internal.v1.FindSignal
+	(*SignalState)(nil),    // 6: rootfence.internal.v1.SignalState
+	(*SignalDone)(nil),     // 7: rootfence.internal.v1.SignalDone
+	(*ClaimSignal)(nil),    // 8: rootfence.internal.v1.ClaimSignal
 }
 var file_rootfence_internal_v1_signals_proto_depIdxs = []int32{
 	1, // 0: rootfence.internal.v1.SelectSubject.labels:type_name -> rootfence.internal.v1.SubjectLabel
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: rootfence.internal.v1.FixSignal.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_signals_proto_init() }
@@ -544,7 +624,7 @@ func file_rootfence_internal_v1_signals_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_signals_proto_rawDesc), len(file_rootfence_internal_v1_signals_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

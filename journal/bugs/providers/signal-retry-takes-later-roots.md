@@ -1,6 +1,6 @@
 # A signal that was sent again after a 503 revoked later roots
 
-Status: fixed in part.
+Status: assumed for an event that nobody else heard of, and otherwise fixed. [A later entry](../../events-signed-anew.md) has the last fix and the proof.
 
 **Found by** a tester of the authority. A person got a new root between an event's two deliveries, and the second revoked it.
 
@@ -42,7 +42,7 @@ With the keys out of reach too, it was 2,576 of 2,758, and 0 of 2,731. No earlie
 
 - A node that is cut off from all others, or dies before it answers, tells nobody. To the rest, the retry is a first delivery, which must revoke.
 - A node that missed the news can create a root before another has paid. To refuse roots until every node has answered would let one dead node stop them all.
-- An unchecked event that is signed anew has another digest. Its `jti` cannot stand in, since a stranger who guessed it could then have roots spared. test/cases/authority/signal-signed-anew-takes-later-roots.py shows it.
+- An unchecked event that is signed anew has another digest. Its `jti` cannot stand in, since a stranger who guessed it could then have roots spared. The later entry mends that.
 
 **The event's own time cannot be the bound.** An event may first arrive hours after its `iat`, and must then revoke the roots that the person got meanwhile. With nothing stored, a retry looks just like such an event.
 The provider's clock may also be a minute out, and both scripts create their roots within seconds.

@@ -1,0 +1,121 @@
+package providers
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func signingKey(seed byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), seed))
+}
+
+var corpKey, strangersKey = signingKey(1), signingKey(2)
+
+// disabled returns an event that is signed now, and expires in a minute.
+func disabled(key ed25519.PrivateKey, id, who string) delivery {
+	encode, now := base64.RawURLEncoding.EncodeToString, time.Now().Unix()
+	text := encode([]byte(`{"alg":"EdDSA","typ":"secevent+jwt"}`)) + "." + encode(fmt.Appendf(nil,
+		`{"iss":"issuer","aud":"fence","jti":%q,"iat":%d,"exp":%d,"sub_id":{"format":"email","email":%q},
+		"events":{"%saccount-disabled":{}}}`, id, now, now+60, who, risc))
+	return delivery{token: text + "." + encode(ed25519.Sign(key, []byte(text)))}
+}
+
+// keysAt serves the provider's keys without a network.
+func keysAt(r *Receiver, p *apiv1.Provider) {
+	keys := []jose.JSONWebKey{{Key: corpKey.Public()}}
+	r.keys.source(p.KeysUrl).last.Store(&fetched{began: time.Now().Add(time.Hour), keys: keys})
+}
+
+func TestAnEventThatIsSignedAnewTakesOnlyAGenuineEarlierBound(t *testing.T) {
+	const ada = "ada@example.com"
+	p := proto.CloneOf(corp)
+	p.EmailLabel = "owner"
+	for name, c := range map[string]struct {
+		key     ed25519.PrivateKey
+		id, who string
+		want    int64
+	}{
+		"the same event":  {corpKey, "1", ada, 101},
+		"a forged one":    {strangersKey, "1", ada, 201},
+		"another person":  {corpKey, "1", "bob@example.com", 201},
+		"another event's": {corpKey, "2", ada, 201},
+	} {
+		// Whichever shard keeps the event is silent in one run.
+		for _, silent := range []topology.GroupID{0, 2, 3} {
+			t.Run(fmt.Sprint(name, " ", silent), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s, stale, other := twoNodes(t)
+					s.silent = silent
+					err := stale.take(t.Context(), p.Name, disabled(c.key, c.id, c.who), nil)
+					if !errors.Is(err, errStale) {
+						t.Fatalf("without a lease it gets %v", err)
+					}
+					other.debts.save()
+					other, s.silent = New(other.config), 0
+					for _, shard := range s.layout.Shards {
+						must.Do(t, other.BeforeRoot(t.Context(), shard))
+					}
+					s.newest = 200
+					time.Sleep(10 * time.Minute) // The clock is synctest's, and the first token has expired.
+					keysAt(other, p)
+					anew := disabled(corpKey, "1", ada)
+					must.Do(t, other.takeFrom(t.Context(), p, anew, func(p *apiv1.Provider) (*signal, error) {
+						return other.readEvent(t.Context(), p, anew.token)
+					}))
+					s.wantReached(t, c.want)
+				})
+			})
+		}
+	}
+}
+
+func TestNoShardIsGivenABearerToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, stale, _ := twoNodes(t)
+		mux := http.NewServeMux()
+		stale.Register(mux)
+		request := httptest.NewRequest(http.MethodPost, RevokePath(corp.Name), nil)
+		request.Header.Set("Authorization", "Bearer "+tokenOf("right", 0))
+		if mux.ServeHTTP(httptest.NewRecorder(), request); len(s.fixed) == 0 || len(s.unchecked) > 0 {
+			t.Errorf("the shards have %d bounds and %d tokens", len(s.fixed), len(s.unchecked))
+		}
+	})
+}
+
+func TestTheDebtsOfVersion5AreRead(t *testing.T) {
+	_, node, _ := twoNodes(t)
+	must.Do(t, os.WriteFile(node.debts.file, []byte(`{"2":["a2V5"]}`), 0o600))
+	if owed := New(node.config).debts.owed[2]; len(owed) != 1 || string(owed[0].Key) != "key" {
+		t.Errorf("it owes %v", owed)
+	}
+}
+
+func TestLargeTokensUseUpTheAllowanceSooner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, stale, _ := twoNodes(t)
+		stale.unchecked.limit.SetBurst(6)
+		for i := range 6 {
+			large := disabled(corpKey, fmt.Sprint(i), strings.Repeat("a", uncheckedUnit))
+			stale.leaveUnchecked(t.Context(), corp, large)
+		}
+		if len(s.unchecked) != 3 {
+			t.Errorf("%d are stored", len(s.unchecked))
+		}
+	})
+}

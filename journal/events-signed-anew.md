@@ -1,0 +1,44 @@
+# The cluster keeps an event that it could not check
+
+## The problem
+
+A provider's event spares the roots that a person gets after its first delivery ([the bounds](bugs/providers/signal-retry-takes-later-roots.md)).
+A node without the provider's keys, or without a lease, stored that bound under a digest of the exact token. A provider that signs each attempt anew sends another token, so its retry revoked the later roots too.
+
+## Options
+
+| option | why not |
+|---|---|
+| Store the bound under the token's `jti` | Nobody has checked that. A stranger who guesses an id could have the roots that are created afterwards spared |
+| The node checks the token once it has the keys | The retry may reach another node first, and the node may be gone |
+| Store the token at every shard | It multiplies what a stranger can make the cluster store |
+| **Store the token at the event's keeper, and check it at the retry** | Chosen. The retry asks that shard about the event anyway |
+
+The token travels with the debt for its bound, so it is shared with the other nodes and survives a restart. The retry checks the signature of each stored token, and takes its bound only if it has the same id, events and subjects.
+It does not check the times again, since an expired token is the usual reason to sign anew. They were checked when it came.
+
+Anyone can send such tokens while a node cannot check them. So a shard keeps four for an id, of at most 8 KiB each, and size counts against the node's allowance. Whatever is not kept only revokes more.
+
+A bearer token of Global Token Revocation is not kept. It does not cover its subject, so whoever read it in the archive could revoke anybody's roots.
+
+**Tests.** `TestAnEventThatIsSignedAnewTakesOnlyAGenuineEarlierBound`, `TestAShardKeepsTheFirstFewUncheckedEventsOfAnID` and `TestNoShardIsGivenABearerToken`.
+
+## An event whose node died has no fix
+
+In one history, a delivery reaches a node that dies before it has told anyone. The person gets a root, and the provider retries.
+In another, the first delivery is lost on the way, and all else is the same. The surviving nodes have seen the same bytes in both.
+In the second, the retry is the first delivery, and its 202 says that the person has no live root. So the cluster must revoke the root in both.
+
+A second reading tried to break that argument.
+
+| attempt | why it fails |
+|---|---|
+| Spare the roots that are newer than the event's `iat` or `event_timestamp` | Both histories have the same times. In the second, a disabled person's agent would run on after the 202 |
+| Read from the request that it is a retry | Neither push nor poll numbers its attempts, and the second history has a retry too |
+| Replicate the delivery before doing anything else | The node can die before its first message leaves |
+| Wait for the dead node's disk before acting on an event | One dead node would hold up every provider's revoke |
+| Revoke, and undo it when the node returns | A revoke is final, and the issuer can reauthorize anyway |
+| Create no root unless every node answers that it knows of no event | It closes the case of a node that is only cut off. But one dead node would stop all new roots, and a majority does not meet a node that told nobody |
+
+The argument stands. The best behaviour is to spare the later roots whenever the shard or the creating node has heard of the delivery, and otherwise to revoke them.
+`TestAnotherNodePaysForOneThatIsLostBeforeItMakesARoot` tests the first, and `TestAnEventThatNobodyHeardOfRevokesEveryLiveRoot` the second.
