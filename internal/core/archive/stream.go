@@ -320,7 +320,7 @@ func (s *Stream) Apply(e *pb.ArchiveEntry, empty bool, noteAgain func(ident.Root
 	if e.Lacks {
 		s.state.RestoreFrom, s.state.WholeFrom, s.state.LackedThrough = 0, 0, s.Open()
 	}
-	s.state.TimeMs, s.sweeping = e.TimeMs, true
+	s.state.TimeMs, s.state.ClockMs, s.sweeping = e.TimeMs, e.ClockMs, true
 	for _, key := range e.Sweep {
 		if table := s.mirrored[key[0]]; table != nil {
 			table.Repeat(string(key[1:]))
@@ -393,7 +393,13 @@ func (s *Stream) waiting(q Queue) uint64 {
 func queueKey(q Queue, place uint64) string { return partKey(queuePart, uint64(q)<<56|place) }
 
 // Push adds a root to a queue, if the stream has started.
-func (s *Stream) Push(q Queue, root ident.Root) { s.push(q, root, s.state.TimeMs) }
+func (s *Stream) Push(q Queue, root ident.Root) {
+	if q == Later && s.state.ClockMs != 0 {
+		s.push(q, root, s.state.ClockMs)
+	} else {
+		s.push(q, root, s.state.TimeMs)
+	}
+}
 
 func (s *Stream) push(q Queue, root ident.Root, timeMs int64) {
 	if s.Started() {

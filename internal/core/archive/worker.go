@@ -56,6 +56,8 @@ type Worker struct {
 	sealedAt           replica.Instant
 	seal, ship, sweep  task
 	move, check, audit task
+	// clockZero is when the stream's clock would have read 0.
+	clockZero replica.Instant
 	// moveTurn is the place, in worked, of the queue that goes first next time.
 	moveTurn int
 	sweeper  sweeper
@@ -79,6 +81,8 @@ type task struct {
 func NewWorker(config *Config, host Host) *Worker {
 	w := &Worker{host: host, uploaded: host.Stream.state.Shipped, sealedAt: host.Leader.Now()}
 	w.config, w.sealedBefore = config, host.Stream.state.Sealed
+	began := cmp.Or(host.Stream.state.ClockMs, host.Leader.WallTime().UnixMilli())
+	w.clockZero = host.Leader.Now() - time.Duration(began)*time.Millisecond
 	if host.CopiesOf != nil && host.Stream.state.WholeFrom != 0 {
 		w.auditor.learnFrom = []byte{host.AgainPrefix}
 	}
@@ -147,6 +151,9 @@ func (w *Worker) end(t *task, pause time.Duration, err error) {
 func (w *Worker) Propose(entry *pb.ArchiveEntry, applied func()) {
 	entry.TimeMs, entry.Shipped = w.host.Leader.WallTime().UnixMilli(), w.uploaded
 	entry.SigningKey = w.unloggedKey()
+	if w.HasOwnClock() {
+		entry.ClockMs = w.clockMs()
+	}
 	w.host.Propose(entry, applied)
 }
 
@@ -203,17 +210,12 @@ func (w *Worker) shipBatch() {
 	})
 }
 
-// Due reports whether what happened at that time may leave the nodes. A wrong clock changes only when it does.
-func (w *Worker) Due(timeMs int64) bool {
-	return w.host.Leader.WallTime().Sub(time.UnixMilli(timeMs)).Abs() >= w.config.After
-}
-
 // dueRoots returns the first roots of a queue, as far as they are due.
 func (w *Worker) dueRoots(q Queue) (roots []ident.Root) {
 	s := w.host.Stream
 	for i := range min(s.waiting(q), rootsPerEntry) {
 		root, addedMs := s.peek(q, s.state.Taken[q]+i)
-		if q == Later && !w.Due(addedMs) {
+		if q == Later && !w.hasWaited(addedMs) {
 			break
 		}
 		roots = append(roots, root)

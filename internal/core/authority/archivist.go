@@ -116,7 +116,7 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	}
 	detail := a.reporter.rootDetail(root, &pb.Inspect{Manifest: true, Evidence: true})
 	amendable := len(AmendmentRequests(detail)) > 0
-	drop := !held && !amendable && (waited || a.Due(record.Cut.TimeMs))
+	drop := !held && !amendable && (waited || !a.HasOwnClock() && a.Due(record.Cut.TimeMs))
 	if !drop && !amendable {
 		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 	}

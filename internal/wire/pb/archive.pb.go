@@ -438,8 +438,11 @@ type StreamState struct {
 	// The batches that a restore reads have the notes that version 5 has added.
 	HasFifthNotes bool `protobuf:"varint,16,opt,name=has_fifth_notes,json=hasFifthNotes,proto3" json:"has_fifth_notes,omitempty"`
 	// The key that signs every batch from this one on. Both are unset until the group's signer has a second key.
-	SigningKey    string `protobuf:"bytes,17,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
-	SignedFrom    uint64 `protobuf:"varint,18,opt,name=signed_from,json=signedFrom,proto3" json:"signed_from,omitempty"`
+	SigningKey string `protobuf:"bytes,17,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	SignedFrom uint64 `protobuf:"varint,18,opt,name=signed_from,json=signedFrom,proto3" json:"signed_from,omitempty"`
+	// From version 6: the clock by which roots wait to leave. It began at a wall clock's time, and has since run only
+	// by the monotonic clocks of leaders.
+	ClockMs       int64 `protobuf:"varint,19,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +603,13 @@ func (x *StreamState) GetSignedFrom() uint64 {
 	return 0
 }
 
+func (x *StreamState) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 // An entry of a shard's or a partition's log. Any field may be unset.
 type ArchiveEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +648,9 @@ type ArchiveEntry struct {
 	// From version 5, in place of recalled: an encoded RecallPiece.
 	RecallPiece []byte `protobuf:"bytes,19,opt,name=recall_piece,json=recallPiece,proto3" json:"recall_piece,omitempty"`
 	// From version 5: the leader signs with this key, and the one before it may have used another.
-	SigningKey    string `protobuf:"bytes,20,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	SigningKey string `protobuf:"bytes,20,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	// From version 6: the leader's reading of the stream's clock. See StreamState.
+	ClockMs       int64 `protobuf:"varint,21,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +823,13 @@ func (x *ArchiveEntry) GetSigningKey() string {
 		return x.SigningKey
 	}
 	return ""
+}
+
+func (x *ArchiveEntry) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
 }
 
 type CopiedRows struct {
@@ -1257,7 +1276,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04info\x18\x04 \x01(\v2 .rootfence.internal.v1.BatchInfoR\x04info\x12!\n" +
 	"\fnotes_sha256\x18\x05 \x01(\fR\vnotesSha256\x12\x1f\n" +
 	"\vrows_sha256\x18\x06 \x01(\fR\n" +
-	"rowsSha256\"\xc4\x04\n" +
+	"rowsSha256\"\xdf\x04\n" +
 	"\vStreamState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1285,7 +1304,8 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\vsigning_key\x18\x11 \x01(\tR\n" +
 	"signingKey\x12\x1f\n" +
 	"\vsigned_from\x18\x12 \x01(\x04R\n" +
-	"signedFrom\"\x91\x05\n" +
+	"signedFrom\x12\x19\n" +
+	"\bclock_ms\x18\x13 \x01(\x03R\aclockMs\"\xac\x05\n" +
 	"\fArchiveEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x12\n" +
@@ -1311,7 +1331,8 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"batchBytes\x12!\n" +
 	"\frecall_piece\x18\x13 \x01(\fR\vrecallPiece\x12\x1f\n" +
 	"\vsigning_key\x18\x14 \x01(\tR\n" +
-	"signingKey\"Y\n" +
+	"signingKey\x12\x19\n" +
+	"\bclock_ms\x18\x15 \x01(\x03R\aclockMs\"Y\n" +
 	"\n" +
 	"CopiedRows\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x127\n" +
