@@ -2,12 +2,14 @@ package field
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -107,27 +109,27 @@ func TestNodesThatWereAllRolledBackRefuseToServe(t *testing.T) {
 	s.Must(os.Rename(backup, data))
 	s.Must(os.Rename(dir, dir+".away")) // As when it is not mounted.
 	s.Fleet = fleet.Start(t, s.Spec)
-	cutsAndWaits(s, "small")
+	onlyWaits(s, "small")
 	s.Must(s.Cluster.Stop())
 
 	s.Must(os.Rename(dir+".away", dir))
 	refusesToStart(t, s.Spec, "their disks were rolled back")
 }
 
-// cutsAndWaits requires that a cluster does nothing but cut the root, and says why.
-func cutsAndWaits(s *archivestory.Story, root string) {
+// onlyWaits requires that a cluster does nothing, and says why.
+func onlyWaits(s *archivestory.Story, root string) {
 	s.Helper()
 	(&site{Fleet: s.Fleet}).awaitProblem(s.Nodes("authority")[0], "waits for the archive to show")
 	for _, node := range s.Nodes("payments") {
 		_, err := s.CommitAt(node, "payments", archivestory.Deposit(s.Live, "two"))
 		s.Want(err, reason.Unavailable)
 	}
-	revoke := fleet.Revocation(root)
-	revoke.WaitMs = new(uint32(200))
-	_, err := s.Client.Revoke(s.Ctx, revoke)
-	s.Want(err, reason.Pending)
-	if got := must.Get(s.Client.GetRevocation(s.Ctx, fleet.First(root))); got.State != "cut" {
-		s.Fatalf("the revoke is %v", got)
+	// Old disks may have brought the key back, and may lack the root.
+	for _, id := range []string{root, "newer-than-the-disks"} {
+		ctx, cancel := context.WithTimeout(s.Ctx, 3*time.Second)
+		_, err := s.Client.Revoke(ctx, fleet.Revocation(id))
+		cancel()
+		s.Want(err, reason.Unavailable)
 	}
 }
 
@@ -140,13 +142,13 @@ func TestAfterAFullRestartTheStoreOrAVouchEndsTheWait(t *testing.T) {
 		s.Fleet = fleet.Start(t, s.Spec)
 	}
 	restartWithoutTheStore()
-	cutsAndWaits(s, "small")
+	onlyWaits(s, "small")
 	s.Must(os.Rename(dir+".away", dir))
 	s.Acknowledge("small")
 	s.Commit("payments", archivestory.Deposit(s.Live, "two"))
 
 	restartWithoutTheStore()
-	cutsAndWaits(s, "live")
+	onlyWaits(s, "live")
 	s.Vouch()
 	s.Acknowledge("live")
 	s.RefusedEverywhere("payments", archivestory.Deposit(s.Live, "three"))

@@ -14,7 +14,7 @@ import (
 )
 
 // The control group has no stream, so it compares itself with the newest restore point. On old disks a revoked API key
-// works again. While it is suspect, keys must still work, for cuts. But it changes nothing except to revoke one.
+// works again. So while it is suspect, nodes refuse every key, and it changes nothing except to revoke one.
 
 // changePatience is how long after its start a leader lets changes wait for the store, before it refuses them.
 const changePatience = 2 * time.Second
@@ -27,7 +27,7 @@ func needsCurrentKeys(request proto.Message) bool {
 	return ok && change.GetRevokeKey() == nil
 }
 
-// markingSuspicion tells a node that renews its lease not to let keys read that cannot cut.
+// markingSuspicion tells a node that renews its lease to refuse every key.
 func (m *pointMaker) markingSuspicion(request proto.Message, reply replica.Reply) replica.Reply {
 	_, watches := request.(*pb.WatchControl)
 	return func(message proto.Message, err error) {

@@ -112,7 +112,13 @@ func (m *pointMaker) gauges() *pb.Gauges {
 			}
 		}
 	}
-	return &pb.Gauges{RestorePoint: h, PointFrom: m.pointFrom()}
+	g := &pb.Gauges{RestorePoint: h, PointFrom: m.pointFrom()}
+	if m.leader.Suspect() { // It has had no whole point since it began to lead.
+		g.Archive = &apiv1.ArchiveHealth{
+			Suspect: true, Failure: failureText(cmp.Or(m.failure, errSlow)), FailingMs: h.AgeMs,
+		}
+	}
+	return g
 }
 
 // pointFrom returns the first batch of each group that the newest point needs, if no older key has signed the point.

@@ -53,7 +53,7 @@ func (r *admitter) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1
 		services, layouts = previous.GetServices(), previous.GetLayouts()
 	}
 	if expires {
-		a.ClockMs = r.clockMs()
+		a.ClockMs = r.clock.ms()
 	}
 	if err := r.checkPartitionsExist(a, services, layouts); err != nil {
 		reply(nil, err)

@@ -3,7 +3,6 @@ package authority
 import (
 	"cmp"
 	"strings"
-	"time"
 
 	"github.com/google/btree"
 	"google.golang.org/protobuf/proto"
@@ -21,8 +20,8 @@ import (
 // that comes before it in the log always wins, and one that comes after it is refused.
 //
 // Deadlines are on the shard's own clock, which no wall clock can step. A leader takes it up where the log has it,
-// and runs it by its monotonic clock. So no root expires early, and time without a leader, in which nobody could
-// renew, does not count.
+// and runs it by its monotonic clock. So no root expires early, and time in which nobody could renew does not count:
+// that without a leader, and that in which the shard or the control group is suspect.
 
 const (
 	// expiriesPerCommand bounds what an operator's cut can find ahead of it.
@@ -142,13 +141,10 @@ func (m *machine) expire(e *pb.Expire, entry replica.Entry, timeMs int64) result
 	return m.cutUnattended(&pb.Cut{Roots: due, Actor: revocation.ByExpiry, Reason: "expired"}, entry, timeMs)
 }
 
-// clockMs reads the shard's clock.
-func (r *leadership) clockMs() int64 { return (r.leader.Now() - r.clockZero).Milliseconds() }
-
 // expiresAt puts a root's deadline on this node's wall clock. It is empty if there is none.
 func (r *leadership) expiresAt(root ident.Root) string {
 	if ms, expires := r.expiries.byRoot[root]; expires {
-		return formatTime(r.leader.WallTime().UnixMilli() + ms - r.clockMs())
+		return formatTime(r.leader.WallTime().UnixMilli() + ms - r.clock.ms())
 	}
 	return ""
 }
@@ -177,7 +173,7 @@ func (r *expirer) takeRenewal(request *pb.RenewRoot, reply replica.Answer[*apiv1
 		}
 		r.renewing++
 		renewal := proto.CloneOf(request) // The caller may still hold it.
-		renewal.ClockMs = r.clockMs()
+		renewal.ClockMs = r.clock.ms()
 		r.submit(&pb.ShardEntry{Command: &pb.ShardEntry_RenewRoot{RenewRoot: renewal}}, 1, 0, func(res result) {
 			r.renewing--
 			done(res)
@@ -192,10 +188,10 @@ func (r *expirer) step(now replica.Instant) replica.Instant {
 		return replica.Never
 	}
 	dueMs := min(first.ms, r.loggedClockMs()+clockEveryMs)
-	if due := r.clockZero + time.Duration(dueMs)*time.Millisecond; now < due {
+	if due := r.clock.reaches(dueMs); now < due {
 		return due
 	}
-	clockMs := r.clockMs()
+	clockMs := r.clock.ms()
 	count := len(r.expiries.due(clockMs, expiriesPerCommand))
 	command := &pb.ShardEntry_Expire{Expire: &pb.Expire{ClockMs: clockMs, Limit: uint32(count)}}
 	r.expiring = true

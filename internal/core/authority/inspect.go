@@ -62,9 +62,6 @@ func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.An
 		d := r.rootDetail(root, request)
 		d.CopyWillAsk = r.archivist.willAsk(root)
 		reply(d, nil)
-	case r.archivist.Suspicion() != nil:
-		// On old disks the manifest may be short, so that even a provisional certificate would leave carriers out.
-		reply(nil, r.archivist.Suspicion())
 	case mayWait && !v.state.early() && v.state != draining:
 		r.await([]ident.Root{root}, isFinal, evidenceWait, func() { r.inspect(root, request, reply, false) })
 	case v.state.acknowledged() || v.state.doubtful():

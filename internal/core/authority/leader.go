@@ -31,8 +31,7 @@ type leadership struct {
 	archivist *archivist
 	// plannedKeys is room for a plan whose keys nobody reads.
 	plannedKeys [1][]byte
-	// clockZero is when the shard's clock, by which roots expire, would have read 0.
-	clockZero replica.Instant
+	clock       shardClock
 }
 
 // role is a shard's leader. It passes each request to the job that it belongs to.
@@ -61,7 +60,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		},
 		links: &links{leadership: l, byPartition: map[uint32]*link{}},
 	}
-	l.clockZero = leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond
+	l.clock = shardClock{leader: leader, zero: leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond}
 	r.expirer = &expirer{leadership: l}
 	r.rebinder = &rebinder{leadership: l, links: r.links}
 	r.revoker = &revoker{
@@ -94,6 +93,12 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	}
 	if err := r.archivist.Suspicion(); err != nil && !servedWhileSuspect(request) {
 		reply(nil, err)
+		return
+	} else if err != nil {
+		reply = withoutFinalRefusals(reply, err)
+	}
+	if _, renewsView := request.(*pb.Renew); renewsView && r.keysAreInDoubt() {
+		reply(nil, errKeysInDoubt)
 		return
 	}
 	if !r.archivist.recallFor(request, reply, r) {
@@ -173,21 +178,6 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 	}
 }
 
-// servedWhileSuspect has what it takes to find roots and cut them, and renewals,
-// without which healthy roots would expire.
-func servedWhileSuspect(request proto.Message) bool {
-	switch request := request.(type) {
-	case *pb.ListCuts:
-		return !request.Exact
-	case *pb.Cut, *pb.Finish, *pb.CheckRoots, *pb.Pin, *pb.SelectRoots, *pb.SelectSubject, *pb.FindSignal,
-		*pb.SetBlock, *pb.BlockRecord, *pb.ListBlocks, *pb.Await, *pb.AwaitFinal, *pb.ListRoots, *pb.Inspect,
-		*pb.ListAudit, *pb.GetGauges, *pb.RenewRoot, *pb.GetOwners, *pb.FixSignal, *pb.ClaimSignal,
-		*pb.RecordEvent:
-		return true
-	}
-	return false
-}
-
 // owns checks the keys in a request that changes state, since a malformed one
 // in the log would stop every replica.
 func (r *role) owns(request proto.Message) bool {
@@ -246,6 +236,7 @@ func all[T any](items []T, ok func(T) bool) bool {
 func (r *role) Step() replica.Instant {
 	r.trim()
 	now := r.leader.Now()
+	r.clock.runUnless(r.leader.Suspect() || r.keysAreInDoubt())
 	r.timers.fire(now)
 	wake := min(r.archivist.step(now), r.expirer.step(now))
 	// On old disks, manifests may be short, and a new item could take the place of a lost one in a partition's feed.

@@ -43,6 +43,9 @@ type Config struct {
 	// SigningKeyID names the key that will sign the certificates that this node makes final.
 	SigningKeyID string
 	Archive      *archive.Config
+	// KeysInDoubt reports that the nodes refuse every API key, since the control group may be on old disks.
+	// It may be nil.
+	KeysInDoubt func() bool
 	// CacheBytes is about the most that each shard caches. Zero is DefaultCacheBytes.
 	CacheBytes int64
 }

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,9 @@ const KeyLease = 10 * time.Second
 
 // renewalWait bounds how long Authorize waits for a lease that is probably about to come.
 const renewalWait = time.Second
+
+// clearingWait is how long calls wait for a suspect control group, which a sound store clears at once.
+const clearingWait = 2 * time.Second
 
 // Cache is one node's copy of the control state. It is safe for concurrent use.
 type Cache struct {
@@ -88,13 +90,15 @@ func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
 type lease struct {
 	// asked is when the last answered poll was sent.
 	asked time.Time
-	// suspect says that the group had yet to rule out that its disks were rolled back.
-	suspect bool
+	// suspectSince is when the group first said that it had yet to rule out a rollback of its disks, or zero.
+	suspectSince time.Time
 	// failures counts the polls since.
 	failures int
 	// replaced is closed when there is a later lease.
 	replaced chan struct{}
 }
+
+func (l *lease) isSuspect() bool { return !l.suspectSince.IsZero() }
 
 // holds reads two clocks: the monotonic one stops while a machine is suspended, and the wall clock can be set back.
 func (l *lease) holds(now time.Time) bool {
@@ -171,21 +175,42 @@ func (c *Cache) Adopt(state *pb.ControlState) error {
 // Authorize implements access.Authorizer. With a lease it costs a hash and takes no lock.
 func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err error) {
 	// The lease is read first: the keys that it covers were stored before it.
-	if key != "" && !c.Current() && !c.awaitLease() {
-		return "", reason.StaleView.Errorf("this node has not heard from the control group lately, " +
-			"so it cannot tell whether the API key was revoked; try again, or try another node")
+	if key != "" {
+		if err := c.awaitKeys(); err != nil {
+			return "", err
+		}
 	}
-	suspect := c.lease.Load().suspect
-	if actor, err = c.AuthorizeLastKnown(key, anyOf...); err != nil || !suspect {
-		return actor, err
+	return c.AuthorizeLastKnown(key, anyOf...)
+}
+
+var (
+	errNoLease = reason.StaleView.Errorf("this node has not heard from the control group lately, " +
+		"so it cannot tell whether the API key was revoked; try again, or try another node")
+	errKeysInDoubt = reason.Unavailable.Errorf("most members of the control group have restarted, so it cannot tell " +
+		"whether the API key is valid until the archive has shown that its disks are current; " +
+		"try again, or have an operator run `rootfence status`")
+)
+
+// awaitKeys returns nil once the node's keys can be believed. Old disks may have a key that was revoked, and lack one
+// that is valid, so while the control group is suspect no key is either accepted or called unknown.
+func (c *Cache) awaitKeys() error {
+	if !c.Current() && !c.awaitLease() {
+		return errNoLease
 	}
-	// Old disks may have brought a revoked key back. Cuts and renewals must go on, and an audit can wait.
-	acting := slices.DeleteFunc(slices.Clone(anyOf), func(role access.Role) bool { return role == access.Auditor })
-	if _, err := c.AuthorizeLastKnown(key, acting...); err != nil {
-		return "", reason.Unavailable.Errorf("most members of the control group have restarted, so it cannot tell " +
-			"whether the API key was revoked until the archive has shown that its disks are current; try again")
+	for l := c.lease.Load(); l.isSuspect(); l = c.lease.Load() {
+		select {
+		case <-l.replaced:
+		case <-time.After(time.Until(l.suspectSince.Add(clearingWait))):
+			return errKeysInDoubt
+		}
 	}
-	return actor, nil
+	return nil
+}
+
+// KeysInDoubt reports that the node refuses every key because the control group may be on old disks.
+func (c *Cache) KeysInDoubt() bool {
+	l := c.lease.Load()
+	return l.isSuspect() && l.holds(time.Now())
 }
 
 // RevokesOnly implements access.Authorizer.

@@ -157,7 +157,7 @@ func TestAnOldDiskNeverRevivesAKey(t *testing.T) {
 	})
 }
 
-func TestASuspectGroupLetsNoKeyReadThatCannotCut(t *testing.T) {
+func TestASuspectGroupNeitherAcceptsAKeyNorDeniesOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, c := newSoloGroup(t, emptyDB(t)), newCache(t, t.TempDir())
 		auditor, revoker := access.NewKey(), access.NewKey()
@@ -166,13 +166,31 @@ func TestASuspectGroupLetsNoKeyReadThatCannotCut(t *testing.T) {
 		g.run(func() { g.suspect = true })
 		follow(t, c, g)
 		expect(t, "an auditor", c, auditor, reason.Unavailable)
-		expect(t, "an operator", c, operatorKey, nil)
-		if _, err := c.Authorize(revoker, access.Auditor, access.Revoker); err != nil || c.State().Suspect {
-			t.Fatalf("a revoker got %v, and the state is %v", err, c.State())
+		began := time.Now()
+		expect(t, "an operator", c, operatorKey, reason.Unavailable)
+		expect(t, "a key that is newer than the disks", c, access.NewKey(), reason.Unavailable)
+		if _, err := c.Authorize(revoker, access.Revoker); !errors.Is(err, reason.Unavailable) || c.State().Suspect {
+			t.Errorf("a revoker got %v, and the state is %v", err, c.State())
+		}
+		if _, err := c.AuthorizeLastKnown(operatorKey, access.Operator); err != nil || !c.KeysInDoubt() {
+			t.Errorf("a vouch got %v, and the keys are in doubt: %t", err, c.KeysInDoubt())
+		}
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("the later calls waited for %v", waited)
 		}
 		g.run(func() { g.suspect = false })
 		time.Sleep(2 * suspectWait)
 		expect(t, "once it is cleared", c, auditor, nil)
+	})
+}
+
+func TestACallWaitsForAGroupThatIsSoonCleared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, c := newSoloGroup(t, emptyDB(t)), newCache(t, t.TempDir())
+		g.run(func() { g.suspect = true })
+		follow(t, c, g)
+		time.AfterFunc(clearingWait/2, func() { g.run(func() { g.suspect = false }) })
+		expect(t, "an operator", c, operatorKey, nil)
 	})
 }
 

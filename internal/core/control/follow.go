@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -18,8 +20,8 @@ import (
 const (
 	// pollWait is how long the leader holds a poll that has no news.
 	pollWait = 2 * time.Second
-	// suspectWait is pollWait while the control group is suspect, since the end of that is no news.
-	suspectWait = 100 * time.Millisecond
+	// suspectWait is the pause between polls of a suspect group, which are not held, since its clearing is no news.
+	suspectWait = 50 * time.Millisecond
 	// pollSlack is how much longer a node waits for the answer.
 	pollSlack = time.Second
 	saveRetry = time.Second
@@ -33,17 +35,20 @@ func (c *Cache) Follow(ctx context.Context, caller replica.Caller, onMap func(*t
 
 	for ctx.Err() == nil {
 		old := c.lease.Load()
+		if old.isSuspect() && !pause.For(ctx, suspectWait) {
+			return
+		}
 		next := &lease{asked: time.Now(), replaced: make(chan struct{})}
 		// A poll is held only on a fresh lease, so that a late one is renewed at once.
 		var wait time.Duration
-		if old.failures == 0 && old.holds(next.asked.Add(KeyLease-pollWait-pollSlack)) {
-			if wait = pollWait; old.suspect {
-				wait = suspectWait
-			}
+		if old.failures == 0 && !old.isSuspect() && old.holds(next.asked.Add(KeyLease-pollWait-pollSlack)) {
+			wait = pollWait
 		}
-		var err error
-		if next.suspect, err = c.poll(ctx, caller, wait); err != nil {
-			next.asked, next.suspect, next.failures = old.asked, old.suspect, old.failures+1
+		suspect, err := c.poll(ctx, caller, wait)
+		if err != nil {
+			next.asked, next.suspectSince, next.failures = old.asked, old.suspectSince, old.failures+1
+		} else if suspect {
+			next.suspectSince = cmp.Or(old.suspectSince, time.Now())
 		}
 		c.lease.Store(next)
 		close(old.replaced)

@@ -61,7 +61,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 			setGauges(g, gauges[i])
 			noteOlderKey(g, gauges[i], ofControl)
 		} else if slices.ContainsFunc(health.Nodes, archives) {
-			health.RestorePoint = gauges[i].GetRestorePoint()
+			health.RestorePoint, g.Archive = gauges[i].GetRestorePoint(), gauges[i].GetArchive()
 			health.Problems = append(health.Problems, restoreProblems(health.RestorePoint)...)
 		}
 		health.Problems = slices.Concat(health.Problems, c.groupProblems(g), gaugeProblems(g))

@@ -30,7 +30,7 @@ So the rest cannot be mended while cuts are promised with the store down. In one
 In the other, that key was revoked and the disks were put back. Until the store answers, the nodes see the same bytes in both. Refusing would not even close the hole:
 the way out is a vouch, which takes an operator's key, and old disks bring those back too.
 Refusing only renewals or lists gains nothing either. Nothing acts until the store has answered, and then the rolled-back nodes exit, so a renewal lets nothing act. And a selector's dry run, which a cut needs, lists the same roots.
-test/cases/disks/rollback-with-no-archive.py and test/cases/archive/rolled-back-key-cuts.py show the two parts.
+[A later decision](../../keys-on-old-disks.md) gave up those cuts, and so closed the second part.
 
 **Cost.** After a restart of the whole control group, auditors get `UNAVAILABLE` until the store has answered or an operator has vouched.
 

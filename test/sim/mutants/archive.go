@@ -67,7 +67,7 @@ var archiveMutants = []mutant{
 		suspectProgresses,
 	}},
 	{"SUSPECT_CERTIFIES", []edit{
-		{shard + "inspect.go", "case r.archivist.Suspicion() != nil:", "case false:"}, suspectProgresses,
+		{shard + "suspect.go", "*pb.Cut, ", "*pb.Cut, *pb.Inspect, "}, suspectProgresses,
 	}},
 	{"SUSPICION_STAYS", []edit{{"internal/replica/ready.go", "e.health&healthSuspect == 0", "false"}}},
 	{"LAGGING_MEMBER_CLEARS", []edit{{"internal/replica/suspicion.go", "\t\tr.note(recovery.MajorityRestarted)\n", ""}}},
