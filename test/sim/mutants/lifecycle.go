@@ -16,7 +16,7 @@ var lifecycleMutants = []mutant{
 	{"resume-ignores-owner", []edit{{shard + "suspend.go", "s.Actor == r.Owner", "true"}}},
 	{"request-id-of-any-key", []edit{{shard + "suspend.go", ` + "\n" + s.Actor`, ""}}},
 	{"SAME_NUMBER", []edit{{shard + "suspend.go", "s.MadeUpId && ", ""}}},
-	{"LATE_SUSPEND", []edit{{shard + "suspend.go", ", Requests: last.Requests}", "}"}}},
+	{"LATE_SUSPEND", []edit{{shard + "suspend.go", ", Requests: last.Requests, Replaced", ", Replaced"}}},
 	{"DRAFT_PASSES_SUSPENSION", []edit{
 		{sink + "suspend.go", "if item.Suspension.GetStep()%2 == 1 {", "if false {"},
 	}},
