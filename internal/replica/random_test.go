@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"testing"
+
+	"github.com/rootfence/rootfence/internal/replica"
 )
 
 var seeds = flag.Uint64("seeds", 60, "how many random histories to try")
@@ -46,6 +48,7 @@ func runChaos(t *testing.T, seed uint64) *world {
 		}
 	}
 	c.setMap(newMap(c.version, len(c.nodes), c.members...), A)
+	c.operator = c.giveUpLostEntries
 	c.heal(c.members...)
 	c.await("the old members to leave", func() bool {
 		return !slices.ContainsFunc(c.everyone(), func(id nodeID) bool {
@@ -53,6 +56,25 @@ func runChaos(t *testing.T, seed uint64) *world {
 		})
 	})
 	return c.world
+}
+
+// giveUpLostEntries empties the damaged disk in the one stall that the replicas must not end by themselves: it has lost
+// entries that no member has, and another member, which may have forgotten them, has restarted and waits for it.
+func (c *chaos) giveUpLostEntries() {
+	if c.damaged == 0 {
+		return
+	}
+	n, anotherWaits := c.node(c.damaged), false
+	for _, other := range c.nodes {
+		s := other.status()
+		if !s.Last.Before(n.status().Lost) {
+			return
+		}
+		anotherWaits = anotherWaits || other != n && s.Role == replica.RoleWaiting
+	}
+	if anotherWaits {
+		c.restore(n.id, n.emptied())
+	}
 }
 
 func (c *chaos) advance(n *node) {
