@@ -1,5 +1,5 @@
 /* A and B have confirmed an entry that C lacks. C led before them, and may not know that it is deposed. A starts again,
-   and cannot read the segment that holds the entry. B may come back on an old disk at any time, and then takes no part
+   and has lost the entry or cannot read it. B may come back on an old disk at any time, and then takes no part
    until A has answered it. Once A has joined, its floor must cover the entry.
 
    Each -D flag below removes one rule and must produce a counterexample:

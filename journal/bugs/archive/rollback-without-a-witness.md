@@ -1,6 +1,6 @@
 # A rollback of every replica that no archive has seen
 
-Status: open.
+Status: assumed. See [the second reading](../../every-disk-rolled-back.md).
 
 **Found by** reading. If every replica of a group is put back from a backup, and there is no archive or the archive is no newer, the group forgets revokes.
 And while the store is down, an API key whose revoke was rolled back could read and cut.

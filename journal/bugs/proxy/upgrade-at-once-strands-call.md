@@ -1,6 +1,6 @@
 # Upgrading all of a service's nodes at once strands a proxy's calls
 
-Status: open.
+Status: fixed. [Older data is adopted offline](../../adopt-older-data.md), so this upgrade no longer exists.
 
 **Found by** a test of replication on real processes: test/cases/proxy/upgrade-at-once-strands-call.py.
 All three sinks were told to stop, and two were back, upgraded, while the third finished its calls. Their results were lost, and their revokes waited for a person.

@@ -1,6 +1,6 @@
 # One upgraded node, and then a clean stop and start of all, needs a vouch
 
-Status: open.
+Status: fixed. [Older data is adopted offline](../../adopt-older-data.md), so this upgrade no longer exists.
 
 **Found by** a test of replication on real processes: test/cases/disks/clean-stop-after-canary-wants-vouch.py.
 Most groups had no leader until the node that stopped last was vouched for. No row was lost.

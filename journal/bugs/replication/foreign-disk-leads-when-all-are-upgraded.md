@@ -1,6 +1,6 @@
 # Another cluster's disk led if all the members were upgraded at once
 
-Status: open.
+Status: fixed. [Older data is adopted offline](../../adopt-older-data.md), so this upgrade no longer exists.
 
 **Found by** a review of [the fix for a log with one entry more](foreign-disk-leads-after-restart.md), and shown on real processes. The ledger had 0 of 10 confirmed rows.
 

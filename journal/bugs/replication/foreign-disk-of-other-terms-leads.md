@@ -1,6 +1,6 @@
 # Another cluster's disk leads if its commands are in other terms
 
-Status: open.
+Status: fixed. [Older data is adopted offline](../../adopt-older-data.md), so this upgrade no longer exists.
 
 **Found by** a tester of [the exchange of digests](foreign-disk-leads-when-all-are-upgraded.md). It is open. The ledger had 0 of 10 confirmed rows, in each of three runs.
 

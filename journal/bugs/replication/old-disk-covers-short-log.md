@@ -1,6 +1,6 @@
 # An old disk spoke for a log that had lost its end
 
-Status: fixed in part.
+Status: fixed. See [one rule for a damaged log](../../one-rule-for-a-damaged-log.md).
 
 **Found by** reading, and shown on real processes. One sink lagged, the second lost its log's end, and the third came back on a backup. The group served 2 of 12 confirmed rows, and nothing said so.
 It made no difference whether the backup was from before the upgrade to version 5 or after it.

@@ -1,6 +1,6 @@
 # A group stays leaderless after its last member was upgraded
 
-Status: open.
+Status: fixed. [Older data is adopted offline](../../adopt-older-data.md), so this upgrade no longer exists.
 
 **Found by** a test of replication on real processes, after [the fix for a foreign log with one entry more](foreign-disk-leads-after-restart.md).
 One member lagged, the other two were upgraded, and then the third was too. There was no leader until a vouch.

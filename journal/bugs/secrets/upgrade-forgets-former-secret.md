@@ -1,6 +1,6 @@
 # A key that was rotated under an earlier release is not masked after the upgrade
 
-Status: open.
+Status: assumed. `rootfence adopt` [asks for such keys](../../adopt-older-data.md).
 
 **Found** as a limit of [keeping former secrets over a restart](former-secret-after-restart.md). Releases 0.3.0 and 0.4.0 mask a former key in an answer that quotes it. After a rolling upgrade, the agent gets it in plain text.
 

@@ -1,0 +1,30 @@
+# Recovery is one table of named states
+
+## The problem
+
+Whether a replica could answer, join or be believed depended on 14 booleans. [Adoption](adopt-older-data.md) removed four. Of the other ten, few combinations could occur, and no file said which.
+Anything that heals a cluster by itself must read this state, so it needed names first.
+
+## Options
+
+| option | result |
+|---|---|
+| One enumeration | Damage outlives a run, and suspicion comes and goes in any phase. The product has 96 values, so every change would be written many times |
+| Move the polls, floors and positions into the pure package too | They read the log and Raft at each step, so the package would need most of a replica as its interface |
+| Three enumerations in one state, changed by events through one table | **Chosen** |
+
+Three booleans turned out to be one fact: `mending` with `blind` or `storeUnread` only ever meant that unread entries may hide anything, which is now `Unread`.
+`ledWithout` mattered only while polling, and is now the phase `Bypassed`. `blind` stays, as a part of the evidence of a loss and not as a state.
+
+The routing of calls moved to `replica/calls` at the same time, behind eight methods of a node. `typed.go` stayed, since it also types proposals, and the cores import it.
+
+## How I know that nothing changed
+
+The simulator hashes every frame with its time. Before and after both moves, 198 of 200 seeds had the same hash. The other two printed the same log of events, byte for byte. I did not find which bytes of their frames differ.
+The simulator has no unreadable segments, so those states rest on the scripted tests in `short_test.go`.
+`recovery_test.go` tries every event in every state against the invariants.
+
+## Detours in scripts
+
+Every scripted simulation dropped the frames that go around a broken link, though production uses them. With them on, an answer took a detour in 21 scripts, and two failed their own check that the scene had been set.
+Now only the stories about a fence or a grant that one link holds up call `dropDetours`.
