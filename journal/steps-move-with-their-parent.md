@@ -43,6 +43,9 @@ We first overlooked this. A new child is born under its parent's newest root, Q.
 
 Such a spawn takes two more commits, and a place in R's manifest, for as long as R lives.
 
+The spawn need not wait for those grants, and at first it skipped the whole wait. That wait also opens the shard's link to the partition. So the grants stayed in the feed, and a lease later the partition's view was stale for every root of that shard.
+We found it only because a test still passed with the second grant taken out, and had to be made to wait.
+
 A spawn under Q takes two entries, one in Q's manifest and one that names the child at the parent's home. A whole rebind to a third root, and Q's cut, fit between them. The step then took its name and was dead.
 The naming now carries the parent's newest root, and is refused if that has changed. The spawn is repeated, under the third root.
 

@@ -284,15 +284,12 @@ func (r *rebinder) proposeHold(b *rebind) {
 // awaitGrants answers once the carriers' partitions have applied their feeds as
 // they stand now. That covers the grants of an earlier try too.
 func (r *rebinder) awaitGrants(b *rebind) {
-	if b.Tie == pb.Tie_TIE_OLDER_ROOT {
-		// The steps need that root only after their birth root's fence, which follows in the same feeds.
-		r.finishRebind(b)
-		return
-	}
 	for _, i := range b.remaining() {
 		for _, partition := range r.partitionsOf(b.Carriers[i]) {
 			l := r.links.to(partition)
-			if l.applied < l.feed.length() && !slices.Contains(b.undelivered, partition) {
+			// Steps need an older root only after their birth root's fence, which follows in the same feed.
+			if b.Tie != pb.Tie_TIE_OLDER_ROOT && l.applied < l.feed.length() &&
+				!slices.Contains(b.undelivered, partition) {
 				b.undelivered = append(b.undelivered, partition)
 				l.watchers = append(l.watchers, watcher{l.feed.length(), b})
 			}

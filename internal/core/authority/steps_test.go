@@ -124,6 +124,7 @@ func TestAStepOutlivesItsBirthRootIfItsParentDoes(t *testing.T) {
 	w, r, q, c := rebindWorld(t)
 	w.Must(w.Rebind(c, q))
 	step := stepOf(w, c, "step")
+	w.Run(coretest.Lease) // The spawn does not wait for the older root's grant.
 	wantActsUnder(w, step, "before", q)
 	w.Acknowledge(q)
 	w.Restart()
