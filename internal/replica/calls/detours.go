@@ -119,7 +119,8 @@ func (n *Router) sendBy(w way, lane frames.Lane, frame []byte) {
 		n.host.Send(w.node, lane, frame)
 		return
 	}
-	outer := codec.AppendNumbers(frames.New(frames.PassOn, 0, len(frame)), uint64(w.node), number(lane == frames.LaneUrgent))
+	outer := frames.New(frames.PassOn, 0, len(frame))
+	outer = codec.AppendNumbers(outer, uint64(w.node), number(lane == frames.LaneUrgent))
 	n.host.Send(w.via, lane, append(outer, frame...))
 }
 

@@ -19,20 +19,23 @@ func TestNoEventBreaksAnInvariant(t *testing.T) {
 	for before := range reachable() {
 		for event := range events {
 			after := before.After(event)
+			joins := after.HasJoined() && !before.HasJoined()
 			for invariant, broken := range map[string]bool{
-				"only the end of a round joins": after.HasJoined() && !before.HasJoined() && event != RoundEnds,
-				"a short log does not join":     after.HasJoined() && !before.HasJoined() && before.IsShort(),
+				"only the end of a round joins": joins && event != RoundEnds,
+				"a short log does not join":     joins && before.IsShort(),
 				"a halted run stays so":         before.Run == Halted && after.Run != Halted,
 				"a run begins suspect, and has not joined": event == RunBegins &&
 					(!after.IsSuspect() || after.HasJoined() || after.Run == Bypassed),
 				"a restart forgets no loss": event == RunBegins && after.Log != before.Log,
-				"only answers cover a loss": before.IsShort() && !after.IsShort() && event != LossCovered && event != Leaves,
+				"only answers cover a loss": before.IsShort() && !after.IsShort() &&
+					event != LossCovered && event != Leaves,
 				"answers mend nothing": before.IsMending() && !after.IsMending() &&
 					event != Leaves && (event != Mended || before.IsShort()),
 				"unread entries stay hidden until they are mended": before.HidesEntries() && !after.HidesEntries() &&
 					after.IsMending(),
 				"a restarted peer voids a confirmation": event == PeerRestarted && after.Run == Bypassed,
-				"only evidence clears":                  before.IsSuspect() && !after.IsSuspect() && event != HistoryShown,
+				"only evidence clears": before.IsSuspect() && !after.IsSuspect() &&
+					event != HistoryShown,
 			} {
 				if broken {
 					t.Errorf("%s, but event %d leads from %v to %v", invariant, event, before, after)

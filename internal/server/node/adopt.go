@@ -54,7 +54,7 @@ func Adopt(c *config.Node, accept func(Adoption) error) error {
 		proven := standing == host.Usable || standing == host.HeldBack || standing == host.Unnamed && hasState
 		if !proven && m.RecordedVersion() >= topology.LowestVersion {
 			// The cluster got there only once each node had named its directory, or it began there.
-			return fmt.Errorf("%s names no cluster, and this node's cluster is at version %d already, so the directory "+
+			return fmt.Errorf("%s names no cluster, and this node's cluster is at version %d already, so it "+
 				"is an old backup or another cluster's; give the node its own, or a new one, and erase nothing",
 				c.DataDir, m.RecordedVersion())
 		}

@@ -43,9 +43,9 @@ func runFor(f *fleet.Fleet, node string, args ...string) error {
 }
 
 func expectRefusal(f *fleet.Fleet, text, node string, args ...string) {
-	f.T.Helper()
+	f.Helper()
 	if err := runFor(f, node, args...); err == nil || !strings.Contains(err.Error(), text) {
-		f.T.Fatalf("%v for %s ended with %v, and does not say %q", args, node, err, text)
+		f.Fatalf("%v for %s ended with %v, and does not say %q", args, node, err, text)
 	}
 }
 
@@ -58,7 +58,9 @@ func adoptAll(f *fleet.Fleet, answers ...string) {
 
 // The new program would lead, and raise its groups to a version at which the other nodes stop.
 func TestANodeThatIsAdoptedTooEarlyStaysOutOfItsGroups(t *testing.T) {
-	f := fleet.Start(t, local.Spec{Release: buildRelease(t, fourthRelease), Shards: 1, Services: fleet.StandIns("payments")})
+	f := fleet.Start(t, local.Spec{
+		Release: buildRelease(t, fourthRelease), Shards: 1, Services: fleet.StandIns("payments"),
+	})
 	carrier := f.Root("live", 1, "payments")[0]
 	first := f.Commit("payments", fleet.Effect(carrier, "first")).Receipt
 	early := f.Nodes("payments")[0]
@@ -119,7 +121,9 @@ func TestAKeyThatWasReplacedBeforeTheAdoptionIsAskedFor(t *testing.T) {
 	service.CredentialFile = filepath.Join(t.TempDir(), "credential")
 	credential := "Authorization: Bearer " + present + "\n"
 	must.Do(t, os.WriteFile(service.CredentialFile, []byte(credential), 0o600))
-	f := fleet.Start(t, local.Spec{Release: buildRelease(t, fourthRelease), Shards: 1, Services: []local.Service{service}})
+	f := fleet.Start(t, local.Spec{
+		Release: buildRelease(t, fourthRelease), Shards: 1, Services: []local.Service{service},
+	})
 	carrier, proxy := f.Root("live", 1, "shop")[0], f.Nodes("shop")[0]
 
 	f.Must(f.Cluster.Terminate(proxy))
@@ -136,7 +140,8 @@ func TestAKeyThatWasReplacedBeforeTheAdoptionIsAskedFor(t *testing.T) {
 
 	var body []byte
 	f.Until("the history is served", func() bool {
-		request := must.Get(http.NewRequestWithContext(f.Ctx, http.MethodGet, nodeNamed(f, proxy).ProxyURL+"/history", nil))
+		url := nodeNamed(f, proxy).ProxyURL + "/history"
+		request := must.Get(http.NewRequestWithContext(f.Ctx, http.MethodGet, url, nil))
 		request.Header.Set("Rootfence-Token", carrier.Token)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
