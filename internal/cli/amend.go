@@ -80,6 +80,11 @@ func (a *amendCommand) run(command *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	for _, name := range a.services {
+		if !slices.ContainsFunc(c.Map().Services, func(s *apiv1.Service) bool { return s.Name == name }) {
+			return fmt.Errorf("this cluster has no service %q, so nothing was amended; check its spelling", name)
+		}
+	}
 	unknown, err := incident.UnknownEffects(command.Context(), c, set, rows, a.request.Outcome)
 	if err != nil {
 		return fmt.Errorf("%w\nnothing was amended", err)

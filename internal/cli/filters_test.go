@@ -28,6 +28,8 @@ func misspeltFilters(s *shift) {
 	s.run("root", "list", "--label", "team=billing").ends(0, "run/1 has similar labels")
 	s.run("root", "list", "--state", "").ends(1, "--state is empty")
 	s.run("permit", "list", "--root", "Run").ends(1, `no root "Run"`)
+	s.run("permit", "amend", "run", "--service", "crm,CRM", "--outcome", "failed", "--note", "x", "--yes").
+		ends(1, `no service "CRM"`)
 	s.run("incident", "list", "--since", "1h", "--until", "2h").ends(1, "is not before --until")
 	for _, nothing := range []string{
 		"audit --action abandon", "audit --actor on-call", "audit --actor (expiry)", "root list --issuer on-call",

@@ -93,7 +93,8 @@ func (f *pauseFlags) suspend(command *cobra.Command, ids []string, why string) e
 	set := reached.Epochs
 	writeListNotes(command, selection.List)
 	if err == nil && len(set) == 0 {
-		err = reason.NotFound.Errorf("no live root matches; check the labels and the issuer with `rootfence root list`")
+		err = reason.NotFound.Errorf("no live root matches that this key can see; " +
+			"check the labels and the issuer with `rootfence root list`")
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nnothing was suspended", err)

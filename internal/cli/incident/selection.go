@@ -74,7 +74,8 @@ func (s Selection) whyNothing(ctx context.Context, c *client.Client) error {
 		return reason.NotFound.Errorf("%s, and those that have ended could not be listed (%v)", nothing, err)
 	}
 	if len(page.Roots) == 0 {
-		return reason.NotFound.Errorf("%s; check the labels and the issuer with `rootfence root list`", nothing)
+		return reason.NotFound.Errorf("%s, of those that this key can see; "+
+			"check the labels and the issuer with `rootfence root list`", nothing)
 	}
 	// One may have begun since the search, or be another issuer's on a node that does not count those.
 	if at := slices.IndexFunc(page.Roots, func(r *apiv1.Root) bool { return !IsFinal(r.Revocation) }); at >= 0 {

@@ -36,8 +36,8 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 	targets, err := a.targets(ctx, selection)
 	if errors.Is(err, errNoMatch) {
 		return nil, reason.NotFound.Errorf(
-			"the selector matches no live root, or matched none when this requestId was first used, " +
-				"so nothing was suspended; check it with ListRoots")
+			"the selector matches no live root that this key may stop, or matched none when this requestId was first " +
+				"used, so nothing was suspended; check it with ListRoots")
 	} else if err != nil {
 		return nil, err
 	}
@@ -182,8 +182,8 @@ func (a *Server) suspensionsToEnd(
 		}
 	}
 	if err == nil && len(pinned) == 0 {
-		err = reason.NotFound.Errorf("the selector matches no suspended root, or matched none when this requestId " +
-			"was first used, so nothing was resumed; check it with ListRoots")
+		err = reason.NotFound.Errorf("the selector matches no suspended root that this key may resume, or matched " +
+			"none when this requestId was first used, so nothing was resumed; check it with ListRoots")
 	}
 	numbers := make([]uint32, len(pinned))
 	for i, key := range pinned {

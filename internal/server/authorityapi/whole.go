@@ -86,7 +86,9 @@ func (a *Server) recognize(
 	chosen := &certificate.Selection{Kind: certificate.SelectionChosen}
 	ctx, cancel := context.WithTimeout(ctx, recognitionTimeout+time.Duration(len(roots))*time.Millisecond)
 	defer cancel()
-	cut, err := a.cutByKey(ctx, first, 0)
+	states := []*apiv1.Revocation{first}
+	_ = a.completeStates(ctx, states) // Without the cut's time, cutByKey reads the whole audit log.
+	cut, err := a.cutByKey(ctx, states[0], 0)
 	// A limited revoker may learn nothing of other keys' incidents.
 	if err != nil || incidentOf(cut) == "" || cut.RevokedBy != actor && a.reachOf(ctx, access.Auditor) != nil {
 		return chosen

@@ -11,5 +11,5 @@ The test is `TestAPackThatDecaysIsUploadedAgainWhileTheShardHasItsRoot`.
 Keeping a second copy is the store's job, or the backup's. What is left is to notice before the backups have the damage too. That takes reading the whole archive on a schedule, and a lasting record of what was found:
 a leader that sees such damage in a recent pack sweeps, forgets it, and is healthy again. `archive check` does that reading, if someone runs it. A scrubber inside the nodes would be a new part, and none was built. The case is `archive/decay-goes-unseen`.
 
-**Rows of version 1: open.** Their digests leave out five fields, and the certificates over those digests are signed and handed out. No verifier can check what was never signed,
-and one that refused such rows would refuse honest exports too. `verify` counts them, and names the fields. The case is `archive/first-format-rows-verify-edited`.
+**Rows of version 1: fixed.** Their digests leave out five fields, and the certificates over those digests are signed and handed out. At first `verify` only counted such rows.
+It now gives no status 0 to evidence that has those fields: see [Rows that version 1 did not sign](../../unsigned-fields.md).
