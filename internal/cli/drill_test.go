@@ -1,9 +1,9 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,9 +21,11 @@ func runDrill(t *testing.T, limit string, flags ...string) (status int, output, 
 	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	var stdout, stderr bytes.Buffer
-	status = Main(append([]string{"drill", file, "--report", report}, flags...), nil, &stdout, &stderr)
-	return status, stdout.String() + stderr.String(), report
+	// A drill starts its own program again, as its operator. In this process that would run the tests again.
+	drill := exec.CommandContext(t.Context(), localtest.Binary(t),
+		append([]string{"drill", file, "--report", report}, flags...)...)
+	printed, _ := drill.CombinedOutput()
+	return drill.ProcessState.ExitCode(), string(printed), report
 }
 
 func TestDrillExitsZeroOnlyIfItsLimitsHold(t *testing.T) {

@@ -18,14 +18,14 @@ import (
 
 func TestAHangupKillsNothing(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Colocate: true}, nodesServeOn, aGatewayServesOn, aRevokeStopsAsItDoesForCtrlC)
+	onShift(t, local.Spec{Colocate: true}, aGatewayServesOn, aRevokeStopsAsItDoesForCtrlC, nodesServeOn)
 }
 
 func nodesServeOn(s *shift) {
 	for _, node := range s.cluster.File.Processes() {
 		s.must(syscall.Kill(node.PID, syscall.SIGHUP))
 	}
-	s.roots("after")
+	s.labelled("after", "team=a")
 	s.run("revoke", "after", "--reason", "x", "--yes").ends(0, "1 of 1 acknowledged")
 }
 
