@@ -10,8 +10,8 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
-	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
@@ -152,7 +152,7 @@ func (w *world) awaitArchive() {
 				w.note("certificate from the archive")
 			}
 			return err == nil && (detail.Cluster != "" || len(detail.Revisions) > 0 &&
-				len(authority.AmendmentRequests(detail)) > 0)
+				len(revisions.AmendmentRequests(detail)) > 0)
 		})
 	})
 	for calm := 0; calm < 2; calm++ {

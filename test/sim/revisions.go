@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -84,7 +85,7 @@ func (w *world) amend(row *apiv1.Receipt, outcome ident.Outcome) {
 func (w *world) revise(root *history.Root, timeMs int64) {
 	detail := insist(w, w.shard(root.ID), inspection(root))
 	var news []*pb.PartitionAmendments
-	for _, r := range authority.AmendmentRequests(detail) {
+	for _, r := range revisions.AmendmentRequests(detail) {
 		if reply := insist(w, topology.GroupID(r.Partition), r.Request); reply.Signed != nil {
 			news = append(news, reply)
 		}

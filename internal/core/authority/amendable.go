@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/revisions"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
@@ -16,7 +18,7 @@ import (
 const (
 	// A root is named again after amendableEvery, or later if the shard has many.
 	amendableEvery   = 5 * time.Second
-	amendablePerPage = 32
+	amendablePerPage = shardarchive.MaxUnrevised
 	// A new leader looks at searchedPerStep records, and then leaves searchPause to all else.
 	searchedPerStep = 512
 	searchPause     = 50 * time.Millisecond
@@ -36,7 +38,7 @@ func (r *amendables) watch(root ident.Root) {
 		return
 	}
 	record := r.peek(root)
-	if record.GetFinal() && !hasLeft(record) && record.Loss == nil &&
+	if record.GetFinal() && !record.HasLeft() && record.Loss == nil &&
 		(record.Survivors.GetIndeterminate() > 0 || mustReadEvidence(record)) {
 		r.fresh, r.queued[root] = append(r.fresh, watched{root: root}), true
 	}
@@ -65,8 +67,7 @@ func (r *amendables) list(reply replica.Answer[*pb.AmendablePage]) {
 	}
 	page, now := &pb.AmendablePage{}, r.leader.Now()
 	// A restore's known time stands still for these, so they do not wait for their turn.
-	unrevised := r.archivist.unrevised
-	r.archivist.unrevised = nil
+	unrevised := r.archivist.TakeUnrevised()
 	for _, root := range unrevised {
 		page.Roots = append(page.Roots, []byte(root))
 	}
@@ -79,7 +80,8 @@ func (r *amendables) list(reply replica.Answer[*pb.AmendablePage]) {
 		}
 		root := (*from)[0].root
 		*from = (*from)[1:]
-		if hasLeft(r.root(root)) || len(AmendmentRequests(r.rootDetail(root, &pb.Inspect{Evidence: true}))) == 0 {
+		if r.root(root).HasLeft() ||
+			len(revisions.AmendmentRequests(r.rootDetail(root, &pb.Inspect{Evidence: true}))) == 0 {
 			delete(r.queued, root)
 			continue
 		}

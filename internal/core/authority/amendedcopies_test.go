@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -47,7 +48,7 @@ func TestACertificateThatMayLackAnAmendmentStaysOwed(t *testing.T) {
 			for range 2 {
 				g.pass(10 * time.Second)
 				restored, knownUntilMs := g.restore(root)
-				if isTombstone(restored.root(root)) || knownUntilMs > finalMs || !isTombstone(restored.root(plain)) {
+				if restored.root(root).IsTombstone() || knownUntilMs > finalMs || !restored.root(plain).IsTombstone() {
 					t.Fatalf("%d ms after it, a restore has %v and %v",
 						knownUntilMs-finalMs, restored.root(root), restored.root(plain))
 				}
@@ -57,7 +58,8 @@ func TestACertificateThatMayLackAnAmendmentStaysOwed(t *testing.T) {
 				g.storeRevision(root, 1, amendment)
 			}
 			g.pass(10 * time.Second)
-			if restored, knownUntilMs := g.restore(root); !isTombstone(restored.root(root)) || knownUntilMs <= finalMs {
+			restored, knownUntilMs := g.restore(root)
+			if !restored.root(root).IsTombstone() || knownUntilMs <= finalMs {
 				t.Errorf("in the end it is known until %d, and a restore has %v", knownUntilMs, restored.root(root))
 			}
 		})
@@ -99,10 +101,10 @@ func TestASweepEndsThoughACertificateWaitsForAPartition(t *testing.T) {
 			}
 			requireCopy := func(root ident.Root) {
 				restored, _ := g.restore(root)
-				if !isTombstone(restored.root(root)) {
+				if !restored.root(root).IsTombstone() {
 					t.Fatalf("a restore has %v", restored.root(root))
 				}
-				_, err := ReadEpoch(after.Folder, restored.root(root).Archive)
+				_, err := shardarchive.ReadEpoch(after.Folder, restored.root(root).Archive)
 				g.want(err, "")
 			}
 			requireCopy(plain)

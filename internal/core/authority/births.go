@@ -70,7 +70,7 @@ func (m *machine) birth(b *pb.Birth, room [][]byte, awaited bool) born {
 		}
 	}
 	m.reserve.EvidenceBytes += int64(bornBytes(root, record, f) - before)
-	noteEntries(m.stream, root, carriers, f.Data()[size:])
+	m.mover.NoteEntries(root, carriers, f.Data()[size:])
 	return out
 }
 
@@ -80,7 +80,7 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 	out.carriers = room
 	root := viewRoot(b.Root)
 	record := m.peek(root)
-	if err := m.checkHere(root, record); err != nil {
+	if err := m.mover.CheckHere(root, record); err != nil {
 		return born{err: err}, false
 	}
 	first, _ := manifest.NextEntry(b.Entries)
@@ -163,7 +163,7 @@ func nameTaken(name string) error {
 func (m *machine) name(n *pb.Naming) born {
 	parent := ident.CarrierFromKey(n.Parent)
 	record := m.root(parent.Birth)
-	if err := m.checkHere(parent.Birth, record); err != nil {
+	if err := m.mover.CheckHere(parent.Birth, record); err != nil {
 		return born{err: err}
 	}
 	holding := holdingOf(record, parent.Ordinal)

@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -83,32 +84,10 @@ func (c Certifier) sign(in *certificate.Input, keyID string) (envelope, signatur
 	return certificate.IssueWithSignature(in, signer)
 }
 
-// AmendmentRequest asks one partition for the amendments that a RootDetail lacks.
-type AmendmentRequest struct {
-	Partition uint32
-	Request   *pb.GetAmendments
-}
-
-// AmendmentRequests returns one for each partition at which a final certificate still has an unknown outcome.
-func AmendmentRequests(d *pb.RootDetail) []AmendmentRequest {
-	if !d.Evidence.GetFinal() || d.Root.Revocation.GetIndeterminate() == 0 {
-		return nil
-	}
-	var requests []AmendmentRequest
-	for _, leaf := range amendedLeaves(d.Evidence.Leaves, d.Revisions) {
-		if len(unknownCarriers(leaf)) > 0 {
-			after := lastAmendments(d.Revisions, leaf.Partition).GetThrough()
-			request := &pb.GetAmendments{Root: []byte(rootOfDetail(d)), After: after}
-			requests = append(requests, AmendmentRequest{leaf.Partition, request})
-		}
-	}
-	return requests
-}
-
 // HasAmendments reports that the RootDetail's newest certificate has all of these.
 func HasAmendments(d *pb.RootDetail, amendments []*pb.PartitionAmendments) bool {
 	return all(amendments, func(a *pb.PartitionAmendments) bool {
-		return lastAmendments(d.Revisions, a.Partition).GetThrough() >= a.Through
+		return revisions.LastAmendments(d.Revisions, a.Partition).GetThrough() >= a.Through
 	})
 }
 

@@ -20,7 +20,7 @@ func TestNoWallClockChangesWhenARootLeaves(t *testing.T) {
 		g.end(unsigned)
 		haveLeft := func() (n int) {
 			m := g.shardOf(queued).machine
-			for _, left := range []bool{hasLeft(m.root(queued)), hasLeft(m.root(unsigned))} {
+			for _, left := range []bool{m.root(queued).HasLeft(), m.root(unsigned).HasLeft()} {
 				if left {
 					n++
 				}

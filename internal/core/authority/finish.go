@@ -43,7 +43,7 @@ func (m *machine) cutUnattended(c *pb.Cut, entry replica.Entry, timeMs int64) re
 }
 
 func (m *machine) isUnattended(record *pb.RootRecord) bool {
-	return record.Unattended && (!hasLeft(record) || m.version >= topology.FifthVersion)
+	return record.Unattended && (!record.HasLeft() || m.version >= topology.FifthVersion)
 }
 
 // noteLateRevoke puts the first key's revoke of an epoch that had finished or expired into the audit log, and so
@@ -53,7 +53,7 @@ func (m *machine) noteLateRevoke(root ident.Root, record *pb.RootRecord, c *pb.C
 		record.Unattended = false
 		m.save(root, record)
 		if record.Archive != nil && m.version >= topology.FifthVersion {
-			m.noteRecord(root, record)
+			m.mover.NoteRecord(root, record)
 		}
 		m.note(timeMs, c.Actor, audit.Revoke, root.String(), c.Reason)
 	}

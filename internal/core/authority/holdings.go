@@ -124,7 +124,7 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 		if missing {
 			m.insertAdoption(root, record, adoption)
 			m.save(root, record)
-			m.stream.NoteMessage(noteAdopted, string(root), adoption)
+			m.mover.NoteAdoption(root, adoption)
 		}
 	}
 	return errs
@@ -213,7 +213,7 @@ func (m *machine) planHold(command *pb.Hold) (errs []error, writes bool) {
 // checkHold reports whether the root is to be added to the carrier.
 func (m *machine) checkHold(carrier ident.Carrier, root ident.Root) (missing bool, err error) {
 	birth := m.root(carrier.Birth)
-	err = cmp.Or(m.checkHere(carrier.Birth, birth), m.mayHold(carrier, birth, root))
+	err = cmp.Or(m.mover.CheckHere(carrier.Birth, birth), m.mayHold(carrier, birth, root))
 	return err == nil && !wasRebound(holdingOf(birth, carrier.Ordinal), []byte(root)), err
 }
 

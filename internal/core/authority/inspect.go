@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -37,7 +38,7 @@ func (r reporter) readAndInspect(request *pb.Inspect, reply replica.Answer[*pb.R
 func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
 	record := r.root(root)
-	if !hasLeft(record) && record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
+	if !record.HasLeft() && record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
 		reply(r.rootDetail(root, request), nil)
 		return
 	}
@@ -56,11 +57,11 @@ func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.Root
 func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	v := r.revokes[root]
 	switch {
-	case hasLeft(r.root(root)):
-		r.archivist.inspect(r.root(root), request, reply)
+	case r.root(root).HasLeft():
+		r.archivist.Inspect(r.root(root), request, reply)
 	case v == nil || !request.Evidence:
 		d := r.rootDetail(root, request)
-		d.CopyWillAsk = r.archivist.willAsk(root)
+		d.CopyWillAsk = r.archivist.WillAsk(root)
 		reply(d, nil)
 	case mayWait && !v.state.early() && v.state != draining:
 		r.await([]ident.Root{root}, isFinal, evidenceWait, func() { r.inspect(root, request, reply, false) })
@@ -107,7 +108,7 @@ func (r reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetai
 		d.Evidence = r.evidence.Get(string(root))
 		// A new certificate is in memory as unsigned, which spares a read of the store.
 		if r.unsigned.Get(string(root)) == nil {
-			d.Revisions = withLastUnknowns(r.revisions.Get(string(root)).GetRevisions())
+			d.Revisions = revisions.WithLastUnknowns(r.revisions.Get(string(root)).GetRevisions())
 		}
 	}
 	return d

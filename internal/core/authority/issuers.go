@@ -19,7 +19,7 @@ type caller interface {
 // mayUse checks that the caller may get an epoch's token, start the next epoch, or rebind to or from it.
 // The key that created the root keeps that right when an operator has reauthorized it. No answer ever changes.
 func (m *machine) mayUse(c caller, root ident.Root, record *pb.RootRecord) error {
-	if err := m.checkHere(root, record); err != nil {
+	if err := m.mover.CheckHere(root, record); err != nil {
 		return err
 	}
 	actsFor := func(issuer string) bool {
@@ -44,7 +44,7 @@ func (m *machine) creatorOf(root ident.Root) (string, error) {
 	if record.Issuer != "" {
 		return record.Issuer, nil
 	}
-	return "", m.checkHere(first, record)
+	return "", m.mover.CheckHere(first, record)
 }
 
 // issuedBy reports that the key created the epoch, got its token, or rebound a carrier to it.
@@ -61,7 +61,7 @@ func (m *machine) addIssuer(c caller, root ident.Root, record *pb.RootRecord, ti
 	record.OtherIssuers = append(record.OtherIssuers, c.GetActor())
 	m.save(root, record)
 	if m.version >= topology.FifthVersion {
-		m.noteRecord(root, record)
+		m.mover.NoteRecord(root, record)
 	}
 	m.note(timeMs, c.GetActor(), "use-root", root.String(), how+"; issued by "+record.Issuer)
 }

@@ -60,7 +60,7 @@ func (m *machine) replyToSpawn(out *pb.SpawnReply, parent ident.Carrier, childre
 		return
 	}
 	home := m.peek(parent.Birth)
-	all, known := addLayouts(nil, parent.Birth, home.GetLayouts()), home != nil && !isTombstone(home)
+	all, known := addLayouts(nil, parent.Birth, home.GetLayouts()), home != nil && !home.IsTombstone()
 	scopedKeys := slices.Repeat([]bool{home.GetScopedKeys()}, len(b.carriers))
 	for i, key := range b.carriers {
 		if birth := key[:len(key)-4]; string(birth) != string(parent.Birth) {

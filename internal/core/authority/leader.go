@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/blocks"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -28,7 +29,7 @@ type leadership struct {
 	leader    replica.Leader
 	timers    timers
 	questions perShard[[]stateQuestion]
-	archivist *archivist
+	archivist *shardarchive.Archivist
 	// plannedKeys is room for a plan whose keys nobody reads.
 	plannedKeys [1][]byte
 	clock       shardClock
@@ -71,12 +72,11 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.amendables = &amendables{reporter: r.reporter}
 	r.links.revoker, r.links.rebinder = r.revoker, r.rebinder
 	l.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
-	l.archivist = newArchivist(l, r.reporter)
+	l.archivist = m.mover.Lead(m.config.Archive, m.group, leader, archivingLeader{r})
 	r.revoker.resume()
 	r.announcer = &announcer{reporter: r.reporter}
 	r.announcer.keepTicking()
 	l.after(0, func() { l.loadLiveRoots("") })
-	l.after(filingAfter, l.keepFiling)
 	return r
 }
 
@@ -101,7 +101,7 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		reply(nil, errKeysInDoubt)
 		return
 	}
-	if !r.archivist.recallFor(request, reply, r) {
+	if !r.archivist.RecallFor(request, func() { r.serve(request, reply) }) {
 		r.serve(request, reply)
 	}
 }
@@ -238,7 +238,7 @@ func (r *role) Step() replica.Instant {
 	now := r.leader.Now()
 	r.clock.runUnless(r.leader.Suspect() || r.keysAreInDoubt())
 	r.timers.fire(now)
-	wake := min(r.archivist.step(now), r.expirer.step(now))
+	wake := min(r.archivist.Step(now), r.expirer.step(now))
 	// On old disks, manifests may be short, and a new item could take the place of a lost one in a partition's feed.
 	// So it acknowledges and delivers nothing. Its roots cannot act meanwhile, since it renews no view.
 	if r.leader.Suspect() {

@@ -29,7 +29,7 @@ func (r reporter) listShared(request *pb.ListShared, reply replica.Answer[*pb.Sh
 
 func (m *machine) sharedOf(root ident.Root, most int) *pb.SharedList {
 	record := m.peek(root)
-	list := &pb.SharedList{Archived: hasLeft(record)}
+	list := &pb.SharedList{Archived: record.HasLeft()}
 	for _, h := range record.Holdings {
 		if h.Abandoned {
 			list.Abandoned = append(list.Abandoned, h.Ordinal)

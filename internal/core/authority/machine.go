@@ -31,6 +31,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/core/outbox"
 	"github.com/rootfence/rootfence/internal/core/rootindex"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -84,14 +85,10 @@ type machine struct {
 	observed observedMarks
 	signatures
 
-	stored store.Reader
 	stream *archive.Stream
+	mover  *shardarchive.Mover
 	// recalledParts has those of the recalls that are under way, by root and number.
 	recalledParts *store.Table[[]byte]
-	// wanted has tombstones that requests have met. It is a hint for the leader, and decides nothing.
-	wanted []ident.Root
-	// givenUp has those whose last recall has met an accepted loss. It changes only the words of a refusal.
-	givenUp []ident.Root
 	// serviceLists has the lists of services that records share.
 	serviceLists map[string][]string
 
@@ -109,16 +106,17 @@ func Open(config Config) replica.Open {
 }
 
 func openMachine(config Config, group *topology.Group, state store.Reader) *machine {
+	roots := store.NewTable[pb.RootRecord](state, shardarchive.RootsPrefix, cachedRootBytes)
 	m := &machine{
 		config:         config,
 		group:          group,
-		roots:          store.NewTable[pb.RootRecord](state, rootsPrefix, cachedRootBytes).Weighed(weighRoot),
+		roots:          roots.Weighed(weighRoot),
 		counters:       openRecords[pb.Counter](state, 'n', cachedSmallBytes),
 		unacknowledged: openRootSet(state, 'u'),
 		pending:        openRootSet(state, 'w'),
 		manifests:      manifest.NewStore(state, 'm'),
 		children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),
-		evidence:       openRecords[pb.Evidence](state, evidencePrefix, cachedRecordBytes),
+		evidence:       openRecords[pb.Evidence](state, shardarchive.EvidencePrefix, cachedRecordBytes),
 		pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
 		routes:         openRecords[pb.Route](state, 's', cachedSmallBytes),
 		feeds:          openFeeds(state, 'f'),
@@ -133,13 +131,18 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		signatures:     openSignatures(state),
 		recalledParts:  store.NewBytesTable(state, 'g', 0),
 	}
-	m.roots.Passing(isTombstone)
+	m.roots.Passing((*pb.RootRecord).IsTombstone)
 	m.fitCaches()
 	m.openReserve()
 	mirrored := append(m.audit.Tables(), m.history.Terms, m.blocks, m.observed.table,
 		archive.SinceFifth{Table: m.signals.table})
 	mirrored = append(mirrored, m.outbox.Tables()...)
-	m.stored, m.stream = state, archive.OpenStream(state, mirrored...)
+	m.stream = archive.OpenStream(state, mirrored...)
+	m.mover = shardarchive.NewMover(shardarchive.Tables{
+		Stored: state, Stream: m.stream, Roots: m.roots, Manifests: m.manifests, Children: m.children,
+		Evidence: m.evidence, Revisions: m.revisions, RecalledParts: m.recalledParts,
+		Audit: m.audit, History: m.history,
+	}, archivedShard{m})
 	return m
 }
 
@@ -255,10 +258,10 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		m.history.FileOlder(m.roots, m.version)
 		return result{}
 	case *pb.ShardEntry_Refile:
-		m.applyRefile(c.Refile)
+		m.mover.Refile(c.Refile)
 		return result{}
 	case *pb.ShardEntry_Archive:
-		mover{m}.applyArchive(c.Archive)
+		m.mover.Apply(c.Archive)
 		return result{}
 	case *pb.ShardEntry_SignalDone:
 		m.signals.add(c.SignalDone.Digest, member, timeMs)

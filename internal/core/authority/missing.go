@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -62,4 +63,13 @@ func FindRows(
 		}
 	}
 	return found, nil
+}
+
+// RowsOf returns the cluster whose partitions recorded an epoch's rows and, if that is not this one, its generation.
+func RowsOf(d *pb.RootDetail, thisCluster string) (cluster string, generation uint32) {
+	cluster = cmp.Or(d.Loss.GetCluster(), d.Cluster, thisCluster)
+	if cluster == thisCluster {
+		return cluster, 0
+	}
+	return cluster, cmp.Or(d.Loss.GetGeneration(), d.Generation)
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
+const marksPrefix = 'V'
+
 // A shard marks a service before any request without a token passes there, and ends the mark only after the last
 // has. A root's beginning and its final evidence are in the same log, so no clock decides whether the two overlap.
 // model/observe.pml checks this.

@@ -44,7 +44,7 @@ func TestTheCreatorUsesAReauthorizedRootWhileTheStoreIsDown(t *testing.T) {
 			second := nextEpoch(first)
 			g.want(g.authorize(operator, second), "")
 			g.pass(5 * time.Second)
-			if !isTombstone(g.shardOf(first).machine.root(first)) {
+			if !g.shardOf(first).machine.root(first).IsTombstone() {
 				t.Fatal("the first epoch has not left")
 			}
 			g.restart()

@@ -98,3 +98,13 @@ func asRoots(keys [][]byte) []ident.Root {
 	}
 	return roots
 }
+
+// readPage runs a job that lists roots, and calls then once their records are in memory.
+func (r *leadership) readPage(keys func() []string, then func([]ident.Root)) {
+	var roots []ident.Root
+	r.leader.Offload(replica.Background, func() {
+		for _, key := range keys() {
+			roots = append(roots, ident.Root(key))
+		}
+	}, func() { r.readAhead(replica.Background, r.fetchRecords(roots...), func() { then(roots) }) })
+}

@@ -87,7 +87,8 @@ func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest
 	candidates := unfinished.after(ident.Root(after), pageReads)
 	answer := func() {
 		r.readAhead(priority, r.fetchRecords(candidates...), func() {
-			r.archivist.completePage(r.page(candidates, filter), filter, reply)
+			matches := func(record *pb.RootRecord) bool { return hasLabelsAndIssuer(record, filter) }
+			r.archivist.CompletePage(r.page(candidates, filter), filter, matches, reply)
 		})
 	}
 	if len(states) > 0 && !slices.Contains(states, "acknowledged") {
@@ -117,7 +118,7 @@ func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) 
 	for i, root := range candidates {
 		if record := r.peek(root); record != nil && r.matches(root, record, filter) {
 			page.Roots = append(page.Roots, r.describe(root, record))
-			if hasLeft(record) {
+			if record.HasLeft() {
 				archiveReads++
 			} else if mustReadEvidence(record) {
 				evidenceReads++
@@ -144,7 +145,7 @@ func (r reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.
 		id, part = strings.ToLower(id), strings.ToLower(part)
 	}
 	inState := func(state string) bool { return r.isIn(state, root, record) }
-	return (hasLeft(record) || hasLabelsAndIssuer(record, filter)) &&
+	return (record.HasLeft() || hasLabelsAndIssuer(record, filter)) &&
 		strings.Contains(id, part) &&
 		(len(filter.GetStates()) == 0 || slices.ContainsFunc(filter.States, inState))
 }

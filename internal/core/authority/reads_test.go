@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/manifest"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -174,7 +175,7 @@ func TestAListByLabelOrIssuerReadsOnlyThoseRoots(t *testing.T) {
 	list(&apiv1.ListRootsRequest{Labels: rare}, older, newer, live)
 
 	for !g.shardOf(live).machine.history.Complete() {
-		g.now += filingPause
+		g.now += shardarchive.FilingPause
 		g.listed(live, inStates("live"))
 	}
 	g.restart()
@@ -200,7 +201,8 @@ func TestALeaderReadsLiveRootsOnlyOnceAndNotForACut(t *testing.T) {
 		g.listed(roots[0], inStates("cut"))
 	}
 	m := g.shardOf(roots[0]).machine
-	m.roots = store.NewTable[pb.RootRecord](g.shardOf(roots[0]), rootsPrefix, 1<<20) // The cache has lost them all.
+	// The cache has lost them all.
+	m.roots = store.NewTable[pb.RootRecord](g.shardOf(roots[0]), shardarchive.RootsPrefix, 1<<20)
 	g.reads = 0
 	for _, root := range roots {
 		again, next := g.child(itself(root), "first"), g.child(itself(root), "next")

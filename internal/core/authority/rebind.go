@@ -145,7 +145,7 @@ func (r *rebinder) startRebind(request *pb.Rebind, stepsElsewhere []*pb.Adoption
 
 func (m *machine) knows(carrier ident.Carrier) bool {
 	birth := m.peek(carrier.Birth)
-	return isTombstone(birth) ||
+	return birth.IsTombstone() ||
 		birth != nil && carrier.Ordinal != 0 && int(carrier.Ordinal) <= m.manifests.Count(carrier.Birth, birth)
 }
 
@@ -304,7 +304,7 @@ func (r *rebinder) awaitGrants(b *rebind) {
 
 func (r *rebinder) partitionsOf(key []byte) []uint32 {
 	carrier := ident.CarrierFromKey(key)
-	if hasLeft(r.root(carrier.Birth)) {
+	if r.root(carrier.Birth).HasLeft() {
 		return nil // It has ended, so its grants no longer matter.
 	}
 	return r.bornPartitions(carrier, r.root(carrier.Birth))

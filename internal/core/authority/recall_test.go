@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -83,7 +84,7 @@ func (d *dispatch) checkLateCalls() {
 func (d *dispatch) requireBuried() {
 	d.t.Helper()
 	m := d.shardOf(d.first).machine
-	if isRecalled(d.record()) || hasKeys(m.children) || hasKeys(m.recalledParts) {
+	if d.record().IsRecalled() || shardarchive.HasKeys(m.children) || shardarchive.HasKeys(m.recalledParts) {
 		d.t.Fatal("the shard has more of the epoch than its tombstone")
 	}
 }
@@ -105,9 +106,9 @@ func TestARecallThatALeaderLeftHalfDoneIsRepeatedOrRemoved(t *testing.T) {
 	d := newDispatch(t, 0)
 	s := d.shardOf(d.first)
 	interrupt := func() {
-		s.machine.wanted = []ident.Root{d.first}
+		d.want(s.machine.mover.CheckHere(d.first, d.record()), reason.Unavailable)
 		for d.record().RecalledPieces < 2 {
-			if !isTombstone(d.record()) {
+			if !d.record().IsTombstone() {
 				t.Fatal("it has come back at once")
 			}
 			s.role.Step()
@@ -130,7 +131,7 @@ func TestARecallThatALeaderLeftHalfDoneIsRepeatedOrRemoved(t *testing.T) {
 
 func TestAnEpochTooLargeToRecallIsCopiedAndStays(t *testing.T) {
 	d := newDispatch(t, 1<<20)
-	if record := d.record(); hasLeft(record) || record.Archive == nil {
+	if record := d.record(); record.HasLeft() || record.Archive == nil {
 		t.Fatalf("it is %v, with its copy at %v", record.Residence, record.Archive)
 	}
 	d.checkLateCalls()

@@ -90,7 +90,7 @@ func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, a
 	h.Released = append(h.Released, &pb.RootRelease{Root: []byte(root)})
 	if birth := m.root(carrier.Birth); birth.Archive != nil && m.version >= topology.FifthVersion &&
 		len(h.Holders) == 0 {
-		m.noteRecord(carrier.Birth, birth)
+		m.mover.NoteRecord(carrier.Birth, birth)
 	}
 	hadAuthority := granted || root == carrier.Birth
 	if hadAuthority && h.Grants > 0 && len(m.remainingRoots(carrier)) == 0 {

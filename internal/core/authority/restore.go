@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/blocks"
 	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/core/outbox"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -128,7 +129,7 @@ func (p *past) take(note archive.Note) error {
 	}
 	u, record := p.unfinished[root], &pb.RootRecord{}
 	switch note.Kind {
-	case noteCopied:
+	case shardarchive.NoteCopied:
 		delete(p.unfinished, root)
 		if err := proto.Unmarshal(note.Value, record); err != nil {
 			return err
@@ -136,15 +137,15 @@ func (p *past) take(note archive.Note) error {
 		if record.Forced {
 			p.forced[root] = true
 		}
-		return p.Write(archive.Note{Kind: rootsPrefix, Key: note.Key, Value: note.Value})
-	case noteUnfinished:
+		return p.Write(archive.Note{Kind: shardarchive.RootsPrefix, Key: note.Key, Value: note.Value})
+	case shardarchive.NoteUnfinished:
 		u = cmp.Or(u, &unfinished{})
 		err := proto.Unmarshal(note.Value, record)
 		record.Adopted, u.record, p.unfinished[root] = u.record.GetAdopted(), record, u
 		return err
-	case noteBorn:
+	case shardarchive.NoteBorn:
 		return u.addBorn(note.Value)
-	case noteAdopted:
+	case shardarchive.NoteAdopted:
 		return u.addAdopted(note.Value)
 	}
 	return fmt.Errorf("a note has the kind %q, which is newer than this program", note.Kind)
@@ -231,7 +232,7 @@ func incomplete(loss *pb.Loss) *certificate.Incomplete {
 
 // CopyOf returns where a note says that an epoch is in the archive, or nil if it is another note.
 func CopyOf(note archive.Note) (*pb.Location, error) {
-	if note.Kind != noteCopied {
+	if note.Kind != shardarchive.NoteCopied {
 		return nil, nil
 	}
 	record := &pb.RootRecord{}

@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -165,7 +166,7 @@ func TestARestoreHasEveryCertificateFromBeforeItsKnownTime(t *testing.T) {
 				g.pass(250 * time.Millisecond)
 				var restored *machine
 				restored, knownUntilMs = g.restore(root)
-				if knownUntilMs > servedMs && !isTombstone(restored.root(root)) {
+				if knownUntilMs > servedMs && !restored.root(root).IsTombstone() {
 					t.Fatalf("history is known for %d ms after a certificate that is lost", knownUntilMs-servedMs)
 				}
 			}
@@ -268,7 +269,7 @@ func TestAPackThatDecaysIsUploadedAgainWhileTheShardHasItsRoot(t *testing.T) {
 	}
 	g.pass(30 * time.Second)
 	restored, _ := g.restore(root)
-	if _, err := ReadEpoch(g.past(g.shardOf(root)).Folder, restored.root(root).Archive); err != nil {
+	if _, err := shardarchive.ReadEpoch(g.past(g.shardOf(root)).Folder, restored.root(root).Archive); err != nil {
 		t.Error(err)
 	}
 }

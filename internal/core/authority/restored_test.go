@@ -11,6 +11,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -23,7 +24,7 @@ import (
 func (g archivingRig) replace(root ident.Root) {
 	s := g.shardOf(root)
 	s.machine, _ = g.restore(root)
-	s.DB, s.machine.config.Archive = s.machine.stored.(store.DB), g.config
+	s.DB, s.machine.config.Archive = s.machine.mover.Stored.(store.DB), g.config
 	g.config.Stop = func(error) {} // The rig stays in its first generation.
 	s.role = s.machine.Lead(s)
 }
@@ -176,7 +177,7 @@ func TestARootFromBeforeTheIndexIsFiledBeforeItLeaves(t *testing.T) {
 	root := g.labelled("old", "ada")
 	g.end(root)
 	g.rise(topology.FifthVersion)
-	for m := g.shardOf(root).machine; !isTombstone(m.root(root)) || !m.history.Complete(); {
+	for m := g.shardOf(root).machine; !m.root(root).IsTombstone() || !m.history.Complete(); {
 		if g.pass(50 * time.Millisecond); g.now > time.Minute {
 			t.Fatal("the root has not left")
 		}
@@ -190,7 +191,7 @@ func TestAnAddressFindsOldRootsInAnyCase(t *testing.T) {
 	g.version, g.config.After = topology.ThirdVersion, time.Second
 	g.beginArchiving()
 	var roots []ident.Root
-	for n := range 2*rootsPerRefiling + 1 {
+	for n := range 2*shardarchive.RootsPerRefiling + 1 {
 		roots = append(roots, g.labelled(fmt.Sprint("old", n), "Ada@Example.com"))
 		if g.want(g.cut(roots[n]), ""); n%2 == 0 { // The others stay, since they are not signed.
 			g.end(roots[n])
@@ -204,7 +205,7 @@ func TestAnAddressFindsOldRootsInAnyCase(t *testing.T) {
 		}
 		g.pass(10 * time.Second)
 	}
-	if m := g.shardOf(roots[0]).machine; !m.history.Refiled().Done || !isTombstone(m.root(roots[0])) {
+	if m := g.shardOf(roots[0]).machine; !m.history.Refiled().Done || !m.root(roots[0]).IsTombstone() {
 		t.Fatal("the lists have not gone by the index, or no root has left")
 	}
 
@@ -226,7 +227,7 @@ func TestARevokeOfAFinishedRunThatHasLeftIsInItsIncident(t *testing.T) {
 		g.storeRevision(root, 0)
 		g.pass(5 * time.Second)
 		return func() {
-			if record := g.shardOf(root).machine.root(root); !isTombstone(record) || record.Issuer != issuer.name {
+			if record := g.shardOf(root).machine.root(root); !record.IsTombstone() || record.Issuer != issuer.name {
 				g.t.Fatalf("the record is %v", record)
 			}
 			for range 2 {

@@ -138,11 +138,11 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	}
 	record.Services = m.shareServices(record.Services)
 	if m.version >= topology.ThirdVersion && m.neverHadARoot() {
-		m.startIndex()
+		m.mover.StartIndex()
 	}
 	m.manifests.Create(root)
 	m.save(root, record)
-	m.noteRecord(root, record)
+	m.mover.NoteRecord(root, record)
 	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
 	m.unacknowledged.add(root)
@@ -201,7 +201,7 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 			Packed:         m.version > topology.FirstVersion,
 		}
 		m.save(root, record)
-		m.noteRecord(root, record)
+		m.mover.NoteRecord(root, record)
 		m.pending.add(root)
 		m.countLive(-1)
 		m.feeds.enqueue(record.Partitions, &pb.FeedItem{Fence: &pb.Fence{Root: key, ManifestDigest: digest[:]}})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -84,11 +85,11 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (foun
 	for _, r := range command.Revisions {
 		root := ident.Root(r.Root)
 		record, stored := m.root(root), m.revisions.Get(string(root)).GetRevisions()
-		if !record.GetFinal() || hasLeft(record) || int(r.Number) != len(stored) {
+		if !record.GetFinal() || record.HasLeft() || int(r.Number) != len(stored) {
 			continue
 		}
 		if stored = append(slices.Clip(stored), r.Revision); m.version >= topology.FifthVersion {
-			stored = withLastUnknowns(stored)
+			stored = revisions.WithLastUnknowns(stored)
 		}
 		m.revisions.Put(string(root), &pb.Revisions{Revisions: stored})
 		m.stream.Push(archive.Soon, root)
@@ -96,7 +97,7 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (foun
 			m.removeUnsigned(root)
 		} else {
 			amended := m.evidenceOf(root)
-			amended.Leaves = amendedLeaves(amended.Leaves, stored)
+			amended.Leaves = revisions.AmendedLeaves(amended.Leaves, stored)
 			record.Survivors = m.findSurvivors(root, record, amended)
 			m.save(root, record)
 			announce(m.outbox, root, record, r.Number, timeMs)
@@ -105,51 +106,6 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (foun
 	}
 	if command.Scan {
 		return m.scanForUnsigned()
-	}
-	return nil
-}
-
-// withLastUnknowns returns revisions in which only each partition's last amendments say what is still unknown.
-// Nothing reads the earlier lists, which together grow with the square of the amendments.
-func withLastUnknowns(revisions []*pb.Revision) []*pb.Revision {
-	revisions = slices.Clone(revisions)
-	amendedLater := map[uint32]bool{}
-	isStale := func(a *pb.PartitionAmendments) bool { return a.Unknown != nil && amendedLater[a.Partition] }
-	for i, r := range slices.Backward(revisions) {
-		if slices.ContainsFunc(r.Amendments, isStale) {
-			revisions[i] = &pb.Revision{KeyId: r.KeyId, Signature: r.Signature, TimeMs: r.TimeMs, Follows: r.Follows}
-			for _, a := range r.Amendments {
-				if isStale(a) {
-					a = &pb.PartitionAmendments{Partition: a.Partition, Through: a.Through, Signed: a.Signed}
-				}
-				revisions[i].Amendments = append(revisions[i].Amendments, a)
-			}
-		}
-		for _, a := range r.Amendments {
-			amendedLater[a.Partition] = true
-		}
-	}
-	return revisions
-}
-
-// amendedLeaves returns leaves that name only the unknown outcomes that the revisions leave. They are no evidence.
-func amendedLeaves(leaves []*pb.PartitionLeaf, revisions []*pb.Revision) []*pb.PartitionLeaf {
-	leaves = slices.Clone(leaves)
-	for i, leaf := range leaves {
-		if last := lastAmendments(revisions, leaf.Partition); last != nil {
-			leaves[i] = &pb.PartitionLeaf{Partition: leaf.Partition, Abandoned: leaf.Abandoned, Unknown: last.Unknown}
-		}
-	}
-	return leaves
-}
-
-func lastAmendments(revisions []*pb.Revision, partition uint32) *pb.PartitionAmendments {
-	for _, revision := range slices.Backward(revisions) {
-		for _, a := range revision.Amendments {
-			if a.Partition == partition {
-				return a
-			}
-		}
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/coretest"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -66,7 +67,7 @@ func TestAShardAsksForASignatureUntilItIsStored(t *testing.T) {
 func revise(w *coretest.World, root ident.Root, timeMs int64) *pb.StoreRevisions {
 	w.T.Helper()
 	d := w.RootDetail(root)
-	requests := authority.AmendmentRequests(d)
+	requests := revisions.AmendmentRequests(d)
 	w.Check(len(requests) == 1, "%d partitions are asked for amendments", len(requests))
 	news := w.Ask(w.Layout.Partition("mail", root.Slot()), requests[0].Request).(*pb.PartitionAmendments)
 	command, err := certifier(w).Amend(d, []*pb.PartitionAmendments{news}, timeMs)
@@ -106,7 +107,7 @@ func TestOfTwoRevisionsWithOneNumberTheFirstStands(t *testing.T) {
 	w.Ask(w.Shard(r), revise(w, r, 3))
 	got = w.Certified(r, c, certificate.AcceptedBeforeCut, 2)
 	w.Check(got.Revision == 2 && got.Follows == certificate.EnvelopeDigest([]byte(revised)), "got %+v", got)
-	w.Check(w.Revoke(r).Indeterminate == 0 && authority.AmendmentRequests(w.RootDetail(r)) == nil,
+	w.Check(w.Revoke(r).Indeterminate == 0 && revisions.AmendmentRequests(w.RootDetail(r)) == nil,
 		"it is still in doubt")
 	for number, want := range []string{original, revised} {
 		earlier, _, err := certifier(w).Render(w.RootDetail(r), uint32(number))

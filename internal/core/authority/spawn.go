@@ -293,7 +293,7 @@ func (r spawner) appendChildren(
 	encoded []byte, root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec,
 ) ([]byte, error) {
 	record := r.peek(root)
-	if err := r.checkHere(root, record); err != nil {
+	if err := r.mover.CheckHere(root, record); err != nil {
 		return nil, err
 	}
 	if record == nil || parent.Birth == root && int(parent.Ordinal) > r.manifests.Count(root, record) {

@@ -62,7 +62,7 @@ func (r reporter) state(root ident.Root, record *pb.RootRecord) string {
 }
 
 func (r reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
-	if hasLeft(record) {
+	if record.HasLeft() {
 		return briefRevocation(root, record, r.state(root, record))
 	}
 	out := &apiv1.Revocation{

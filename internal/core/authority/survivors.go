@@ -7,12 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -80,7 +78,7 @@ func (m *machine) doubts(record *pb.RootRecord, e evidence) map[ident.Carrier][]
 		}
 	}
 	for _, leaf := range e.Leaves {
-		note(unknownCarriers(leaf), "unknown outcome", leaf.Partition)
+		note(revisions.UnknownCarriers(leaf), "unknown outcome", leaf.Partition)
 		note(leaf.Abandoned, "abandoned permit", leaf.Partition)
 	}
 	for _, release := range e.Releases {
@@ -89,23 +87,6 @@ func (m *machine) doubts(record *pb.RootRecord, e evidence) map[ident.Carrier][]
 		}
 	}
 	return doubts
-}
-
-func unknownCarriers(leaf *pb.PartitionLeaf) []string {
-	if leaf.Unknown != nil {
-		return leaf.Unknown.Carriers
-	}
-	var body leafv1.Leaf
-	if err := proto.Unmarshal(leaf.Signed.Body, &body); err != nil {
-		panic(fmt.Sprintf("authority: the stored leaf of partition %d is unreadable: %v", leaf.Partition, err))
-	}
-	var carriers []string
-	for _, tally := range body.Tallies {
-		if tally.Unknown > 0 {
-			carriers = append(carriers, tally.Carrier)
-		}
-	}
-	return carriers
 }
 
 func (m *machine) serviceOf(partition uint32, record *pb.RootRecord) string {

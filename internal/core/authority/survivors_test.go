@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -21,7 +22,7 @@ func TestALeafOfVersionOneStillShowsItsUnknownOutcomes(t *testing.T) {
 		t.Fatal(err)
 	}
 	leaf := &pb.PartitionLeaf{Signed: &leafv1.SignedLeaf{Body: body}}
-	if got := unknownCarriers(leaf); len(got) != 1 || got[0] != "run/1/2" {
+	if got := revisions.UnknownCarriers(leaf); len(got) != 1 || got[0] != "run/1/2" {
 		t.Errorf("got %q, want run/1/2", got)
 	}
 	record := &pb.RootRecord{Final: true, Carriers: 2}

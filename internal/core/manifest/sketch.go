@@ -53,7 +53,7 @@ func (s *sketch) locate(identity []byte) (word *uint64, mask uint64) {
 
 // sketchOf returns nil unless the root is final, and its manifest has left the open ones.
 func (ms *Store) sketchOf(root ident.Root, record *pb.RootRecord) *sketch {
-	if !record.Final || hasLeft(record) || ms.open.get(root) != nil {
+	if !record.Final || record.HasLeft() || ms.open.get(root) != nil {
 		return nil
 	}
 	s := ms.sketches.get(root)

@@ -56,11 +56,6 @@ func (ms *Store) SetRecord(root ident.Root, record *pb.RootRecord) {
 	}
 }
 
-// hasLeft reports that the store no longer has the manifest. The record has it while the root is recalled.
-func hasLeft(record *pb.RootRecord) bool {
-	return record.GetResidence() != pb.Residence_RESIDENCE_LOCAL
-}
-
 // Get returns the manifest of a root that is not a tombstone, and reads it if it is not in memory.
 func (ms *Store) Get(root ident.Root, record *pb.RootRecord) *Manifest {
 	if f := ms.open.get(root); f != nil {
@@ -69,7 +64,7 @@ func (ms *Store) Get(root ident.Root, record *pb.RootRecord) *Manifest {
 	if f := ms.final.get(root); f != nil {
 		return f
 	}
-	if record.GetResidence() == pb.Residence_RESIDENCE_ARCHIVED {
+	if record.IsTombstone() {
 		panic(fmt.Sprintf("manifest: the manifest of %s is in the archive", root))
 	}
 	f := &Manifest{}
@@ -110,7 +105,7 @@ func (ms *Store) Data(root ident.Root, record *pb.RootRecord) (data []byte) {
 }
 
 func (ms *Store) read(root ident.Root, record *pb.RootRecord) []byte {
-	if hasLeft(record) {
+	if record.HasLeft() {
 		return record.RecalledManifest
 	}
 	return ms.stored(root)

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -69,8 +70,8 @@ func (a *Server) oweToArchive(ctx context.Context, epoch *apiv1.RootEpoch, parti
 		if detail, err = a.read(ctx, inspectAll(epoch)); err != nil {
 			return err
 		}
-		requests := authority.AmendmentRequests(detail)
-		at := slices.IndexFunc(requests, func(r authority.AmendmentRequest) bool {
+		requests := revisions.AmendmentRequests(detail)
+		at := slices.IndexFunc(requests, func(r revisions.AmendmentRequest) bool {
 			return r.Partition == uint32(partition.ID)
 		})
 		if at < 0 {

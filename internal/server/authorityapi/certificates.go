@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -107,7 +108,7 @@ func (a *Server) storeRevision(ctx context.Context, detail *pb.RootDetail, news 
 
 // newAmendments also reports whether these are all that the partitions had.
 func (a *Server) newAmendments(ctx context.Context, detail *pb.RootDetail) (news []*pb.PartitionAmendments, all bool) {
-	requests := authority.AmendmentRequests(detail)
+	requests := revisions.AmendmentRequests(detail)
 	if len(requests) == 0 {
 		return nil, true
 	}

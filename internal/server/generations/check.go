@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -351,7 +352,7 @@ func (c *checker) checkBatch(batch *archive.Batch, g *topology.Group, sequence *
 }
 
 func (c *checker) checkEpoch(key itemKey) error {
-	epoch, err := authority.ReadEpoch(c.folder(key.group), c.items.epochs[key])
+	epoch, err := shardarchive.ReadEpoch(c.folder(key.group), c.items.epochs[key])
 	if err != nil {
 		return err
 	}

@@ -14,14 +14,14 @@ var archiveMutants = []mutant{
 	{"GUESS_ON_FAILURE", []edit{{sink + "archivist.go", "finish(inArchive)", "finish(revoked)"}}},
 	{"DROP_WITHOUT_TOMBSTONE", []edit{{sink + "archived.go", "FenceIndex: 1, Archived: true", "Archived: true"}}},
 	{"DROP_HELD", []edit{{sink + "archivist.go", "if a.allEnded(p.others) {", "if true {"}}},
-	{"SHARD_DROPS_HELD", []edit{{shard + "archivist.go", "return len(h.Holders) > 0 })", "return false })"}}},
+	{"SHARD_DROPS_HELD", []edit{{shardArchive + "archivist.go", "return len(h.Holders) > 0 })", "return false })"}}},
 	{"DROP_AMENDABLE", []edit{
-		{shard + "archivist.go", "amendable := len(AmendmentRequests(detail)) > 0", "amendable := false"},
+		{shardArchive + "archivist.go", "len(revisions.AmendmentRequests(detail)) > 0", "false"},
 	}},
 	{"TOMBSTONE_FORGETS_GRANTS", []edit{{sink + "archived.go", "if a.HasGrants {", "if false {"}}},
 	{"LEAF_WITHOUT_ROWS", []edit{{sink + "deliver.go", "if r.isArchived(root) {", "if false {"}}},
 	{"SPAWN_BY_TOMBSTONE", []edit{
-		{shard + "mover.go", "record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, epoch.Manifest",
+		{shardArchive + "mover.go", "record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, epoch.Manifest",
 			"record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, nil"},
 	}},
 	{"RELEASE_NEEDS_ARCHIVE", []edit{
@@ -120,6 +120,8 @@ var archiveMutants = []mutant{
 			"record.Loss, record.Cut = from.Loss, nil"},
 	}},
 }
+
+const shardArchive = "internal/core/shardarchive/"
 
 // suspectProgresses removes an assertion, which would end the run before a promise is broken.
 var suspectProgresses = edit{shard + "progress.go", "r.archivist.Suspicion() != nil", "false"}

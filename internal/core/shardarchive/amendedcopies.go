@@ -1,4 +1,4 @@
-package authority
+package shardarchive
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -17,17 +18,26 @@ import (
 
 const askTimeout = 2 * time.Second
 
-// willAsk reports that the epoch is live or owed, and that its next copy has yet to ask the partitions.
-func (a *archivist) willAsk(root ident.Root) bool {
-	return !a.asked[root] && !mover{a.machine}.isCopied(root)
+// MaxUnrevised bounds what TakeUnrevised returns.
+const MaxUnrevised = 32
+
+// TakeUnrevised returns, once, a few of the epochs whose copy waits for a revision.
+func (a *Archivist) TakeUnrevised() (roots []ident.Root) {
+	roots, a.unrevised = a.unrevised, nil
+	return roots
+}
+
+// WillAsk reports that the epoch is live or owed, and that its next copy has yet to ask the partitions.
+func (a *Archivist) WillAsk(root ident.Root) bool {
+	return !a.asked[root] && !a.mover.isCopied(root)
 }
 
 // holdAmended takes out of a copy the epochs that may lack an amendment, and queues them again.
-func (a *archivist) holdAmended(c *copying, then func()) {
-	var requests []AmendmentRequest
+func (a *Archivist) holdAmended(c *copying, then func()) {
+	var requests []revisions.AmendmentRequest
 	for _, item := range c.items {
-		if root := ident.Root(item.GetRoot()); item != nil && a.willAsk(root) {
-			requests, a.asked[root] = append(requests, AmendmentRequests(item.Detail)...), true
+		if root := ident.Root(item.GetRoot()); item != nil && a.WillAsk(root) {
+			requests, a.asked[root] = append(requests, revisions.AmendmentRequests(item.Detail)...), true
 		}
 	}
 	held := map[ident.Root]bool{}
@@ -50,7 +60,7 @@ func (a *archivist) holdAmended(c *copying, then func()) {
 		take := func(news *pb.PartitionAmendments, err error) {
 			root, lacks := ident.Root(r.Request.Root), news.GetSigned() != nil
 			held[root] = held[root] || lacks || err != nil
-			if lacks && len(a.unrevised) < amendablePerPage && !slices.Contains(a.unrevised, root) {
+			if lacks && len(a.unrevised) < MaxUnrevised && !slices.Contains(a.unrevised, root) {
 				a.unrevised = append(a.unrevised, root)
 			}
 			answered(nil)

@@ -1,4 +1,4 @@
-package authority
+package shardarchive
 
 import (
 	"cmp"
@@ -19,9 +19,9 @@ import (
 const recallPieceBytes = 512 << 10
 
 // recall calls then once the epoch is back, or that has failed.
-func (a *archivist) recall(root ident.Root, then func()) {
-	record := a.root(root)
-	if !isTombstone(record) || len(a.recalls) >= maxWanted || len(a.recalls[root]) >= maxWanted {
+func (a *Archivist) recall(root ident.Root, then func()) {
+	record := a.mover.shard.Record(root)
+	if !record.IsTombstone() || len(a.recalls) >= maxWanted || len(a.recalls[root]) >= maxWanted {
 		then()
 		return
 	}
@@ -36,23 +36,23 @@ func (a *archivist) recall(root ident.Root, then func()) {
 		}
 	}
 	a.read(record, func(epoch *pb.ArchivedEpoch, err error) {
-		a.givenUp = slices.DeleteFunc(a.givenUp, func(other ident.Root) bool { return other == root })
+		a.mover.givenUp = slices.DeleteFunc(a.mover.givenUp, func(other ident.Root) bool { return other == root })
 		if archive.IsGivenUp(err) {
-			a.givenUp = append(a.givenUp[max(len(a.givenUp)+1-maxWanted, 0):], root)
+			a.mover.givenUp = append(a.mover.givenUp[max(len(a.mover.givenUp)+1-maxWanted, 0):], root)
 		}
 		if err != nil {
 			finish()
 			return
 		}
 		var entries []*pb.ArchiveEntry
-		pieceBytes := cmp.Or(int(a.config.Archive.BatchBytes), recallPieceBytes)
+		pieceBytes := cmp.Or(int(a.config.BatchBytes), recallPieceBytes)
 		a.leader.Offload(replica.Normal, func() { entries = recallEntries(epoch, pieceBytes) }, func() {
 			a.proposeInTurn(entries, finish)
 		})
 	})
 }
 
-func (a *archivist) proposeInTurn(entries []*pb.ArchiveEntry, done func()) {
+func (a *Archivist) proposeInTurn(entries []*pb.ArchiveEntry, done func()) {
 	if len(entries) == 0 || a.leader.LowOnDisk() {
 		done()
 		return
@@ -83,14 +83,14 @@ func recallEntries(epoch *pb.ArchivedEpoch, pieceBytes int) (entries []*pb.Archi
 	return entries
 }
 
-// recallFor reports whether the request meets tombstones. The role then serves it once they are recalled, or that
+// RecallFor reports whether the request meets tombstones. It then calls serve once they are recalled, or that
 // has failed. A request with several callers' calls never waits: the live ones must not wait for the archive.
-func (a *archivist) recallFor(request proto.Message, reply replica.Reply, r *role) bool {
-	if !a.stream.Started() {
+func (a *Archivist) RecallFor(request proto.Message, serve func()) bool {
+	if !a.mover.Stream.Started() {
 		return false
 	}
 	roots := rootsNeededBy(request)
-	if !slices.ContainsFunc(roots, func(root ident.Root) bool { return isTombstone(a.root(root)) }) {
+	if !slices.ContainsFunc(roots, func(root ident.Root) bool { return a.mover.shard.Record(root).IsTombstone() }) {
 		return false
 	}
 	for _, root := range roots {
@@ -102,7 +102,7 @@ func (a *archivist) recallFor(request proto.Message, reply replica.Reply, r *rol
 				delete(a.needed, root)
 			}
 		}
-		r.serve(request, reply)
+		serve()
 	})
 	for _, root := range roots {
 		a.recall(root, func() { recalled(nil) })
@@ -113,7 +113,7 @@ func (a *archivist) recallFor(request proto.Message, reply replica.Reply, r *rol
 func rootsNeededBy(request proto.Message) (roots []ident.Root) {
 	switch r := request.(type) {
 	case *pb.Authorize:
-		// An epoch's issuer may use it without the first epoch, which only checkHere asks for.
+		// An epoch's issuer may use it without the first epoch, which only CheckHere asks for.
 		return []ident.Root{ident.NewRoot(r.Root, r.AfterEpoch), ident.NewRoot(r.Root, r.AfterEpoch+1)}
 	case *pb.Enroll:
 		return []ident.Root{ident.Root(r.Root)}

@@ -1,4 +1,4 @@
-package authority
+package shardarchive
 
 import (
 	"cmp"
@@ -10,9 +10,11 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
+	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 const (
@@ -25,11 +27,25 @@ const (
 	maxChildrenBytes = 256 << 20
 )
 
-// archivist copies final epochs to the archive, and answers from there.
-type archivist struct {
-	*leadership
+// Leader is what an Archivist needs of the rest of a shard's leader.
+type Leader interface {
+	// After runs a function after a delay, unless the leadership has ended.
+	After(delay time.Duration, run func())
+	// Submit commits a command about that many items, in an entry that it may wait maxDelay for.
+	Submit(entry *pb.ShardEntry, items int, maxDelay time.Duration, applied func())
+	// Detail describes an epoch, with its manifest and its evidence.
+	Detail(root ident.Root) *pb.RootDetail
+	// ReadPage runs a job that lists roots, and calls then once their records are in memory.
+	ReadPage(keys func() []string, then func([]ident.Root))
+}
+
+// Archivist copies final epochs to the archive, and answers from there.
+type Archivist struct {
 	*archive.Worker
-	reporter reporter
+	mover  *Mover
+	config *archive.Config
+	leader replica.Leader
+	role   Leader
 	// recalls has what waits for each epoch that is being recalled.
 	recalls map[ident.Root][]func()
 	// needed counts the waiting requests that need each epoch. One may be back long before the others.
@@ -40,28 +56,34 @@ type archivist struct {
 	unrevised []ident.Root
 }
 
-func newArchivist(l *leadership, r reporter) *archivist {
-	a := &archivist{leadership: l, reporter: r, recalls: map[ident.Root][]func(){}, needed: map[ident.Root]int{}}
-	a.Worker = archive.NewWorker(l.config.Archive, archive.Host{
-		Leader: l.leader, Group: l.group, State: l.stored, Stream: l.stream, Move: a.move,
-		RootsPrefix: rootsPrefix, AgainPrefix: evidencePrefix,
+// Lead returns a new leader's Archivist. The config is nil in a cluster with no archive.
+func (m *Mover) Lead(config *archive.Config, group *topology.Group, leader replica.Leader, role Leader) *Archivist {
+	a := &Archivist{
+		mover: m, config: config, leader: leader, role: role,
+		recalls: map[ident.Root][]func(){}, needed: map[ident.Root]int{},
+	}
+	a.Worker = archive.NewWorker(config, archive.Host{
+		Leader: leader, Group: group, State: m.Stored, Stream: m.Stream, Move: a.move,
+		RootsPrefix: RootsPrefix, AgainPrefix: EvidencePrefix,
 		CopiesOf: func(root ident.Root, _ uint32) []*pb.Location {
-			return []*pb.Location{archive.Stored[pb.RootRecord](l.stored, rootsPrefix, string(root)).Archive}
+			return []*pb.Location{archive.Stored[pb.RootRecord](m.Stored, RootsPrefix, string(root)).Archive}
 		},
 		Propose: func(e *pb.ArchiveEntry, applied func()) {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Archive{Archive: e}}
-			l.submit(entry, len(e.Roots)+len(e.Sweep)+len(e.Again), archiveDelay, func(result) { applied() })
+			role.Submit(entry, len(e.Roots)+len(e.Sweep)+len(e.Again), archiveDelay, applied)
 		},
 	})
+	role.After(filingAfter, a.keepFiling)
 	return a
 }
 
-func (a *archivist) step(now replica.Instant) replica.Instant {
-	for _, root := range a.wanted {
+// Step recalls the epochs that requests have met, does what is due, and returns when it wants to run again.
+func (a *Archivist) Step(now replica.Instant) replica.Instant {
+	for _, root := range a.mover.wanted {
 		a.recall(root, func() {})
 	}
-	a.wanted = nil
-	return a.Step(now)
+	a.mover.wanted = nil
+	return a.Worker.Step(now)
 }
 
 // copying is one pack that is being gathered.
@@ -72,7 +94,7 @@ type copying struct {
 	bytes int
 }
 
-func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.ArchiveEntry, int, error)) {
+func (a *Archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.ArchiveEntry, int, error)) {
 	c, moved := &copying{entry: &pb.ArchiveEntry{}}, 0
 	a.asked = map[ident.Root]bool{}
 	var gather func()
@@ -85,17 +107,17 @@ func (a *archivist) move(from archive.Queue, roots []ident.Root, done func(*pb.A
 			a.consider(c, roots[moved], from)
 			moved++
 		}
-		a.after(copyPause, gather)
+		a.role.After(copyPause, gather)
 	}
 	gather()
 }
 
 // consider decides whether an epoch is copied, dropped, looked at again later, or left until its next revision.
-func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
-	record, waited := a.root(root), from == archive.Later
-	if hasLeft(record) {
+func (a *Archivist) consider(c *copying, root ident.Root, from archive.Queue) {
+	record, waited := a.mover.shard.Record(root), from == archive.Later
+	if record.HasLeft() {
 		switch {
-		case !waited || !isRecalled(record):
+		case !waited || !record.IsRecalled():
 		case a.recalls[root] != nil || a.needed[root] > 0:
 			c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 		default:
@@ -104,18 +126,18 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 		}
 		return
 	}
-	revisions := uint32(len(a.revisions.Get(string(root)).GetRevisions()))
+	stored := uint32(len(a.mover.Revisions.Get(string(root)).GetRevisions()))
 	held := slices.ContainsFunc(record.Holdings, func(h *pb.Holding) bool { return len(h.Holders) > 0 })
-	copied := record.ArchivedRevisions == revisions && from != archive.Again
-	if revisions == 0 {
+	copied := record.ArchivedRevisions == stored && from != archive.Again
+	if stored == 0 {
 		return
 	}
 	if held && copied {
 		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 		return
 	}
-	detail := a.reporter.rootDetail(root, &pb.Inspect{Manifest: true, Evidence: true})
-	amendable := len(AmendmentRequests(detail)) > 0
+	detail := a.role.Detail(root)
+	amendable := len(revisions.AmendmentRequests(detail)) > 0
 	drop := !held && !amendable && (waited || !a.HasOwnClock() && a.Due(record.Cut.TimeMs))
 	if !drop && !amendable {
 		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
@@ -123,8 +145,8 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	// Only tokens of this generation ask for the children, so a copy that is only for a restore needs none.
 	var children []*pb.NamedChild
 	if drop {
-		room := cmp.Or(a.config.Archive.ChildrenBytes, maxChildrenBytes)
-		children, drop = mover{a.machine}.childrenWithin(root, record, room)
+		room := cmp.Or(a.config.ChildrenBytes, maxChildrenBytes)
+		children, drop = a.mover.childrenWithin(root, record, room)
 	}
 	if copied && !drop {
 		return
@@ -135,12 +157,12 @@ func (a *archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 		Children: children, Detail: detail,
 	}
 	detail.Manifest, detail.Cluster, detail.Generation = nil, m.ClusterId, m.Generation
-	c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: item.Root, Revisions: revisions, Drop: drop})
+	c.entry.Roots = append(c.entry.Roots, &pb.ArchivedRoot{Root: item.Root, Revisions: stored, Drop: drop})
 	c.items, c.bytes = append(c.items, item), c.bytes+proto.Size(item)
 }
 
-func (a *archivist) upload(c *copying, moved int, done func(*pb.ArchiveEntry, int, error)) {
-	number, block := a.audit.NextBlock(a.leader.WallTime(), a.Due)
+func (a *Archivist) upload(c *copying, moved int, done func(*pb.ArchiveEntry, int, error)) {
+	number, block := a.mover.Audit.NextBlock(a.leader.WallTime(), a.Due)
 	if moved == 0 && block == nil {
 		done(nil, 0, nil)
 		return
@@ -171,12 +193,12 @@ func completeEpoch(epoch *pb.ArchivedEpoch) (*pb.ArchivedEpoch, error) {
 	if epoch.Record == nil || epoch.Detail.GetRoot() == nil || !archive.IsRoot(epoch.Root) {
 		return nil, archive.ErrDamaged
 	}
-	epoch.Detail.Manifest, epoch.Detail.Revisions = epoch.Manifest, withLastUnknowns(epoch.Detail.Revisions)
+	epoch.Detail.Manifest, epoch.Detail.Revisions = epoch.Manifest, revisions.WithLastUnknowns(epoch.Detail.Revisions)
 	return epoch, nil
 }
 
 // read calls done with an epoch that has left the shard.
-func (a *archivist) read(record *pb.RootRecord, done func(*pb.ArchivedEpoch, error)) {
+func (a *Archivist) read(record *pb.RootRecord, done func(*pb.ArchivedEpoch, error)) {
 	epoch := &pb.ArchivedEpoch{}
 	a.ReadMessage(record.Archive, epoch, func(err error) {
 		if err != nil {
@@ -187,7 +209,8 @@ func (a *archivist) read(record *pb.RootRecord, done func(*pb.ArchivedEpoch, err
 	})
 }
 
-func (a *archivist) inspect(record *pb.RootRecord, request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
+// Inspect answers from the archive for an epoch that has left.
+func (a *Archivist) Inspect(record *pb.RootRecord, request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
 	a.read(record, func(epoch *pb.ArchivedEpoch, err error) {
 		d := epoch.GetDetail()
 		if d != nil && !request.Manifest {
@@ -200,8 +223,10 @@ func (a *archivist) inspect(record *pb.RootRecord, request *pb.Inspect, reply re
 	})
 }
 
-// completePage reads the epochs that a page has only in brief, and leaves out those that do not match after all.
-func (a *archivist) completePage(page *pb.RootPage, filter *apiv1.ListRootsRequest, reply replica.Reply) {
+// CompletePage reads the epochs that a page has only in brief, and leaves out those that do not match after all.
+func (a *Archivist) CompletePage(
+	page *pb.RootPage, filter *apiv1.ListRootsRequest, matches func(*pb.RootRecord) bool, reply replica.Reply,
+) {
 	finish := archive.Gather(len(page.Roots), func(err error) {
 		if err != nil {
 			reply(nil, err)
@@ -216,26 +241,17 @@ func (a *archivist) completePage(page *pb.RootPage, filter *apiv1.ListRootsReque
 			continue
 		}
 		root := ident.NewRoot(listed.Root, listed.Epoch)
-		a.read(a.root(root), func(epoch *pb.ArchivedEpoch, err error) {
+		a.read(a.mover.shard.Record(root), func(epoch *pb.ArchivedEpoch, err error) {
 			switch page.Roots[i] = nil; {
 			case archive.IsGivenUp(err): // It stays brief, and only the index still knows its labels.
 				wanted := &pb.RootRecord{Labels: filter.GetLabels(), Issuer: filter.GetIssuer()}
-				if err = nil; !a.history.Lacks(root, wanted, a.leader.Version()) {
+				if err = nil; !a.mover.History.Lacks(root, wanted, a.leader.Version()) {
 					page.Roots[i], listed.CreatedAt = listed, ""
 				}
-			case err == nil && hasLabelsAndIssuer(epoch.Record, filter):
+			case err == nil && matches(epoch.Record):
 				page.Roots[i] = epoch.Detail.Root
 			}
 			finish(err)
 		})
 	}
-}
-
-// RowsOf returns the cluster whose partitions recorded an epoch's rows and, if that is not this one, its generation.
-func RowsOf(d *pb.RootDetail, thisCluster string) (cluster string, generation uint32) {
-	cluster = cmp.Or(d.Loss.GetCluster(), d.Cluster, thisCluster)
-	if cluster == thisCluster {
-		return cluster, 0
-	}
-	return cluster, cmp.Or(d.Loss.GetGeneration(), d.Generation)
 }
