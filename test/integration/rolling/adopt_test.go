@@ -68,8 +68,17 @@ func TestANodeThatIsAdoptedTooEarlyStaysOutOfItsGroups(t *testing.T) {
 	expectRefusal(f, "rootfence adopt", early, "serve")
 	f.Must(runFor(f, early, "adopt", "--own-data"))
 	f.Must(f.Cluster.Upgrade(early))
-	f.Until("the node has heard an older member", func() bool {
-		return strings.Contains(string(must.Get(os.ReadFile(f.Cluster.LogPath(early)))), "runs an older release")
+	// It warns at most once a second, and only while it polls.
+	isReady := func() bool {
+		response, err := http.Get(nodeNamed(f, early).URL + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	f.Until("the node has heard older members for seconds", func() bool {
+		log := string(must.Get(os.ReadFile(f.Cluster.LogPath(early))))
+		if isReady() {
+			t.Fatal("the node has joined")
+		}
+		return strings.Count(log, "runs an older release") >= 4
 	})
 	second, err := f.SettledAt(f.Nodes("payments")[1], "payments", fleet.Effect(carrier, "second"))
 	f.Must(err)
