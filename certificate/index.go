@@ -149,7 +149,8 @@ func (x *Index) checkPending() error {
 		if err != nil {
 			return err
 		}
-		_, isCertified := slices.BinarySearchFunc(x.Certificates, IndexEntry{Root: e.Root, Epoch: e.Epoch}, compareEntries)
+		epoch := IndexEntry{Root: e.Root, Epoch: e.Epoch}
+		_, isCertified := slices.BinarySearchFunc(x.Certificates, epoch, compareEntries)
 		if isCertified || i > 0 && comparePending(x.Pending[i-1], e) >= 0 {
 			return fmt.Errorf("%q is listed twice, or out of order", root)
 		}

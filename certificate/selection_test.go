@@ -8,8 +8,10 @@ import (
 )
 
 func TestWhatAnIndexSaysOfItsCompleteness(t *testing.T) {
-	shards, period := []ShardPosition{{"authority.0", 7}}, Period{"2027-01-15T07:00:00.000Z", "2027-01-15T08:00:00.000Z"}
-	chosen, ofIncident := &Selection{Kind: SelectionChosen}, &Selection{Kind: SelectionIncident, IncidentID: "i", Shards: shards}
+	shards := []ShardPosition{{"authority.0", 7}}
+	period := Period{"2027-01-15T07:00:00.000Z", "2027-01-15T08:00:00.000Z"}
+	chosen := &Selection{Kind: SelectionChosen}
+	ofIncident := &Selection{Kind: SelectionIncident, IncidentID: "i", Shards: shards}
 	one, other := []IndexEntry{NewIndexEntry(runRoot, []byte("{}"))}, []PendingEntry{{"other", 1}}
 	for name, c := range map[string]struct {
 		index       Index

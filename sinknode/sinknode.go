@@ -17,8 +17,8 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
-	"github.com/rootfence/rootfence/internal/base/logqueue"
 	"github.com/rootfence/rootfence/internal/base/hangup"
+	"github.com/rootfence/rootfence/internal/base/logqueue"
 	"github.com/rootfence/rootfence/internal/base/sealednote"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/admin"

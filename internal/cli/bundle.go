@@ -70,7 +70,9 @@ some; 1 if nothing was written.`,
 	return command
 }
 
-func (f *bundleFlags) write(command *cobra.Command, trust *certificate.Trust, ids []string) (*certificate.Bundle, error) {
+func (f *bundleFlags) write(
+	command *cobra.Command, trust *certificate.Trust, ids []string,
+) (*certificate.Bundle, error) {
 	ways, isPeriod := f.selection.ways(ids), command.Flags().Changed("since") || command.Flags().Changed("until")
 	hasDetails := f.selection.column != "" || *f.selection.epoch != 0
 	if isPeriod && (ways > 0 || hasDetails) {

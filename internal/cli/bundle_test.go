@@ -16,7 +16,8 @@ import (
 
 func TestABundleSaysWhetherItIsWhole(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Colocate: true, Shards: 3}, aPartOfAnIncident, aPeriod, aPendingEpoch, selectionsThatAreRefused)
+	onShift(t, local.Spec{Colocate: true, Shards: 3},
+		aPartOfAnIncident, aPeriod, aPendingEpoch, selectionsThatAreRefused)
 }
 
 func (s *shift) incidentID(why string) string {

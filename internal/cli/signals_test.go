@@ -13,7 +13,6 @@ import (
 
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
-	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestAHangupKillsNothing(t *testing.T) {
@@ -38,7 +37,9 @@ func aGatewayServesOn(s *shift) {
 	s.must(gateway.Process.Signal(syscall.SIGHUP))
 	s.run("root", "list").ends(0)
 	address := regexp.MustCompile(`http://(.*)/mcp`).FindStringSubmatch(gateway.stdout.String())[1]
-	s.must(must.Get(net.Dial("tcp", address)).Close())
+	connection, err := net.Dial("tcp", address)
+	s.must(err)
+	s.must(connection.Close())
 	s.must(gateway.Process.Signal(syscall.SIGTERM))
 	gateway.ends(0)
 }

@@ -101,7 +101,8 @@ func writeCompleteness(out io.Writer, bundle *certificate.Bundle) {
 			writeVerifyLine(out, "pending", "%d more; --json lists them all", len(index.Pending)-i)
 			break
 		}
-		writeVerifyLine(out, "pending", "%s/%d had no final certificate, so its effects may still land", e.Root, e.Epoch)
+		writeVerifyLine(out, "pending", "%s/%d had no final certificate, so its effects may still land",
+			e.Root, e.Epoch)
 	}
 }
 

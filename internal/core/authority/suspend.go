@@ -195,7 +195,9 @@ func (m *machine) resume(r *pb.Resume, timeMs int64) result {
 	for i, root := range asRoots(r.Roots) {
 		if left, ends := m.afterResume(r, i); ends {
 			last := m.peek(root).Suspension
-			next := &pb.SuspensionRecord{Step: last.Step, Standing: left, Requests: last.Requests, Replaced: last.Replaced}
+			next := &pb.SuspensionRecord{
+				Step: last.Step, Standing: left, Requests: last.Requests, Replaced: last.Replaced,
+			}
 			if len(left) == 0 {
 				next.Step++
 			}

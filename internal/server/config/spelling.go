@@ -37,7 +37,8 @@ func (s Service) checkSpelling() error {
 }
 
 // checkHandler refuses a near miss of a stock handler's name. It would be taken for a program of the user's own, and
-// give the service a kind that is fixed for its life. Only a new service is checked, since an old one may have such code.
+// give the service a kind that is fixed for its life. Only a new service is checked, since an old one may have such
+// code.
 func (s ServiceDescription) checkHandler() error {
 	plain := punctuation.ReplaceAllString(strings.ToLower(norm.NFKC.String(s.Handler)), "")
 	if plain == "https" {
