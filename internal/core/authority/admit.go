@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -18,9 +19,22 @@ import (
 // lowMemory is how long a partition's word that it is low on disk stands.
 const lowMemory = 5 * time.Second
 
+// admitState is what an admitter asks of the replicated state.
+type admitState interface {
+	records
+	planAuthorize(a *pb.Authorize) (_ result, writes bool)
+	partitions(services []string, slot ident.Slot, layouts ident.Layouts) []uint32
+}
+
 // admitter creates roots, as far as the disks have room for revoking them. Partitions tell it of theirs as they renew.
 type admitter struct {
-	*leadership
+	*loop
+	admitState
+	liveSubmitter
+	clock   *shardClock
+	feeds   *feeds
+	routes  *store.Table[*pb.Route]
+	reserve *pb.Reserve
 	// lowUntil has the partitions that have said that they are low on disk.
 	lowUntil map[uint32]replica.Instant
 	// servingUntil has, for each partition, the end of the lease that it last asked this leader for.
@@ -33,7 +47,7 @@ var errLowOnDisk = reason.Overloaded.Errorf(
 func (r *admitter) takeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1.RootEpoch]) {
 	plan := func() (result, bool) { return r.planAuthorize(a) }
 	done := func(res result) { reply(res.epoch, res.refusal) }
-	decide(r.leadership, plan, done, func() { r.proposeAuthorize(a, reply) })
+	decide(r.loop, plan, done, func() { r.proposeAuthorize(a, reply) })
 }
 
 // proposeAuthorize sends along the routes that the shard lacks, because a replica's
@@ -108,12 +122,12 @@ func (r *admitter) checkPartitionDisks(services []string, slot ident.Slot, layou
 	return nil
 }
 
-func (r *leadership) takeSetBlock(s *pb.SetBlock, reply replica.Answer[*pb.BlockRecord]) {
+func (r *role) takeSetBlock(s *pb.SetBlock, reply replica.Answer[*pb.BlockRecord]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_SetBlock{SetBlock: s}}
 	r.submitNow(entry, 1, func(res result) { reply(res.block, res.refusal) })
 }
 
-func (r *leadership) takeBlockCopy(block *pb.BlockRecord, reply replica.Answer[*pb.BlockRecord]) {
+func (r *role) takeBlockCopy(block *pb.BlockRecord, reply replica.Answer[*pb.BlockRecord]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_CopyBlock{CopyBlock: block}}
 	r.submitNow(entry, 1, func(res result) { reply(res.block, nil) })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -26,7 +27,14 @@ const (
 
 // amendables knows the final roots whose certificates may lack an amendment.
 type amendables struct {
-	reporter
+	*loop
+	records
+	cutForecast
+	reporter interface {
+		rootDetail(ident.Root, *pb.Inspect) *pb.RootDetail
+	}
+	archivist interface{ TakeUnrevised() []ident.Root }
+	evidence  *store.Table[*pb.Evidence]
 	// fresh has those that this leader has not named yet, and named the others. Both are oldest first.
 	fresh, named []watched
 	queued       map[ident.Root]bool
@@ -50,7 +58,7 @@ func (r *amendables) search(after ident.Root) {
 		r.after(searchPause, func() { r.search(after) })
 		return
 	}
-	r.readPage(r.evidence.Keys("", string(after), searchedPerStep), func(roots []ident.Root) {
+	r.readPage(r, r.evidence.Keys("", string(after), searchedPerStep), func(roots []ident.Root) {
 		for _, root := range roots {
 			r.watch(root)
 		}
@@ -81,7 +89,7 @@ func (r *amendables) list(reply replica.Answer[*pb.AmendablePage]) {
 		root := (*from)[0].root
 		*from = (*from)[1:]
 		if r.root(root).HasLeft() ||
-			len(revisions.AmendmentRequests(r.rootDetail(root, &pb.Inspect{Evidence: true}))) == 0 {
+			len(revisions.AmendmentRequests(r.reporter.rootDetail(root, &pb.Inspect{Evidence: true}))) == 0 {
 			delete(r.queued, root)
 			continue
 		}

@@ -3,11 +3,11 @@ package authority
 import (
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/outbox"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -18,10 +18,21 @@ const (
 	waitsPerEvent = 8
 )
 
+// revokeReporter is the part of a reporter that an announcer needs.
+type revokeReporter interface {
+	acknowledged(root ident.Root, record *pb.RootRecord) bool
+	revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation
+}
+
 // announcer hands a shard's events to the node that sends them, and finds the revokes that are stuck.
 // Without a webhook it does nothing.
 type announcer struct {
-	reporter
+	*loop
+	records
+	submitter
+	revokeReporter
+	outbox  outbox.Outbox
+	pending *rootSet
 	ticking bool
 	// pendingSince has when this leader first saw each pending revoke. The cut's own time is of a clock that may step.
 	pendingSince map[ident.Root]replica.Instant
@@ -30,14 +41,6 @@ type announcer struct {
 func (r *announcer) propose(command *pb.OutboxCommand, items int, then func()) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Outbox{Outbox: command}}
 	r.submit(entry, items, adoptionDelay, func(result) { then() })
-}
-
-// checkVersion refuses a request that writes what a version added, until this shard has risen to it.
-func (r *leadership) checkVersion(needed topology.Version) error {
-	if r.leader.Version() < needed {
-		return reason.Unavailable.Errorf("shard %s is not at version %d yet; try again", r.group.Name, needed)
-	}
-	return nil
 }
 
 func (r *announcer) takeSubscribe(request *pb.Subscribe, reply replica.Answer[*pb.Empty]) {

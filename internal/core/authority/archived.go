@@ -59,7 +59,7 @@ func (l archivingLeader) Detail(root ident.Root) *pb.RootDetail {
 }
 
 func (l archivingLeader) ReadPage(keys func() []string, then func([]ident.Root)) {
-	l.r.readPage(keys, then)
+	l.r.readPage(l.r, keys, then)
 }
 
 // briefRevocation is what a tombstone says of its revoke.

@@ -44,11 +44,10 @@ const (
 
 // batcher puts the commands of all jobs into shared entries.
 type batcher struct {
-	proposer       replica.Leader
-	scheduler      *schedule.Scheduler[command]
-	evidenceWindow window
-	births         []waitingBirth
-	birthsCost     int
+	proposer   replica.Leader
+	scheduler  *schedule.Scheduler[command]
+	births     []waitingBirth
+	birthsCost int
 	// birthEntries counts those in flight that have births.
 	birthEntries int
 	// birthsAsked says that the scheduler has been asked for an entry for them.
@@ -63,7 +62,7 @@ type batcher struct {
 }
 
 func newBatcher(leader replica.Leader, begin func(ident.Root)) *batcher {
-	r := &batcher{proposer: leader, begin: begin, evidenceWindow: window{limit: maxEvidenceBytes}}
+	r := &batcher{proposer: leader, begin: begin}
 	r.scheduler = schedule.New(r.proposeBatch, shedCommands, leader.Round)
 	return r
 }
@@ -72,6 +71,8 @@ func (r *batcher) expectCuts(roots int) {
 	now := r.proposer.Now()
 	r.cutsPaidAt = min(max(r.cutsPaidAt, now)+time.Duration(roots)*cutDebt, now+maxCutDebt)
 }
+
+func (r *batcher) expectsCutsUntil() replica.Instant { return r.cutsExpectedUntil }
 
 // cutsPileUp reports that work which can wait should give way to revokes.
 func (r *batcher) cutsPileUp(now replica.Instant) bool { return r.cutsPaidAt > now+maxCutDebt/2 }

@@ -142,16 +142,26 @@ func (m *machine) expire(e *pb.Expire, entry replica.Entry, timeMs int64) result
 }
 
 // expiresAt puts a root's deadline on this node's wall clock. It is empty if there is none.
-func (r *leadership) expiresAt(root ident.Root) string {
+func (r *expirer) expiresAt(root ident.Root) string {
 	if ms, expires := r.expiries.byRoot[root]; expires {
 		return formatTime(r.leader.WallTime().UnixMilli() + ms - r.clock.ms())
 	}
 	return ""
 }
 
+// expiryState is what an expirer asks of the replicated state.
+type expiryState interface {
+	planRenewal(r *pb.RenewRoot) (ident.Root, error)
+	loggedClockMs() int64
+}
+
 // expirer renews roots, and has those cut that were not renewed.
 type expirer struct {
-	*leadership
+	*loop
+	expiryState
+	submitter
+	clock    *shardClock
+	expiries *expiries
 	// expiring says that an Expire is under way, and renewing counts the renewals that are.
 	expiring bool
 	renewing int
@@ -166,7 +176,7 @@ func (r *expirer) takeRenewal(request *pb.RenewRoot, reply replica.Answer[*apiv1
 		return result{refusal: err}, err == nil
 	}
 	done := func(res result) { reply(res.renewed, res.refusal) }
-	decide(r.leadership, plan, done, func() {
+	decide(r.loop, plan, done, func() {
 		if r.renewing >= maxRenewing {
 			reply(nil, errTooManyRenewals)
 			return

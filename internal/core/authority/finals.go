@@ -18,7 +18,7 @@ const (
 )
 
 // awaitFinal answers as soon as any of the roots is final, with what their certificates are made from.
-func (r reporter) awaitFinal(request *pb.AwaitFinal, reply replica.Answer[*pb.RootDetails]) {
+func (r *reporter) awaitFinal(request *pb.AwaitFinal, reply replica.Answer[*pb.RootDetails]) {
 	roots := asRoots(request.Roots)
 	patience := time.Duration(request.WaitMs) * time.Millisecond
 	wait := func() { r.awaitAny(roots, isFinal, patience, func() { r.sendFinals(roots, reply) }) }
@@ -49,7 +49,7 @@ func (m *machine) checkCut(roots []ident.Root) error {
 	return nil
 }
 
-func (r reporter) sendFinals(roots []ident.Root, reply replica.Answer[*pb.RootDetails]) {
+func (r *reporter) sendFinals(roots []ident.Root, reply replica.Answer[*pb.RootDetails]) {
 	carriers := 0
 	roots = slices.DeleteFunc(roots, func(root ident.Root) bool { return r.revokes[root] != nil })
 	for i, root := range roots {

@@ -60,7 +60,7 @@ func (m *machine) noteLateRevoke(root ident.Root, record *pb.RootRecord, c *pb.C
 }
 
 // finishAndReport queues the cut with the root's spawns, so that agents cannot delay an operator's revoke with it.
-func (r reporter) finishAndReport(f *pb.Finish, reply replica.Answer[*pb.Revocations]) {
+func (r *reporter) finishAndReport(f *pb.Finish, reply replica.Answer[*pb.Revocations]) {
 	root := ident.Root(f.Root)
 	done := func(res result) {
 		if res.refusal != nil {
@@ -69,7 +69,7 @@ func (r reporter) finishAndReport(f *pb.Finish, reply replica.Answer[*pb.Revocat
 		}
 		r.report([]ident.Root{root}, f.WaitMs, reply)
 	}
-	decide(r.leadership, func() (result, bool) { return r.planFinish(f) }, done, func() {
+	decide(r.loop, func() (result, bool) { return r.planFinish(f) }, done, func() {
 		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Finish{Finish: &pb.Finish{Root: f.Root}}}
 		r.submitLive(root, schedule.Cost(cutCost, len(f.Root)), command{entry: entry, applied: done})
 	})

@@ -16,7 +16,7 @@ import (
 const evidenceWait = 750 * time.Millisecond
 
 // readAndInspect first reads from the store what the answer needs of a final epoch.
-func (r reporter) readAndInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
+func (r *reporter) readAndInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
 	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
 	inspect := func() { r.takeInspect(request, reply, true) }
 	if v := r.revokes[root]; v != nil && v.state.acknowledged() && request.Evidence {
@@ -35,7 +35,7 @@ func (r reporter) readAndInspect(request *pb.Inspect, reply replica.Answer[*pb.R
 
 // takeInspect needs no confirmed leadership for an epoch about which nothing can change any more.
 // That is one that is final, and has no outcome that a person could amend.
-func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
+func (r *reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	root := ident.NewRoot(request.Root.GetRoot(), request.Root.GetEpoch())
 	record := r.root(root)
 	if !record.HasLeft() && record.GetFinal() && record.Survivors != nil && record.Survivors.Indeterminate == 0 {
@@ -54,7 +54,7 @@ func (r reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.Root
 
 // inspect shows only evidence that is committed. Otherwise a carrier that one provisional certificate
 // settles could be indeterminate in the next leader's. No provisional one follows an acknowledgement.
-func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
+func (r *reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
 	v := r.revokes[root]
 	switch {
 	case r.root(root).HasLeft():
@@ -85,7 +85,7 @@ func (r reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.An
 	}
 }
 
-func (r reporter) lacksEvidence(v *revoke) error {
+func (r *reporter) lacksEvidence(v *revoke) error {
 	missing := slices.DeleteFunc(slices.Clone(v.partitions), v.closed)
 	if len(missing) == 0 {
 		return reason.Unavailable.Errorf("the evidence for the certificate of %s is being stored; try again", v.root)
@@ -95,7 +95,7 @@ func (r reporter) lacksEvidence(v *revoke) error {
 		"the certificate of %s waits for evidence from %s; try again, and check that their nodes are up", v.root, names)
 }
 
-func (r reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetail {
+func (r *reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDetail {
 	record := r.root(root)
 	d := &pb.RootDetail{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name, Layouts: record.Layouts}
 	_, d.Partitions = r.extent(root, record)

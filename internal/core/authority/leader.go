@@ -22,62 +22,96 @@ const (
 // timeoutFor gives a call about many items longer. A busy group that is given up on only gets the same work again.
 func timeoutFor(items int) time.Duration { return callTimeout + time.Duration(items)*time.Millisecond }
 
-// leadership is what all the jobs of a shard's leader share.
-type leadership struct {
-	*machine
-	*batcher
-	leader    replica.Leader
-	timers    timers
-	questions perShard[[]stateQuestion]
-	archivist *shardarchive.Archivist
-	// plannedKeys is room for a plan whose keys nobody reads.
-	plannedKeys [1][]byte
-	clock       shardClock
-}
-
 // role is a shard's leader. It passes each request to the job that it belongs to.
 type role struct {
-	*leadership
+	*loop
+	*machine
+	*batcher
+	clock      *shardClock
+	archivist  *shardarchive.Archivist
+	asker      *asker
 	admitter   *admitter
-	spawner    spawner
+	spawner    *spawner
 	rebinder   *rebinder
 	revoker    *revoker
-	releaser   releaser
-	reporter   reporter
+	releaser   *releaser
+	reporter   *reporter
 	links      *links
 	notary     *notary
 	amendables *amendables
 	announcer  *announcer
 	expirer    *expirer
+	signaler   *signaler
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
 	m.version = leader.Version()
-	l := &leadership{machine: m, leader: leader}
-	r := &role{
-		leadership: l, spawner: spawner{l}, notary: &notary{leadership: l},
-		admitter: &admitter{
-			leadership: l, lowUntil: map[uint32]replica.Instant{}, servingUntil: map[uint32]replica.Instant{},
-		},
-		links: &links{leadership: l, byPartition: map[uint32]*link{}},
+	r := &role{machine: m, loop: &loop{
+		leader: leader, group: m.group, beforePlan: func() { m.manifestLimit = int(leader.Map().Proto.ManifestLimit) },
+	}}
+	r.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
+	r.clock = &shardClock{leader: leader, zero: leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond}
+	r.archivist = m.mover.Lead(m.config.Archive, m.group, leader, archivingLeader{r})
+	r.wireLiveJobs()
+	r.wireRevokeJobs()
+	r.wireEvidenceJobs()
+	r.revoker.resume()
+	r.announcer.keepTicking()
+	r.after(0, func() { r.loadLiveRoots("") })
+	return r
+}
+
+// wireLiveJobs makes the jobs that create, renew and grow roots.
+func (r *role) wireLiveJobs() {
+	l, m, b := r.loop, r.machine, r.batcher
+	r.asker = &asker{loop: l, livenessState: m}
+	r.links = &links{loop: l, cutForecast: b, feeds: m.feeds, byPartition: map[uint32]*link{}}
+	r.admitter = &admitter{
+		loop: l, admitState: m, liveSubmitter: b, clock: r.clock, feeds: m.feeds, routes: m.routes, reserve: m.reserve,
+		lowUntil: map[uint32]replica.Instant{}, servingUntil: map[uint32]replica.Instant{},
 	}
-	l.clock = shardClock{leader: leader, zero: leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond}
-	r.expirer = &expirer{leadership: l}
-	r.rebinder = &rebinder{leadership: l, links: r.links}
+	r.expirer = &expirer{loop: l, expiryState: m, submitter: b, clock: r.clock, expiries: m.expiries}
+	r.spawner = &spawner{
+		loop: l, spawnState: m, birthSubmitter: b, stateAsker: r.asker, manifests: m.manifests, mover: m.mover,
+	}
+	r.rebinder = &rebinder{
+		loop: l, rebindState: m, submitter: b, cutForecast: b, manifests: m.manifests, links: r.links,
+	}
+	r.links.rebinder = r.rebinder
+}
+
+// wireRevokeJobs makes the jobs that end roots, and say how that stands.
+func (r *role) wireRevokeJobs() {
+	l, m, b := r.loop, r.machine, r.batcher
 	r.revoker = &revoker{
-		leadership: l, links: r.links, ended: r.watchFinal,
+		loop: l, revokeFacts: m, submitter: b, cutForecast: b, holderAsker: r.asker,
+		feeds: m.feeds, pending: m.pending, config: &m.config, archivist: r.archivist, links: r.links,
+		evidenceWindow: window{limit: maxEvidenceBytes}, ended: r.watchFinal,
 		revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{},
 	}
-	r.releaser, r.reporter = releaser{l, r.revoker.revokes}, reporter{r.revoker}
-	r.amendables = &amendables{reporter: r.reporter}
-	r.links.revoker, r.links.rebinder = r.revoker, r.rebinder
-	l.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
-	l.archivist = m.mover.Lead(m.config.Archive, m.group, leader, archivingLeader{r})
-	r.revoker.resume()
-	r.announcer = &announcer{reporter: r.reporter}
-	r.announcer.keepTicking()
-	l.after(0, func() { l.loadLiveRoots("") })
-	return r
+	r.links.revoker = r.revoker
+	r.releaser = &releaser{loop: l, releaseState: m, submitter: b, holderAsker: r.asker, revokes: r.revoker.revokes}
+	r.signaler = &signaler{loop: l, records: m, submitter: b, signals: m.signals, unacknowledged: m.unacknowledged}
+	r.reporter = &reporter{
+		revoker: r.revoker, reportState: m, liveSubmitter: b, expirer: r.expirer, archivist: r.archivist,
+		reportTables: reportTables{
+			signatures: &m.signatures, roots: m.roots, counters: m.counters, evidence: m.evidence,
+			manifests: m.manifests, unacknowledged: m.unacknowledged, history: m.history, blocks: m.blocks,
+			audit: m.audit, observed: &m.observed,
+		},
+	}
+}
+
+// wireEvidenceJobs makes the jobs that have certificates signed and amended, and revokes announced.
+func (r *role) wireEvidenceJobs() {
+	l, m, b := r.loop, r.machine, r.batcher
+	r.notary = &notary{loop: l, submitter: b, unsigned: m.unsigned, signing: m.signing}
+	r.amendables = &amendables{
+		loop: l, records: m, cutForecast: b, reporter: r.reporter, archivist: r.archivist, evidence: m.evidence,
+	}
+	r.announcer = &announcer{
+		loop: l, records: m, submitter: b, revokeReporter: r.reporter, outbox: m.outbox, pending: m.pending,
+	}
 }
 
 func (r *role) watchFinal(root ident.Root) {
@@ -88,7 +122,7 @@ func (r *role) watchFinal(root ident.Root) {
 func (r *role) Request(request proto.Message, reply replica.Reply) {
 	if !r.owns(request) {
 		reply(nil, reason.Invalid.Errorf(
-			"shard %s does not own a root in this %T; check that all nodes share one map", r.group.Name, request))
+			"shard %s does not own a root in this %T; check that all nodes share one map", r.loop.group.Name, request))
 		return
 	}
 	if err := r.archivist.Suspicion(); err != nil && !servedWhileSuspect(request) {
@@ -147,14 +181,18 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.notary.listUnsigned(request, replica.AnswerTo(request, reply))
 	case *pb.ListAmendable:
 		r.amendables.list(replica.AnswerTo(request, reply))
+	case *pb.SelectSubject:
+		r.leader.Read(func() { r.signaler.selectSubject(request, replica.AnswerTo(request, reply)) })
+	case *pb.FindSignal:
+		r.leader.Read(func() { r.signaler.findSignal(request, replica.AnswerTo(request, reply)) })
 	case *pb.SignalDone:
-		r.takeSignalDone(request, replica.AnswerTo(request, reply))
+		r.signaler.takeSignalDone(request, replica.AnswerTo(request, reply))
 	case *pb.ClaimSignal:
-		r.takeClaimSignal(request, replica.AnswerTo(request, reply))
+		r.signaler.takeClaimSignal(request, replica.AnswerTo(request, reply))
 	case *pb.FixSignal:
-		r.takeFixSignal(request, replica.AnswerTo(request, reply))
+		r.signaler.takeFixSignal(request, replica.AnswerTo(request, reply))
 	case *pb.RecordEvent:
-		r.takeReport(request, replica.AnswerTo(request, reply))
+		r.signaler.takeReport(request, replica.AnswerTo(request, reply))
 	case *pb.MarkObserved:
 		r.takeMarkObserved(request, replica.AnswerTo(request, reply))
 	case *pb.Subscribe:
@@ -182,12 +220,12 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 // in the log would stop every replica.
 func (r *role) owns(request proto.Message) bool {
 	root := func(key []byte) bool {
-		return len(key) > 0 && ident.RootLen(key) == len(key) && r.group.Owns(viewRoot(key).Slot())
+		return len(key) > 0 && ident.RootLen(key) == len(key) && r.loop.group.Owns(viewRoot(key).Slot())
 	}
 	carrier := func(key []byte) bool { return len(key) > 4 && root(key[:len(key)-4]) }
 	switch request := request.(type) {
 	case *pb.Authorize:
-		return len(request.Root) <= ident.MaxRootName && r.group.Owns(ident.SlotOf(request.Root))
+		return len(request.Root) <= ident.MaxRootName && r.loop.group.Owns(ident.SlotOf(request.Root))
 	case *pb.Spawns:
 		return all(request.Spawns, func(s *pb.Spawn) bool { return carrier(s.Parent) && len(s.Children) > 0 })
 	case *pb.Enroll:
@@ -217,7 +255,7 @@ func (r *role) owns(request proto.Message) bool {
 	case *pb.Resume:
 		return all(request.Roots, root) && len(request.Numbers) == len(request.Roots)
 	case *pb.SetBlock:
-		return len(request.Block.GetLabels()) > 0 && r.group.Owns(blocks.Slot(request.Block.Labels))
+		return len(request.Block.GetLabels()) > 0 && r.loop.group.Owns(blocks.Slot(request.Block.Labels))
 	case *pb.BlockRecord:
 		return len(request.Labels) > 0
 	}
@@ -245,30 +283,9 @@ func (r *role) Step() replica.Instant {
 		return min(wake, r.scheduler.Step(now), r.timers.next())
 	}
 	wake = min(wake, r.revoker.step(now))
-	r.sendQuestions()
+	r.asker.sendQuestions()
 	wake = min(wake, r.rebinder.step(now))
 	return min(wake, r.links.step(now), r.scheduler.Step(now), r.timers.next())
-}
-
-// decide keeps a request that changes nothing out of the log. Plan returns its result, and whether it
-// would change state. If so, write proposes it. If not, done gets the result once the leadership is
-// confirmed, since a newer leader could know otherwise.
-func decide[T any](r *leadership, plan func() (result T, writes bool), done func(T), write func()) {
-	planNow := func() (T, bool) {
-		r.manifestLimit = int(r.leader.Map().Proto.ManifestLimit)
-		return plan()
-	}
-	if _, writes := planNow(); writes {
-		write()
-		return
-	}
-	r.leader.Read(func() {
-		if result, writes := planNow(); writes {
-			write()
-		} else {
-			done(result)
-		}
-	})
 }
 
 // takePin stores the pin if it has roots, and otherwise only reads.
@@ -279,8 +296,4 @@ func (r *role) takePin(p *pb.Pin, reply replica.Answer[*pb.Pin]) {
 		return
 	}
 	r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Pin{Pin: p}}, len(p.Roots)/16, done)
-}
-
-func (r *leadership) after(delay time.Duration, run func()) *timer {
-	return r.timers.add(r.leader.Now()+delay, run)
 }

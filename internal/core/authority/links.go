@@ -33,7 +33,9 @@ var deliveryOptions = replica.CallOptions{Urgent: true, Timeout: 10 * time.Secon
 
 // links delivers the feeds, and passes on what the partitions answer.
 type links struct {
-	*leadership
+	*loop
+	cutForecast
+	feeds       *feeds
 	revoker     *revoker
 	rebinder    *rebinder
 	byPartition map[uint32]*link
@@ -95,14 +97,6 @@ func (l *link) want(v *revoke, yieldsUntil replica.Instant) {
 	l.wanted = append(l.wanted, wantedLeaf{v, l.feed.length(), yieldsUntil})
 }
 
-// groupOf names a group, also one that this node's map does not have yet.
-func (r *leadership) groupOf(id uint32) *topology.Group {
-	if g := r.leader.Map().Group(topology.GroupID(id)); g != nil {
-		return g
-	}
-	return &topology.Group{ID: topology.GroupID(id), Name: "(newly added)"}
-}
-
 // delivered returns how much of each feed its partition has applied, where the replicas could forget some.
 func (r *links) delivered() map[uint32]uint64 {
 	applied := map[uint32]uint64{}
@@ -147,7 +141,7 @@ func (r *links) deliveryDue(l *link) replica.Instant {
 	case len(l.deliveries) > 0:
 		return replica.Never
 	}
-	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.cutsExpectedUntil))
+	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.expectsCutsUntil()))
 }
 
 func (r *links) fetchDue(l *link) replica.Instant {

@@ -11,7 +11,7 @@ import (
 
 // listShared needs the leadership to be confirmed. It never waits for the archive: an epoch leaves
 // only when every carrier that was born under it has ended.
-func (r reporter) listShared(request *pb.ListShared, reply replica.Answer[*pb.SharedLists]) {
+func (r *reporter) listShared(request *pb.ListShared, reply replica.Answer[*pb.SharedLists]) {
 	roots := asRoots(request.Roots)
 	r.readAhead(replica.Normal, r.fetchRecords(roots...), func() {
 		if err := r.unknownAmong(request.Roots); err != nil {

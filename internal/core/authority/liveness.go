@@ -65,9 +65,28 @@ type stateQuestion struct {
 	answered func(liveness)
 }
 
+// livenessState is what an asker asks of the replicated state.
+type livenessState interface {
+	carrierEnded(carrier ident.Carrier) bool
+	isSuspendedRoot(carrier ident.Carrier) bool
+	holding(carrier ident.Carrier) *pb.Holding
+}
+
+// asker gathers the other jobs' questions about carriers, so that a step makes few calls to other shards.
+type asker struct {
+	*loop
+	livenessState
+	questions perShard[[]stateQuestion]
+}
+
+// stateAsker is the part of an asker that spawns need.
+type stateAsker interface {
+	askStates(carriers []ident.Carrier, done func([]liveness))
+}
+
 // askStates asks each carrier's home shard about it, and calls done once with the answers in order.
 // For its own carriers this shard answers from what it has applied.
-func (r *leadership) askStates(carriers []ident.Carrier, done func([]liveness)) {
+func (r *asker) askStates(carriers []ident.Carrier, done func([]liveness)) {
 	states, left := make([]liveness, len(carriers)), 0
 	for i, carrier := range carriers {
 		if r.group.Owns(carrier.Home()) {
@@ -89,14 +108,14 @@ func (r *leadership) askStates(carriers []ident.Carrier, done func([]liveness)) 
 	}
 }
 
-func (r *leadership) sendQuestions() {
+func (r *asker) sendQuestions() {
 	for _, n := range r.questions {
 		r.ask(n.shard, n.queue)
 		n.queue = nil
 	}
 }
 
-func (r *leadership) ask(shard topology.GroupID, all []stateQuestion) {
+func (r *asker) ask(shard topology.GroupID, all []stateQuestion) {
 	for questions := range slices.Chunk(all, itemsPerCall) {
 		// Another shard may be waiting for the result.
 		options := replica.CallOptions{Timeout: timeoutFor(len(questions)) * 3 / 4, Urgent: true}

@@ -60,7 +60,7 @@ func (o observedMarks) during(record *pb.RootRecord) (services []string) {
 	return services
 }
 
-func (r *leadership) takeMarkObserved(request *pb.MarkObserved, reply replica.Answer[*pb.Empty]) {
+func (r *role) takeMarkObserved(request *pb.MarkObserved, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_MarkObserved{MarkObserved: request}}
 	r.submit(entry, 1, adoptionDelay, func(result) { reply(&pb.Empty{}, nil) })
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // getOwners needs the leadership to be confirmed. A limited revoker's cut waits for it, so it goes by tombstones.
-func (r reporter) getOwners(request *pb.GetOwners, reply replica.Answer[*pb.Owners]) {
+func (r *reporter) getOwners(request *pb.GetOwners, reply replica.Answer[*pb.Owners]) {
 	var needed []ident.Root
 	for _, ref := range request.Roots {
 		needed = append(needed, ident.NewRoot(ref.GetRoot(), 1))

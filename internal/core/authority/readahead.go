@@ -10,25 +10,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
-// readAhead calls then once the fetches are in the caches. They run on another goroutine, so
-// that no cut waits for the disk behind a request that reads.
-func (r *leadership) readAhead(priority replica.Priority, fetches []store.Fetch, then func()) {
-	if len(fetches) == 0 {
-		then()
-		return
-	}
-	r.leader.Offload(priority, func() {
-		for _, f := range fetches {
-			f.Read()
-		}
-	}, func() {
-		for _, f := range fetches {
-			f.Keep()
-		}
-		then()
-	})
-}
-
 func (m *machine) fetchRecords(roots ...ident.Root) []store.Fetch {
 	var keys []string
 	for _, root := range roots {
@@ -41,7 +22,7 @@ func (m *machine) fetchRecords(roots ...ident.Root) []store.Fetch {
 
 // loadLiveRoots reads the live roots that follow the given one, a few at a time. A replica that has just
 // started has none in memory, and a spawn or a cut would wait for the disk, and all else behind it.
-func (r *leadership) loadLiveRoots(after ident.Root) {
+func (r *role) loadLiveRoots(after ident.Root) {
 	const rootsPerLoad = 128
 	roots := r.unacknowledged.after(after, rootsPerLoad)
 	if len(roots) == 0 {
@@ -97,14 +78,4 @@ func asRoots(keys [][]byte) []ident.Root {
 		roots[i] = ident.Root(key)
 	}
 	return roots
-}
-
-// readPage runs a job that lists roots, and calls then once their records are in memory.
-func (r *leadership) readPage(keys func() []string, then func([]ident.Root)) {
-	var roots []ident.Root
-	r.leader.Offload(replica.Background, func() {
-		for _, key := range keys() {
-			roots = append(roots, ident.Root(key))
-		}
-	}, func() { r.readAhead(replica.Background, r.fetchRecords(roots...), func() { then(roots) }) })
 }

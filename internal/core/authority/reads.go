@@ -27,7 +27,7 @@ const (
 var unfinishedStates = []string{"live", "cut", "fenced"}
 
 // read answers a request that changes nothing, once the leadership is confirmed.
-func (r reporter) read(request proto.Message, reply replica.Reply) {
+func (r *reporter) read(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.Await:
 		r.readAndReport(request, replica.AnswerTo(request, reply))
@@ -44,10 +44,6 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 		r.list(replica.Urgent, filter, request.After, reply)
 	case *pb.ListRoots:
 		r.list(replica.Background, request.Filter, request.After, reply)
-	case *pb.SelectSubject:
-		r.selectSubject(request, replica.AnswerTo(request, reply))
-	case *pb.FindSignal:
-		r.findSignal(request, replica.AnswerTo(request, reply))
 	case *pb.ListCuts:
 		r.audit.ReadCuts(r.archivist.Worker, request, replica.AnswerTo(request, reply))
 	case *pb.ListAudit:
@@ -57,7 +53,7 @@ func (r reporter) read(request proto.Message, reply replica.Reply) {
 	}
 }
 
-func (r reporter) readAndReport(request *pb.Await, reply replica.Answer[*pb.Revocations]) {
+func (r *reporter) readAndReport(request *pb.Await, reply replica.Answer[*pb.Revocations]) {
 	roots := make([]ident.Root, len(request.Roots))
 	for i, ref := range request.Roots {
 		roots[i] = ident.NewRoot(ref.GetRoot(), ref.GetEpoch())
@@ -77,7 +73,7 @@ func (r reporter) readAndReport(request *pb.Await, reply replica.Answer[*pb.Revo
 
 // list takes its candidates from the smallest set that has all that match the filter.
 // Only a list of acknowledged roots by no label and no issuer reads all of the shard's history.
-func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
+func (r *reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
 	states, unfinished := filter.GetStates(), r.unacknowledged
 	if len(states) > 0 && !slices.ContainsFunc(states, func(state string) bool {
 		return state == "live" || state == "suspended" || state == "expiring" || state == "forced"
@@ -109,7 +105,7 @@ func (r reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest
 	}, answer)
 }
 
-func (r reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb.RootPage {
+func (r *reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb.RootPage {
 	size := pageRoots
 	if wanted := int(filter.GetPageSize()); wanted > 0 {
 		size = min(size, wanted)
@@ -139,7 +135,7 @@ func hasLabelsAndIssuer(record *pb.RootRecord, filter *apiv1.ListRootsRequest) b
 }
 
 // matches lets any labels and issuer pass for an epoch that is in the archive.
-func (r reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
+func (r *reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
 	id, part := root.Name(), filter.GetContains()
 	if filter.GetIgnoreCase() {
 		id, part = strings.ToLower(id), strings.ToLower(part)
@@ -150,7 +146,7 @@ func (r reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.
 		(len(filter.GetStates()) == 0 || slices.ContainsFunc(filter.States, inState))
 }
 
-func (r reporter) isIn(state string, root ident.Root, record *pb.RootRecord) bool {
+func (r *reporter) isIn(state string, root ident.Root, record *pb.RootRecord) bool {
 	switch state {
 	case "suspended":
 		return isSuspended(record)
@@ -162,16 +158,16 @@ func (r reporter) isIn(state string, root ident.Root, record *pb.RootRecord) boo
 	return state == r.state(root, record)
 }
 
-func (r reporter) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
+func (r *reporter) describe(root ident.Root, record *pb.RootRecord) *apiv1.Root {
 	return &apiv1.Root{
 		Root: root.Name(), Epoch: root.Epoch(), Services: record.Services, Labels: record.Labels,
 		Issuer: record.Issuer, CreatedAt: formatTime(record.CreatedMs), Revocation: r.revocation(root, record),
-		TtlMs: record.TtlMs, ExpiresAt: r.expiresAt(root),
+		TtlMs: record.TtlMs, ExpiresAt: r.expirer.expiresAt(root),
 	}
 }
 
 // checkRoots confirms the leadership only before it denies an epoch, since one that exists always will.
-func (r reporter) checkRoots(request *pb.CheckRoots, reply replica.Answer[*pb.Empty]) {
+func (r *reporter) checkRoots(request *pb.CheckRoots, reply replica.Answer[*pb.Empty]) {
 	r.expectCuts(len(request.Roots)) // A revoke of many roots checks them all first.
 	check := func() error { return r.unknownAmong(request.Roots) }
 	if check() == nil {

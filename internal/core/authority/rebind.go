@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -36,10 +37,28 @@ const (
 
 var errTooManyRebinds = reason.Overloaded.Errorf("too many rebinds are waiting at the carrier's shard; try again")
 
+// rebindState is what a rebinder asks of the replicated state.
+type rebindState interface {
+	records
+	knows(carrier ident.Carrier) bool
+	mayUse(c caller, root ident.Root, record *pb.RootRecord) error
+	mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error
+	planAdopt(a *pb.Adopt) (errs []error, writes bool)
+	planHold(command *pb.Hold) (errs []error, writes bool)
+	bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32
+	checkNotAlone(carrier ident.Carrier, request *pb.Rebind) error
+	familyOf(parent ident.Carrier, root []byte) (family *pb.Rebind, elsewhere []*pb.Adoption)
+	stepsLacking(parent ident.Carrier, root []byte) (atHome [][]byte, elsewhere []*pb.Child)
+}
+
 // rebinder takes rebinds through their three steps, and is the new root's side of the first.
 type rebinder struct {
-	*leadership
-	links *links
+	*loop
+	rebindState
+	submitter
+	cutForecast
+	manifests *manifest.Store
+	links     *links
 	// rebinding counts the carriers of the rebinds under way.
 	rebinding int
 	adoptions perShard[adoptionQueue]
@@ -252,7 +271,7 @@ func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.Carri
 			done(slices.Repeat([]error{err}, len(a.Carriers)))
 			continue
 		}
-		decide(r.leadership, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
+		decide(r.loop, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
 			r.submit(entry, len(a.Carriers), adoptionDelay, func(res result) { done(res.carrierErrors) })
 		})
@@ -275,7 +294,7 @@ func (r *rebinder) proposeHold(b *rebind) {
 		}
 		r.awaitGrants(b)
 	}
-	decide(r.leadership, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
+	decide(r.loop, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
 		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}
 		r.submit(entry, len(hold.Carriers), holdDelay, func(res result) { done(res.carrierErrors) })
 	})

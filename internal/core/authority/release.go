@@ -98,8 +98,13 @@ func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, a
 	}
 }
 
+// holderAsker is the part of an asker that releases need.
+type holderAsker interface {
+	askLiveHolders(carriers []ident.Carrier, done func(live [][]byte))
+}
+
 // askLiveHolders calls done with the roots of other shards that hold one of the carriers and are live.
-func (r *leadership) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte)) {
+func (r *asker) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte)) {
 	var holders [][]byte
 	for _, carrier := range carriers {
 		for _, holder := range r.holding(carrier).GetHolders() {
@@ -124,14 +129,27 @@ func (r *leadership) askLiveHolders(carriers []ident.Carrier, done func(live [][
 	})
 }
 
+// releaseState is what a releaser asks of the replicated state.
+type releaseState interface {
+	records
+	knows(carrier ident.Carrier) bool
+	holding(carrier ident.Carrier) *pb.Holding
+	liveHolder(carrier ident.Carrier, live [][]byte) (holder []byte, decided bool)
+	bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32
+	releaseOfEnded(carrier ident.Carrier) *pb.Release
+}
+
 // releaser answers the releases of carriers whose home is this shard.
 type releaser struct {
-	*leadership
+	*loop
+	releaseState
+	submitter
+	holderAsker
 	revokes map[ident.Root]*revoke
 }
 
 // takeReleases first asks other shards which of the carriers' holders are live.
-func (r releaser) takeReleases(request *pb.Releases, reply replica.Answer[*pb.Releases]) {
+func (r *releaser) takeReleases(request *pb.Releases, reply replica.Answer[*pb.Releases]) {
 	var sharedWithOthers []ident.Carrier
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
@@ -151,16 +169,16 @@ func (r releaser) takeReleases(request *pb.Releases, reply replica.Answer[*pb.Re
 			done(result{})
 			return
 		}
-		r.submitReleases(command, done)
+		submitReleases(r, command, done)
 	})
 }
 
-func (r *leadership) submitReleases(command *pb.Releases, applied func(result)) {
+func submitReleases(r submitter, command *pb.Releases, applied func(result)) {
 	r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Releases{Releases: command}}, len(command.Releases), applied)
 }
 
 // planReleases keeps the releases that change something, since a root that waits asks again and again.
-func (r releaser) planReleases(request *pb.Releases, live [][]byte) *pb.Releases {
+func (r *releaser) planReleases(request *pb.Releases, live [][]byte) *pb.Releases {
 	command := &pb.Releases{Live: live}
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
@@ -185,7 +203,7 @@ func (r releaser) planReleases(request *pb.Releases, live [][]byte) *pb.Releases
 }
 
 // answeredReleases needs no confirmed leadership, since an answer never changes.
-func (r releaser) answeredReleases(request *pb.Releases) *pb.Releases {
+func (r *releaser) answeredReleases(request *pb.Releases) *pb.Releases {
 	out := &pb.Releases{}
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)

@@ -17,10 +17,30 @@ const (
 	cutCost = 4
 )
 
+// revokeFacts is what a revoker asks of the replicated state.
+type revokeFacts interface {
+	records
+	planCut(c *pb.Cut) (_ result, writes bool)
+	planHolders(root ident.Root, live [][]byte) (answers []*pb.Release)
+	evidenceOf(root ident.Root) evidence
+	sharedCarriers(root ident.Root, record *pb.RootRecord) []sharedCarrier
+	holding(carrier ident.Carrier) *pb.Holding
+	hasLiveHolder(carrier ident.Carrier, live [][]byte) bool
+}
+
 // revoker takes each revoke from its cut to its final evidence. The states on the way are in revokestate.go.
 type revoker struct {
-	*leadership
-	links *links
+	*loop
+	revokeFacts
+	submitter
+	cutForecast
+	holderAsker
+	feeds          *feeds
+	pending        *rootSet
+	config         *Config
+	archivist      interface{ Suspicion() error }
+	evidenceWindow window
+	links          *links
 	// revokes has every root that is cut and not final.
 	revokes map[ident.Root]*revoke
 	// unanswered counts those that are not acknowledged.
@@ -88,7 +108,7 @@ func explainsNoConfirmation(leaf *pb.PartitionLeaf) bool {
 
 // takeCut calls done once the roots are cut, or with the refusal.
 func (r *revoker) takeCut(c *pb.Cut, done func(result)) {
-	decide(r.leadership, func() (result, bool) { return r.planCut(c) }, done, func() {
+	decide(r.loop, func() (result, bool) { return r.planCut(c) }, done, func() {
 		r.expectCuts(len(c.Roots))
 		r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, cutCost*len(c.Roots), done)
 	})

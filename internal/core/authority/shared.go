@@ -145,7 +145,7 @@ func (m *machine) hasLiveHolder(carrier ident.Carrier, live [][]byte) bool {
 
 // submitOwnReleases asks again for a release whose holder was cut before it was applied.
 func (r *revoker) submitOwnReleases(v *revoke, requests []*pb.RootRelease, carriers []*sharedCarrier) {
-	r.submitReleases(&pb.Releases{Releases: requests, Live: v.holders.roots}, func(result) {
+	submitReleases(r, &pb.Releases{Releases: requests, Live: v.holders.roots}, func(result) {
 		for i, c := range carriers {
 			if answer := releaseBy(r.holding(c.Carrier), v.root).GetRelease(); answer != nil {
 				v.addRelease(answer)

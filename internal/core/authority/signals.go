@@ -125,8 +125,17 @@ func (m *machine) recordReport(report *pb.RecordEvent, timeMs int64) {
 	}
 }
 
+// signaler takes the steps of providers' signals, but for their cuts.
+type signaler struct {
+	*loop
+	records
+	submitter
+	signals        signals
+	unacknowledged *rootSet
+}
+
 // findSignal needs the leadership to be confirmed.
-func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb.SignalState]) {
+func (r *signaler) findSignal(request *pb.FindSignal, reply replica.Answer[*pb.SignalState]) {
 	token := signalDigest + string(request.Token)
 	fetch := r.signals.table.Fetch(nil,
 		token, signalDigest+string(request.Digest), signalDigest+string(uncheckedDigest(request.Token)))
@@ -139,17 +148,17 @@ func (r *leadership) findSignal(request *pb.FindSignal, reply replica.Answer[*pb
 	})
 }
 
-func (r *leadership) takeSignalDone(request *pb.SignalDone, reply replica.Answer[*pb.Empty]) {
+func (r *signaler) takeSignalDone(request *pb.SignalDone, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_SignalDone{SignalDone: request}}
 	r.submitSignal(entry, request.Digest, func(res result) { reply(&pb.Empty{}, res.refusal) })
 }
 
-func (r *leadership) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answer[*pb.Empty]) {
+func (r *signaler) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answer[*pb.Empty]) {
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_ClaimSignal{ClaimSignal: request}}
 	r.submitSignal(entry, request.Token, func(res result) { reply(&pb.Empty{}, res.refusal) })
 }
 
-func (r *leadership) takeFixSignal(request *pb.FixSignal, reply replica.Answer[*pb.FixSignal]) {
+func (r *signaler) takeFixSignal(request *pb.FixSignal, reply replica.Answer[*pb.FixSignal]) {
 	if err := r.checkVersion(topology.SixthVersion); err != nil && request.Unchecked != nil {
 		reply(nil, err)
 		return
@@ -158,7 +167,7 @@ func (r *leadership) takeFixSignal(request *pb.FixSignal, reply replica.Answer[*
 	r.submitSignal(entry, request.Digest, func(res result) { reply(res.fixed, res.refusal) })
 }
 
-func (r *leadership) takeReport(request *pb.RecordEvent, reply replica.Answer[*pb.Empty]) {
+func (r *signaler) takeReport(request *pb.RecordEvent, reply replica.Answer[*pb.Empty]) {
 	// The log's other events are its own, and incidents are made from them.
 	if !strings.HasPrefix(request.Event.GetAction(), "signal-") {
 		reply(nil, reason.Invalid.Errorf(
@@ -171,7 +180,7 @@ func (r *leadership) takeReport(request *pb.RecordEvent, reply replica.Answer[*p
 }
 
 // submitSignal hurries the entry, since a claim comes before the cuts.
-func (r *leadership) submitSignal(entry *pb.ShardEntry, digest []byte, done func(result)) {
+func (r *signaler) submitSignal(entry *pb.ShardEntry, digest []byte, done func(result)) {
 	if len(digest) != sha256.Size {
 		done(result{refusal: reason.Invalid.Errorf(
 			"shard %s got a malformed digest; check the nodes' versions", r.group.Name)})
@@ -181,7 +190,7 @@ func (r *leadership) submitSignal(entry *pb.ShardEntry, digest []byte, done func
 }
 
 // selectSubject needs the leadership to be confirmed.
-func (r *leadership) selectSubject(request *pb.SelectSubject, reply replica.Answer[*pb.SubjectPage]) {
+func (r *signaler) selectSubject(request *pb.SelectSubject, reply replica.Answer[*pb.SubjectPage]) {
 	candidates := r.unacknowledged.after(ident.Root(request.After), pageReads)
 	r.readAhead(replica.Urgent, r.fetchRecords(candidates...), func() {
 		page := &pb.SubjectPage{}

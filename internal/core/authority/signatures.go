@@ -156,7 +156,10 @@ func (r *notary) proposeRevisions(command *pb.StoreRevisions, then func()) {
 
 // notary has signatures stored, and says which are missing.
 type notary struct {
-	*leadership
+	*loop
+	submitter
+	unsigned *store.Table[[]byte]
+	signing  *store.Table[*pb.SigningRecord]
 	// queue has every unsigned certificate, and some that have been signed since. It is loaded
 	// at its first use. Scanning the table each time would sort all its recent writes.
 	queue  []watched

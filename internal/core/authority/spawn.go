@@ -20,11 +20,41 @@ import (
 const usualEntryBytes = 24
 
 // spawner enters children in manifests.
-type spawner struct{ *leadership }
+type spawner struct {
+	*loop
+	spawnState
+	birthSubmitter
+	stateAsker
+	manifests *manifest.Store
+	mover     interface {
+		CheckHere(ident.Root, *pb.RootRecord) error
+	}
+	// plannedKeys is room for a plan whose keys nobody reads.
+	plannedKeys [1][]byte
+}
+
+// spawnState is what a spawner asks of the replicated state.
+type spawnState interface {
+	records
+	planBirth(b *pb.Birth, room [][]byte) (out born, writes bool)
+	warmSpawns(spawns []*pb.Spawn)
+	isRebound(carrier ident.Carrier) bool
+	restsOnHolders(parent ident.Carrier) bool
+	withholdSpared(parent ident.Carrier, b born) born
+	replyToSpawn(out *pb.SpawnReply, parent ident.Carrier, children []*apiv1.CarrierSpec, b born)
+	isLiveStep(carrier ident.Carrier) bool
+	hasRoot(carrier ident.Carrier, root []byte) bool
+}
+
+// birthSubmitter also takes births, which have had their turn in the Authority API's queue.
+type birthSubmitter interface {
+	submitter
+	submitBirth(b waitingBirth)
+}
 
 // spawnRequest is a pb.Spawns until it is answered. Its spawns share its memory.
 type spawnRequest struct {
-	spawner
+	*spawner
 	out   pb.SpawnReplies
 	left  int
 	reply replica.Answer[*pb.SpawnReplies]
@@ -46,7 +76,7 @@ type takeFunc func(born)
 
 func (f takeFunc) take(b born) { f(b) }
 
-func (r spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnReplies]) {
+func (r *spawner) takeSpawns(request *pb.Spawns, reply replica.Answer[*pb.SpawnReplies]) {
 	spawns := make([]spawning, len(request.Spawns))
 	q := &spawnRequest{spawner: r, left: 1 + len(spawns), reply: reply}
 	q.out.Replies = make([]*pb.SpawnReply, len(spawns))
@@ -138,7 +168,7 @@ func (m *machine) restsOnHolders(parent ident.Carrier) bool {
 // API mints tokens, unless that would give a revoked or suspended parent authority:
 // a child that it names again may have been rebound, and run on.
 // Children that have all ended are passed on, so that a late retry still learns what happened.
-func (r spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
+func (r *spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 	birth := r.root(parent.Birth)
 	asked := asCarriers(holdingOf(birth, parent.Ordinal).GetHolders())
 	holders := len(asked)
@@ -163,7 +193,7 @@ func (r spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 	})
 }
 
-func (r spawner) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
+func (r *spawner) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
 	r.enter(&pb.Birth{}, ident.Root(e.Root), ident.CarrierFromKey(e.Parent), e.Children, takeFunc(func(b born) {
 		record, out := r.root(ident.Root(e.Root)), &pb.SpawnReply{}
 		layouts := addLayouts(nil, ident.Root(e.Root), record.GetLayouts())
@@ -181,7 +211,7 @@ func (b born) fill(out *pb.SpawnReply, layouts []*pb.RootLayouts, scopedKeys []b
 
 // spawnElsewhere enters the missing children of a rebound parent under the root
 // that was last added to it, and tries the one before if that is cut or suspended.
-func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
+func (r *spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
 	if len(found.elsewhere) == 0 {
 		r.enter(&pb.Birth{LastResort: true}, parent.Birth, parent, children, takeFunc(func(b born) {
 			if found.suspended != nil && errors.Is(b.err, reason.Unavailable) {
@@ -225,7 +255,7 @@ func (r spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierS
 }
 
 // proposeNaming fills the gaps in found with the children that win their names.
-func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, found born, done func(born)) {
+func (r *spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, found born, done func(born)) {
 	carriers, layouts := found.carriers, LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
 	naming := &pb.Naming{Parent: enroll.Parent, Root: enroll.Root}
 	if slices.ContainsFunc(enroll.Children, isStepSpec) {
@@ -258,7 +288,7 @@ func (r spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, found
 
 // enter queues children for a root's manifest, after checking them against
 // what never changes: the root's services, and the parent's. It fills in the birth.
-func (r spawner) enter(
+func (r *spawner) enter(
 	birth *pb.Birth, root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec, done birthTaker,
 ) {
 	var err error
@@ -268,15 +298,15 @@ func (r spawner) enter(
 		return
 	}
 	b := waitingBirth{birth, birthCost(len(children), len(birth.Entries)), done}
-	r.manifestLimit = int(r.leader.Map().Proto.ManifestLimit)
+	r.beforePlan()
 	if _, writes := r.planBirth(birth, r.plannedKeys[:0]); writes {
 		r.queueBirth(b)
 		return
 	}
-	decide(r.leadership, func() (born, bool) { return r.planBirth(birth, nil) }, done.take, func() { r.queueBirth(b) })
+	decide(r.loop, func() (born, bool) { return r.planBirth(birth, nil) }, done.take, func() { r.queueBirth(b) })
 }
 
-func (r spawner) queueBirth(b waitingBirth) {
+func (r *spawner) queueBirth(b waitingBirth) {
 	if r.leader.LowOnDisk() {
 		b.done.take(born{err: errLowOnDisk})
 	} else {
@@ -289,7 +319,7 @@ func birthCost(children, bytes int) int {
 	return schedule.Cost(1+children/4, bytes)
 }
 
-func (r spawner) appendChildren(
+func (r *spawner) appendChildren(
 	encoded []byte, root ident.Root, parent ident.Carrier, children []*apiv1.CarrierSpec,
 ) ([]byte, error) {
 	record := r.peek(root)

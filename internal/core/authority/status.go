@@ -6,7 +6,13 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/audit"
+	"github.com/rootfence/rootfence/internal/core/blocks"
+	"github.com/rootfence/rootfence/internal/core/manifest"
+	"github.com/rootfence/rootfence/internal/core/rootindex"
+	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
@@ -15,9 +21,43 @@ import (
 const maxWaits = 64
 
 // reporter says how roots and their revokes stand.
-type reporter struct{ *revoker }
+type reporter struct {
+	*revoker
+	reportState
+	liveSubmitter
+	expirer   interface{ expiresAt(root ident.Root) string }
+	archivist *shardarchive.Archivist
+	reportTables
+}
 
-func (r reporter) cutAndReport(c *pb.Cut, reply replica.Answer[*pb.Revocations]) {
+// reportState is what a reporter asks of the replicated state.
+type reportState interface {
+	resolve(ref *apiv1.RootEpoch) (ident.Root, *pb.RootRecord, error)
+	unknownAmong(roots [][]byte) error
+	checkCut(roots []ident.Root) error
+	planFinish(f *pb.Finish) (_ result, writes bool)
+	extent(root ident.Root, record *pb.RootRecord) (carriers uint32, partitions []uint32)
+	findSurvivors(root ident.Root, record *pb.RootRecord, e evidence) *pb.Survivors
+	sharedOf(root ident.Root, most int) *pb.SharedList
+	getEnded(request *pb.GetEnded) *pb.Ended
+	fetchCertificates(roots ...ident.Root) (fetches []store.Fetch)
+}
+
+// reportTables has what a reporter reads, and never changes.
+type reportTables struct {
+	*signatures
+	roots          *store.Table[*pb.RootRecord]
+	counters       *store.Table[*pb.Counter]
+	evidence       *store.Table[*pb.Evidence]
+	manifests      *manifest.Store
+	unacknowledged *rootSet
+	history        rootindex.Index
+	blocks         *blocks.Blocks
+	audit          *audit.Log
+	observed       *observedMarks
+}
+
+func (r *reporter) cutAndReport(c *pb.Cut, reply replica.Answer[*pb.Revocations]) {
 	r.takeCut(c, func(res result) {
 		if res.refusal != nil {
 			reply(nil, res.refusal)
@@ -28,7 +68,7 @@ func (r reporter) cutAndReport(c *pb.Cut, reply replica.Answer[*pb.Revocations])
 }
 
 // report answers once all the roots are acknowledged or forced, or after the wait.
-func (r reporter) report(roots []ident.Root, waitMs uint32, reply replica.Answer[*pb.Revocations]) {
+func (r *reporter) report(roots []ident.Root, waitMs uint32, reply replica.Answer[*pb.Revocations]) {
 	r.await(roots, hasAnswer, time.Duration(waitMs)*time.Millisecond, func() {
 		out := &pb.Revocations{}
 		for _, root := range roots {
@@ -40,14 +80,14 @@ func (r reporter) report(roots []ident.Root, waitMs uint32, reply replica.Answer
 
 var formatTime = revocation.Time
 
-func (r reporter) acknowledged(root ident.Root, record *pb.RootRecord) bool {
+func (r *reporter) acknowledged(root ident.Root, record *pb.RootRecord) bool {
 	if record.Cut == nil || record.Final {
 		return record.Final && !record.Forced
 	}
 	return record.Acknowledged || r.revokes[root].state.acknowledged()
 }
 
-func (r reporter) state(root ident.Root, record *pb.RootRecord) string {
+func (r *reporter) state(root ident.Root, record *pb.RootRecord) string {
 	switch {
 	case record.Cut == nil:
 		return "live"
@@ -61,7 +101,7 @@ func (r reporter) state(root ident.Root, record *pb.RootRecord) string {
 	return "cut"
 }
 
-func (r reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
+func (r *reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revocation {
 	if record.HasLeft() {
 		return briefRevocation(root, record, r.state(root, record))
 	}
@@ -97,7 +137,7 @@ func (r reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Revo
 }
 
 // describePending adds what is already fenced, and what may still land.
-func (r reporter) describePending(out *apiv1.Revocation, v *revoke, record *pb.RootRecord) {
+func (r *reporter) describePending(out *apiv1.Revocation, v *revoke, record *pb.RootRecord) {
 	out.WaitingOn, out.Unconfirmed = r.waits(v, record), v.state.doubtful()
 	out.Shared = uint32(len(sharedOrdinals(record)) + len(record.Adopted) - len(v.Releases))
 	out.FencedServices = slices.DeleteFunc(slices.Clone(out.Services), func(service string) bool {
@@ -111,7 +151,7 @@ func (r reporter) describePending(out *apiv1.Revocation, v *revoke, record *pb.R
 }
 
 // waits names every partition that the revoke waits for, and as many permits and releases as fit.
-func (r reporter) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
+func (r *reporter) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 	var waits []*apiv1.Wait
 	for _, partition := range record.Partitions {
 		group, leaf := r.groupOf(partition), v.leaf(partition)
@@ -136,7 +176,7 @@ func (r reporter) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 	return waits
 }
 
-func (r reporter) gauges() *pb.Gauges {
+func (r *reporter) gauges() *pb.Gauges {
 	g := &pb.Gauges{LiveRoots: r.counters.Get(liveRootsKey).GetValue(), PendingRevokes: uint64(len(r.revokes))}
 	g.SigningKeysNeeded, g.SigningKeysKnown = r.keysNeeded()
 	now := r.leader.WallTime().UnixMilli()

@@ -27,7 +27,7 @@ import (
 // the later one always sees the earlier. See journal/steps-move-with-their-parent.md.
 
 // checkTie refuses what this shard's log may not have yet.
-func (r *leadership) checkTie(tie pb.Tie) error {
+func (r *loop) checkTie(tie pb.Tie) error {
 	if tie == pb.Tie_TIE_UNSPECIFIED {
 		return nil
 	}
@@ -51,7 +51,7 @@ func (m *machine) hasRoot(carrier ident.Carrier, root []byte) bool {
 }
 
 // checkStepsParent keeps the rule of steps to one level, under a carrier that can be rebound.
-func (r spawner) checkStepsParent(parent ident.Carrier) error {
+func (r *spawner) checkStepsParent(parent ident.Carrier) error {
 	switch {
 	case parent.Ordinal == 0:
 		return reason.Invalid.Errorf("a step needs a carrier as its parent; choose another kind under a root")
@@ -210,7 +210,7 @@ func (r *rebinder) bringSteps(parent ident.Carrier, root []byte, failure *error,
 }
 
 // sendSteps asks the steps' home shards to rebind them.
-func (r *leadership) sendSteps(steps [][]byte, root []byte, tie pb.Tie, all *waitGroup, failed func([]byte, error)) {
+func (r *loop) sendSteps(steps [][]byte, root []byte, tie pb.Tie, all *waitGroup, failed func([]byte, error)) {
 	var homes perShard[[][]byte]
 	for _, key := range steps {
 		queue := homes.of(r.leader.Map(), ident.CarrierFromKey(key).Home())
@@ -239,7 +239,7 @@ func (r *leadership) sendSteps(steps [][]byte, root []byte, tie pb.Tie, all *wai
 
 // shareRoots gives the steps among a rebound parent's children its other roots, and then passes the children on.
 // A root that is cut, suspended or full takes no more carriers, and the step goes without that one.
-func (r spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec, b born, done func(born)) {
+func (r *spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec, b born, done func(born)) {
 	birth := r.root(parent.Birth)
 	roots := holdingOf(birth, parent.Ordinal).GetHolders()
 	if birth.Cut == nil {

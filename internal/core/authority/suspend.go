@@ -287,10 +287,10 @@ func (r *role) changeSuspensions(
 		}
 		reply(out, nil)
 	}
-	decide(r.leadership, plan, done, func() { r.submitNow(entry, cutCost*len(roots), done) })
+	decide(r.loop, plan, done, func() { r.submitNow(entry, cutCost*len(roots), done) })
 }
 
-func (r reporter) suspensionState(root ident.Root) *pb.SuspensionState {
+func (r *reporter) suspensionState(root ident.Root) *pb.SuspensionState {
 	record := r.peek(root)
 	state := &pb.SuspensionState{Step: record.Suspension.GetStep(), Revocation: r.revocation(root, record)}
 	// What it waits for is asked of the partitions.
