@@ -1,15 +1,25 @@
-# `make independent-check` fails at the MCP gateway
+# `make independent-check` failed at the MCP gateway
 
-Status: open.
+Status: fixed. See [one spare for each call](../../mcp-one-spare-for-each-call.md).
 
-**Found by** a run with one cluster of adapters, which CI leaves out. It is open. Three of 55 checks broke, before and after [the spare for every call](mcp-settled-call-beside-rebound-sibling.md). The check that nothing acts after an acknowledgement held.
+**Found by** a run with one cluster of adapters, which CI left out. Three of 55 checks broke. The check that nothing acts after an acknowledgement held.
+The first guess, from the printed samples alone, was that the checker was out of date in all three. That was wrong for one.
 
-| check | what the samples show | by reading |
-|---|---|---|
-| 4, each row is a key that was sent | `unknown` rows of `helper processes` | The gateway opens those permits itself, and the checker does not know them |
-| 17, a committed effect happened | `not_processed` rows of rebound carriers, for calls that never reached the server | Such a row claims no effect. Why the gateway refused those calls was not traced |
-| 21, a good call is never blamed | A person's settlement of a `helper processes` permit is refused | It [must follow its call's](mcp-hold-settled-before-its-call.md) |
+| check | times in one run | what the samples showed | whose fault |
+|---|--:|---|---|
+| 17, a committed effect happened | 5 | `not_processed` rows of rebound carriers, for calls that never reached the server | The product's. A sibling's failed call had cost them their process |
+| 4, each row is a key that was sent | 50 | `unknown` rows of `helper processes` | The checker's. The guide says that a killed gateway leaves them |
+| 21, a good call is never blamed | 1 | A person's settlement of a `helper processes` permit was refused | The checker's. That [must follow its call's](mcp-hold-settled-before-its-call.md), and its person sent both at once |
 
-The checker seems out of date, but that is not proved, and it was not changed. Only the samples that it prints were read.
+**Check 17** is unchanged, and holds since the fix.
 
-**To see it:** `make independent-check FLAGS='-duration 30s -faults 0 -effects 0 -adapters 1'`.
+**Check 4** now accepts such a row only if it is `unknown`, is at the stdio server, and was written after the kill of a gateway that its carrier had called before.
+The fix also made those rows rare, since only a start still leaves one: 1 in the first run afterwards.
+
+**Check 21.** The person settles calls first, and holds afterwards. A call may still be open, such as a task, or one under another root.
+So the person lists the server's permits before each hold, and again after a refusal. The refusal is accepted only if a list had a call of that carrier, or if its agent had a call under way in between.
+`test/independent/holds_test.go` plants eleven wrong rows and refusals, and each is found.
+
+**In CI** one cluster with adapters now runs with six stories. It takes about two minutes.
+The first try had ten stories and the race detector, on a machine with 100 to 150 runnable threads on 32 cores. Its nodes fell behind for good, and check 27 broke 440 times, for calls that never finished.
+The agents do not wait for answers, so that run measured overload. It was not traced further, and CI runs the race detector only on the cluster without adapters.
