@@ -30,14 +30,16 @@ If the two round trips ever matter, the cheap way is to send a call's admission 
 ## What it is now
 
 The spare stays open until the call's permit has ended, whatever keeps that open. Then the gateway looks for helpers once more.
-During a doubt it also looks once a second while no call is under way, so that a fence does not leave a helper running until a person comes.
+While a fence waits for a doubt, it also looks once a second, so that a helper does not run on until a person comes.
 It does not look beside other calls, since a subprocess may be only theirs.
+The first version looked during every doubt. A tool that ran one short program after another would then have got a row for each, for as long as the doubt lasted.
 
 That deleted `toolserver/doubts.go`, the hold's three fields for doubts, its check that a suspension had been lifted, and the loop that opened a new spare
 after a person had settled one, which only sinks before version 5 allowed.
 At a shared process, a call that fails after a fence no longer waits out the declared time twice, and a time that is declared later ends it too.
 
 A doubt no longer leaves an `unknown` row for helpers when its gateway is killed. The call's own permit is still open then, and stands for all that the call did.
+That row also stands for a helper that comes and goes during the doubt, as a task's row does.
 
 ## A declared read has no spare
 

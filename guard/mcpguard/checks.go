@@ -86,13 +86,23 @@ func (v *sinkView) openAttempts(ctx context.Context) (map[string]guard.Attempt, 
 	return v.open, v.err
 }
 
-func (v *sinkView) ListOpen(ctx context.Context) (isOpen func(string) bool, ok bool) {
+func (v *sinkView) ListOpen(ctx context.Context) (stateOf func(string) toolserver.PermitState, ok bool) {
 	for ctx.Err() == nil {
 		if open, err := v.openAttempts(ctx); err == nil {
-			return func(attempt string) bool { return open[attempt].ID != "" }, true
+			return func(attempt string) toolserver.PermitState { return permitState(open[attempt]) }, true
 		}
 	}
 	return nil, false
+}
+
+func permitState(listed guard.Attempt) toolserver.PermitState {
+	switch {
+	case listed.ID == "":
+		return toolserver.PermitEnded
+	case listed.Awaited || listed.Suspended:
+		return toolserver.PermitAwaited
+	}
+	return toolserver.PermitOpen
 }
 
 func (v *sinkView) MayHaveOpenTask(ctx context.Context, agent toolserver.Agent, session string) bool {

@@ -53,10 +53,21 @@ type Sink interface {
 	// Hold runs a function under a permit of the carrier's, or returns why it got none. The function says how
 	// its work has ended.
 	Hold(ctx context.Context, token string, kind HoldKind, while func(Fence) HoldEnd) error
-	// ListOpen tells which attempts had an open permit at some time after it was called. It takes up to a second,
+	// ListOpen tells the state of each attempt's permit at some time after it was called. It takes up to a second,
 	// and longer while the sink does not answer. ok is false if ctx ends first.
-	ListOpen(ctx context.Context) (isOpen func(attempt string) bool, ok bool)
+	ListOpen(ctx context.Context) (stateOf func(attempt string) PermitState, ok bool)
 }
+
+// PermitState is what a list of the open permits shows of an attempt.
+type PermitState int
+
+// The states of a permit.
+const (
+	PermitEnded PermitState = iota
+	PermitOpen
+	// PermitAwaited means that it is open, and that a revoke or a suspension waits for it.
+	PermitAwaited
+)
 
 // Config has either a URL or a Command.
 type Config struct {

@@ -169,28 +169,29 @@ func (r Request) isInDoubt(reply Reply, err error) bool {
 
 // outlastCall is a spare's work. The sink lets no person end a spare while its carrier has a call open.
 func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, fence Fence) HoldEnd {
-	var state afterlife
-	for callIsOpen := make(chan bool, 1); ; {
+	var why afterlife
+	for listed := make(chan PermitState, 1); ; {
 		select {
 		case <-s.released:
 			return NoHelpersCame
 		case <-p.life.Done():
 			return t.handOver(p, client, fence, false)
-		case state = <-s.staysOpen:
-		case open := <-callIsOpen:
-			if !open {
+		case why = <-s.staysOpen:
+		case call := <-listed:
+			if call == PermitEnded {
 				return t.handOver(p, client, fence, false)
 			}
 			// A doubt may last until a person comes, and a fence must not leave its helpers running for so long.
 			// While calls are under way, a subprocess may be only theirs, and they would put off a kill anyway.
-			if state == asDoubt && t.isQuiet(p) && t.handOver(p, client, fence, false) == HelpersLeft {
+			mayKill := why == asDoubt && call == PermitAwaited && !p.shared && t.isQuiet(p)
+			if mayKill && t.handOver(p, client, fence, false) == HelpersLeft {
 				return HelpersLeft
 			}
 		}
 		// A listing takes up to a second, for which a release must not wait.
 		t.server.workers.Go(func() {
-			if isOpen, ok := t.server.sink.ListOpen(p.life); ok {
-				callIsOpen <- isOpen(s.attempt)
+			if stateOf, ok := t.server.sink.ListOpen(p.life); ok {
+				listed <- stateOf(s.attempt)
 			}
 		})
 	}
