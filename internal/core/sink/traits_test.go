@@ -37,16 +37,19 @@ func TestADeclaredTimeGoesByStatedTraitsAndOtherwiseByText(t *testing.T) {
 	}{
 		"plain": {},
 		"may start a job": {
-			stated: traits.Traits{Adapter: traits.Proxy, Outlasts: traits.Job}, listed: [4]string{"proxy", "", "job", ""},
+			stated: traits.Traits{Adapter: traits.Proxy, Outlasts: traits.Job},
+			listed: [4]string{"proxy", "", "job", ""},
 		},
-		"another upstream": {stated: traits.Traits{Adapter: traits.Own, Upstream: moved}, listed: [4]string{"own", place}},
-		"left a job":       {left: traits.Job, listed: [4]string{"own", "", "", "job"}},
-		"left helpers":     {left: traits.Helpers, listed: [4]string{"own", "", "", "helpers"}},
-		"a job's scope":    {scope: jobScope, listed: [4]string{"gateway", "", "job", ""}},
-		"a place's scope":  {scope: "~moved" + place, listed: [4]string{"proxy", place}},
-		"a job's ref":      {ref: jobRef, listed: [4]string{"own", "", "", "job"}},
-		"only like a job":  {stated: own, scope: jobScope, ref: jobRef, left: traits.Nothing},
-		"only like moved":  {stated: own, scope: "~moved" + place},
+		"another upstream": {
+			stated: traits.Traits{Adapter: traits.Own, Upstream: moved}, listed: [4]string{"own", place},
+		},
+		"left a job":      {left: traits.Job, listed: [4]string{"own", "", "", "job"}},
+		"left helpers":    {left: traits.Helpers, listed: [4]string{"own", "", "", "helpers"}},
+		"a job's scope":   {scope: jobScope, listed: [4]string{"gateway", "", "job", ""}},
+		"a place's scope": {scope: "~moved" + place, listed: [4]string{"proxy", place}},
+		"a job's ref":     {ref: jobRef, listed: [4]string{"own", "", "", "job"}},
+		"only like a job": {stated: own, scope: jobScope, ref: jobRef, left: traits.Nothing},
+		"only like moved": {stated: own, scope: "~moved" + place},
 	}
 	w := coretest.NewWorld(t)
 	c := w.Carrier(w.Root("r", 0, "mail"), "c", "mail")
