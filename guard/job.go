@@ -173,9 +173,6 @@ func (j *job) acted(result Result, actErr error) {
 		}
 		result.Body = nil
 	}
-	if j.seen.Kind == SendAgain {
-		result.Body = result.Remark
-	}
 	j.result = g.fit(result)
 	j.step.Store(settling)
 	g.lanes.ending.put((*settlement)(j))

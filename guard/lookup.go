@@ -13,14 +13,9 @@ import (
 // LookUp returns the receipt that the effect's key has for good, or that of its open permit if that has an answer,
 // whatever the payload was. It never acts. It returns nil if the key has none.
 func (g *Guard) LookUp(ctx context.Context, effect Effect) (*apiv1.Receipt, error) {
-	return g.lookUp(ctx, effect, rand.Text())
-}
-
-// lookUp also finds the holder's failed attempt.
-func (g *Guard) lookUp(ctx context.Context, effect Effect, holder string) (*apiv1.Receipt, error) {
 	asked := &apiv1.AdmitRequest{
 		Token: effect.Token, Key: effect.Key, Call: cmp.Or(effect.Call, effect.Operation),
-		PayloadDigest: []byte(permitid.AnyPayload), Holder: holder,
+		PayloadDigest: []byte(permitid.AnyPayload), Holder: rand.Text(),
 	}
 	found, err := g.sink.Admit(ctx, asked)
 	if transient(err) {

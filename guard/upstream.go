@@ -90,8 +90,6 @@ type Result struct {
 	Status int
 	// Outlasts is for rootfence's own adapters: the work that ExternalRef names, and that goes on.
 	Outlasts traits.Outlasts
-	// Remark is kept in place of Body if the attempt is not processed, for Remarks. It is in no export or archive.
-	Remark []byte
 }
 
 // AnswerKind returns Kind. If that is empty it returns the kind of Status, or Done if there is no status.

@@ -40,7 +40,6 @@ type call struct {
 	// wanted is the agent's Range, if the upstream is asked for a wider one.
 	wanted  *byteRange
 	digests digests
-	parts   partsDigest
 	// refusal is why the request must not be sent. Its key may still have an answer to
 	// replay, from a time when the owner's settings or the program let the request pass.
 	refusal error
@@ -69,8 +68,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	c := &call{root: parsed.Carrier.Home(), keyless: key == "", method: r.Method}
 	c.effect = guard.Effect{
 		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Distinct: c.keyless,
-		// The query stays out of the ledger, since it may hold personal data.
-		Operation: r.Method + " " + encodedPath(r.URL),
+		Operation: operationOf(r.Method, r.URL),
 	}
 	if c.keyless {
 		c.effect.Key = rand.Text()
@@ -140,7 +138,7 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 	if c.keyless && c.refusal != nil {
 		return c.refusal
 	}
-	c.digests, c.parts = h.headers.digests(r.Header, sum.Sum(nil), parts), parts
+	c.digests = h.headers.digests(r.Header, sum.Sum(nil), parts)
 	c.effect.PayloadDigest = c.digests.present
 	return nil
 }

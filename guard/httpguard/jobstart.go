@@ -55,7 +55,7 @@ func hasAttempt(open []guard.Attempt, own guard.Attempt) bool {
 // withJob returns what the answer means, given what the owner has said about jobs.
 // An answer that may start a job, for all that the proxy can see, counts as one that does.
 func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt guard.Attempt) guard.Result {
-	if x.jobs == nil || result.Kind != guard.Started && x.startsNoJob(x.call.effect.Operation) {
+	if x.jobs == nil || result.Kind != guard.Started && x.startsNoJob(operationOf(x.call.method, x.hop.asked)) {
 		return result
 	}
 	certain := result.Kind == guard.Started || x.hasJobHeader()
@@ -113,12 +113,12 @@ func (x *exchange) hasJobHeader() bool {
 // of the job in its answer, or "". A rebound carrier's read is none: its own attempt is not among its birth root's.
 // The answer must name that very job, since one with a parameter more may be another.
 func (x *exchange) isPoll(own guard.Attempt, named string, open []guard.Attempt) bool {
-	answered, err := url.ParseRequestURI(cmp.Or(named, x.relay.r.URL.RequestURI()))
+	answered, err := url.ParseRequestURI(cmp.Or(named, x.hop.asked.RequestURI()))
 	return err == nil && hasAttempt(open, own) &&
 		slices.ContainsFunc(open, func(a guard.Attempt) bool {
 			started, isJob := jobOf(a.ExternalRef)
 			return isJob && a.Carrier.Birth == own.Carrier.Birth && isSameTenant(a.VoidScope, own.VoidScope) &&
-				started.isAskedBy(x.relay.r.URL) && isSameTarget(started.path, answered)
+				started.isAskedBy(x.hop.asked) && isSameTarget(started.path, answered)
 		})
 }
 
@@ -146,7 +146,7 @@ func (x *exchange) nameOfJob(carrier ident.Carrier, path string) string {
 func (x *exchange) findJob(carrier ident.Carrier, open []guard.Attempt) (job, error) {
 	path, err := x.namedPath()
 	if err != nil && x.call.effect.Read {
-		asked := x.relay.r.URL
+		asked := x.hop.asked
 		recent, _ := x.recentJobs.Get(x.nameOfJob(carrier, asked.RequestURI()))
 		known := []job{recent}
 		for _, a := range open {
@@ -177,7 +177,7 @@ func (x *exchange) namedPath() (path string, err error) {
 		if len(x.seen.jobHeader) != 1 {
 			return "", fmt.Errorf("the answer does not have one %s header", where)
 		}
-		return x.bases.pathAtProxy(x.seen.jobHeader[0], x.call.target), nil
+		return x.bases.pathAtProxy(x.seen.jobHeader[0], x.hop.target), nil
 	}
-	return x.pathIn(x.seen.fields, x.call.target)
+	return x.pathIn(x.seen.fields, x.hop.target)
 }

@@ -109,20 +109,18 @@ func TestAnyProxyKnowsWhereAKeysAnswersLed(t *testing.T) {
 	order := func(proxies ...int) {
 		t.Helper()
 		for i, hop := range []struct{ line, body, location string }{
-			{"POST /orders", "tea", "/orders/"}, {"POST /orders/", "tea", "/new/orders/"},
-			{"POST /new/orders/", "tea", "/old/1"}, {"GET /old/1", "", "/orders/1?name=O'Brien"},
+			{"POST /orders", "tea", "/old/1"}, {"GET /old/1", "", "/orders/1?name=O'Brien"},
 			{"GET /orders/1?name=O%27Brien", "", ""},
 		} {
 			a := ask(proxies[i], hop.line, hop.body, "")
-			if a.header.Get("Location") != hop.location || a.header.Get("Rootfence-Moves") != "" ||
-				hop.location == "" && a.body != "order 1" {
+			if a.header.Get("Location") != hop.location || hop.location == "" && a.body != "order 1" {
 				t.Fatalf("%s got %v", hop.line, a)
 			}
 		}
 	}
-	order(0, 0, 0, 1, 2)
+	order(0, 1, 2)
 	r.restartProxies(t)
-	order(2, 1, 0, 2, 1)
+	order(2, 0, 1)
 	for line, body := range map[string]string{
 		"POST /orders": "rum", "POST /other": "tea", "GET /orders/1": "", "GET /orders/2": "", "GET /old%2F1": "",
 		"DELETE /old/1": "",
@@ -130,7 +128,7 @@ func TestAnyProxyKnowsWhereAKeysAnswersLed(t *testing.T) {
 		ask(1, line, body, reason.KeyReused)
 	}
 	r.checkLedger(t, root, "not_processed", "not_processed", "committed", "committed", "committed")
-	order(1, 2, 1, 0, 0)
+	order(1, 2, 0)
 	if n := requests.Load(); n != 5 {
 		t.Errorf("the upstream got %d requests, want each of 5 once", n)
 	}

@@ -1,6 +1,7 @@
 package httpguard_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -53,4 +54,15 @@ func TestAServiceIsHeldOnlyWhileALeftOutHeaderIsAllowed(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// watchedSink shows each admission.
+type watchedSink struct {
+	guard.Sink
+	see func(*apiv1.AdmitRequest)
+}
+
+func (s watchedSink) Admit(ctx context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
+	s.see(r)
+	return s.Sink.Admit(ctx, r)
 }

@@ -41,7 +41,7 @@ func (m mirrored) runsAgain(t *testing.T) {
 			t.Errorf("two attempts at one key came with %v and %v", got[0].Header, got[1].Header)
 		}
 	}
-	// A client follows a 307 with the same key.
+	// A 307 that names no location has freed its key.
 	a := request{line: "POST /moved", token: root.Token, key: "status=307"}.send(t, m.proxies[0], "")
 	m.take(t, 1)
 	if a.outcome() != "committed" {

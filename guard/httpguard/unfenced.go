@@ -75,7 +75,7 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 	if err != nil || strings.Contains(r.RequestURI, token.Prefix) {
 		return errNoToken
 	}
-	operation := r.Method + " " + encodedPath(r.URL)
+	operation := operationOf(r.Method, r.URL)
 	return h.effects.Pass(r.Context(), errNoToken, operation, 0, func(_ context.Context, limited bool) (failure error) {
 		if err := h.checkInformed(); err != nil {
 			return err
