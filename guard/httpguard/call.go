@@ -21,7 +21,7 @@ import (
 
 var (
 	errNoToken = reason.Unauthenticated.Errorf(
-		"the request needs one %s header; send the carrier's token in it, or as Authorization: Bearer",
+		"the request needs one carrier's token; send it as %s, or in the header that has the API's key",
 		gate.TokenHeader)
 	errTrailers = reason.Invalid.Errorf("the request has trailers, which this proxy does not pass; send headers")
 )

@@ -13,7 +13,6 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/token"
 )
 
 var (
@@ -209,7 +208,7 @@ func (h *headerRules) passes(name string, values []string) (bool, error) {
 	case owners != "":
 		return false, nil
 	case isDefault || h.allowedByOwner.has(name):
-		if slices.ContainsFunc(values, func(value string) bool { return strings.Contains(value, token.Prefix) }) {
+		if slices.ContainsFunc(values, gate.HoldsToken) {
 			return false, reason.Invalid.Errorf("the header %s holds a carrier's token, which the API must not get; "+
 				"send it once, as Rootfence-Token or as Authorization: Bearer", name)
 		}

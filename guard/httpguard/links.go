@@ -28,7 +28,7 @@ var (
 	linkStart  = regexp.MustCompile(`^\s*(<|$)`)
 )
 
-// bases are the URLs by which the upstream knows what the proxy serves at "/".
+// bases are the URLs by which the upstream knows what the proxy serves at "/". The first is the upstream's own.
 type bases []*url.URL
 
 // pathAtProxy returns the path and query at which the proxy serves what a reference names, or else outsidePath.
@@ -48,7 +48,9 @@ func (b bases) pathAtProxy(reference string, request *url.URL) string {
 		}
 		prefix := strings.TrimSuffix(base.EscapedPath(), "/")
 		path, under := strings.CutPrefix(u.EscapedPath(), prefix)
-		if path == "" && prefix == "" {
+		if path == "/" && isEndpoint(b[0]) {
+			path = slashPath
+		} else if path == "" && (prefix == "" || isEndpoint(b[0])) {
 			path = "/"
 		}
 		if under && isLocal(path) {

@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -18,6 +19,8 @@ const (
 	maxTarget = 8 << 10
 	// maxDecodings is how many layers of percent-encoding a path may have.
 	maxDecodings = 3
+	// slashPath stands for the base URL with a slash at its end, since "/" stands for that URL as it was written.
+	slashPath = "/.rootfence/slash"
 )
 
 var (
@@ -45,6 +48,9 @@ func checkRequestLine(r *http.Request) error {
 		return reason.Invalid.Errorf(`the target has a "#", which servers read in different ways; write it as %%23`)
 	case r.URL.Path == outsidePath:
 		return errOutside
+	case gate.HoldsToken(r.RequestURI):
+		return reason.Invalid.Errorf("the URL holds a carrier's token, which the API must not get; "+
+			"send it only as %s, or in the header that has the API's key", gate.TokenHeader)
 	}
 	return checkPath(r.URL.Path)
 }
@@ -100,11 +106,22 @@ func encodedPath(u *url.URL) string {
 
 func encodeStrays(path string) string { return strayByte.ReplaceAllStringFunc(path, url.PathEscape) }
 
+// isEndpoint reports a base URL whose path, such as "/graphql", has no slash at its end.
+func isEndpoint(base *url.URL) bool {
+	return base.Path != "" && !strings.HasSuffix(base.EscapedPath(), "/")
+}
+
 // below returns the target under the base, spelled as the agent spelled it.
 func below(base, target *url.URL) (*url.URL, error) {
 	joined := *base
-	joined.Path = strings.TrimSuffix(base.Path, "/") + target.Path
-	joined.RawPath = strings.TrimSuffix(base.EscapedPath(), "/") + spelledPath(target)
+	path, spelled := target.Path, spelledPath(target)
+	if spelled == slashPath {
+		path, spelled = "/", "/"
+	} else if spelled == "/" && isEndpoint(base) {
+		path, spelled = "", ""
+	}
+	joined.Path = strings.TrimSuffix(base.Path, "/") + path
+	joined.RawPath = strings.TrimSuffix(base.EscapedPath(), "/") + spelled
 	joined.RawQuery, joined.ForceQuery = target.RawQuery, target.ForceQuery
 	if joined.EscapedPath() != joined.RawPath {
 		// net/http sends Opaque as it is, unless it looks like a host.

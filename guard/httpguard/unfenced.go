@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/token"
 )
 
 // A request without a token passes only in observe mode. It goes as it came, with its caller's own credentials
@@ -72,7 +70,7 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 	if err == nil {
 		err = checkRequestLine(r)
 	}
-	if err != nil || strings.Contains(r.RequestURI, token.Prefix) {
+	if err != nil {
 		return errNoToken
 	}
 	operation := operationOf(r.Method, r.URL)
@@ -113,6 +111,8 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 			}
 			out.Body = io.NopCloser(body.Reader())
 		}
+		scan := &tokenScan{ReadCloser: out.Body}
+		out.Body = scan
 		var withheld error
 		proxy := &httputil.ReverseProxy{
 			Transport: h.unfenced, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
@@ -133,7 +133,9 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 			},
 			ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
 				failure = reason.OutcomeUnknown.Errorf("the API gave no answer, and the request may have taken effect")
-				if withheld != nil {
+				if scan.found.Load() {
+					failure = errTokenInBody
+				} else if withheld != nil {
 					failure = reason.AnswerUnavailable.Errorf("the API has answered, and that cannot be given: %v", err)
 				} else if errors.Is(err, outbound.ErrNotSent) {
 					failure = reason.Unavailable.Errorf("the API cannot be reached, and did not get the request")

@@ -162,7 +162,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
 			http.StatusForbidden)
 		return
 	}
-	gate.TakeBearer(r.Header)
+	gate.TakeToken(r, nil)
 	client, known := readSession(r.Header)
 	if !known || g.listeners.HasLeft(client.Agent) || client.Session != "" && client.Stamp.Run != g.server.Run() {
 		http.Error(w, sessionEnded, http.StatusNotFound)

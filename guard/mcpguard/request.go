@@ -238,7 +238,7 @@ func (q *request) checkStateless(version string, offer *toolserver.Offer) *rejec
 func (q *request) forServer(attempt string) toolserver.Request {
 	meta := q.meta.WithoutPrefix(metaPrefix)
 	for name := range meta {
-		if strings.Contains(meta.Text(name), token.Prefix) {
+		if gate.HoldsToken(string(meta[name])) {
 			delete(meta, name)
 		}
 	}

@@ -1,7 +1,6 @@
 package mcpguard
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,14 +10,14 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/token"
 )
 
 // A request without a token passes only in observe mode. All such callers count as one root, gate.Nobody.
 
 // lacksToken is false of a request whose token is misplaced. Its agent means to be fenced.
 func (q *request) lacksToken() bool {
-	return gate.LacksToken(q.header) && !bytes.Contains(q.params["_meta"], []byte(token.Prefix))
+	return gate.LacksToken(q.header) && !gate.HoldsToken(string(q.params["_meta"])) &&
+		!gate.BodyHoldsToken(q.params["arguments"])
 }
 
 // checkObserved returns nil if a caller without a token may go on. It counts no request.

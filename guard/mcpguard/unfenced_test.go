@@ -1,6 +1,7 @@
 package mcpguard_test
 
 import (
+	"encoding/base64"
 	"errors"
 	"net/http"
 	"strings"
@@ -63,14 +64,16 @@ func TestObserveMode(t *testing.T) {
 	})
 	forEach(t, cluster, "only callers with no token pass", httpSetups, func(t *testing.T, r *rig) {
 		fenced, old, misplaced := r.agent(t, r.version), r.agent(t, r.version), r.agent(t, r.version)
-		fenced.authority = map[string][]string{"Authorization": {"Bearer " + fenced.Token}}
+		basic := base64.StdEncoding.EncodeToString([]byte(fenced.Token + ":"))
+		fenced.authority = map[string][]string{"Authorization": {"Basic " + basic}}
 		old.authority = map[string][]string{"Authorization": {"Bearer its own"}}
-		misplaced.authority = map[string][]string{"X-Api-Key": {misplaced.Token}}
+		misplaced.authority = map[string][]string{"Cookie": {"key=" + misplaced.Token}}
 		old.call("", "{}", reason.Unauthenticated)
 		fenced.call("k", "{}", "")
 
 		before := observe(t, true, "on")
 		misplaced.call("", "{}", reason.Unauthenticated)
+		old.call("", `{"apiKey":"`+misplaced.Token+`"}`, reason.Unauthenticated)
 		for range 2 {
 			if got := old.call("k", "{}", ""); !strings.Contains(got.String(), `"rootfence/outcome":"unfenced"`) {
 				t.Errorf("got %v", got)
@@ -93,7 +96,8 @@ func TestObserveMode(t *testing.T) {
 		old.ask("tasks/get", task).expect(t, reason.Unauthenticated)
 		old.ask("tools/list", "{}").expect(t, "").says(t, toolDo)
 		r.expectCalls(t, 5)
-		if sent := string(mcpwire.Encode(r.received(""))); strings.Contains(sent, fenced.Token) {
+		if sent := string(mcpwire.Encode(r.received(""))); strings.Contains(sent, fenced.Token) ||
+			strings.Contains(sent, basic) {
 			t.Errorf("the server got %s", sent)
 		}
 	})

@@ -1,0 +1,129 @@
+package gate
+
+import (
+	"bytes"
+	"encoding/base64"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/rootfence/rootfence/token"
+)
+
+// An agent gives its token to an API's own client in place of the API's key, so the token arrives wherever that client
+// puts keys. It is taken from the usual places. Anywhere else it refuses the request: the API must not get it, and
+// the request must not pass as one without a token. See journal/token-in-place-of-key.md.
+
+// maxEscapings is how many layers of percent-encoding and JSON's escapes are undone.
+const maxEscapings = 3
+
+var (
+	// keyHeaderName finds the names of headers in which APIs take a key.
+	keyHeaderName = regexp.MustCompile(`(?i)auth|key|token|secret`)
+	// keyHeaderValue is a token that stands alone, or after a scheme or a name, as in `Token token="…"`.
+	keyHeaderValue = regexp.MustCompile(`^(?:[\w-]+\s+)?(?:[\w-]+=)?"?(` + token.Prefix + `[\w.~-]*)"?$`)
+	// tokenStart is a token up to the end of its claims, which are no secret. Random data hardly ever has one.
+	tokenStart = regexp.MustCompile(token.Prefix + `[\w-]{20,}\.`)
+	// escapedASCII is a character in a URL, or in a string of JSON.
+	escapedASCII = regexp.MustCompile(`(?:%|\\u00)[2-7][[:xdigit:]]`)
+
+	// prefixSpellings has the prefix itself, and how base64 writes it after any number of bytes.
+	prefixSpellings = func() []string {
+		all := []string{token.Prefix}
+		for before := range 3 {
+			first, end := (before*8+5)/6, (before+len(token.Prefix))*8/6
+			for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding} {
+				all = append(all, encoding.EncodeToString(append(make([]byte, before), token.Prefix...))[first:end])
+			}
+		}
+		return slices.Compact(all)
+	}()
+)
+
+// TakeToken moves a carrier's token to TokenHeader from the headers in which APIs take a key. takesKey, which may be
+// nil, names more such headers. Any other key is the caller's own, and stays.
+//
+// If those headers have different tokens, or only the URL has one, TokenHeader is left empty. That refuses the request.
+func TakeToken(r *http.Request, takesKey func(name string) bool) {
+	found := map[string]string{}
+	for name, values := range r.Header {
+		if name == TokenHeader || name == KeyHeader || name == OtherKeyHeader || len(values) != 1 {
+			continue
+		}
+		if text := tokenIn(values[0]); text != "" &&
+			(keyHeaderName.MatchString(name) || takesKey != nil && takesKey(name)) {
+			found[name] = text
+		}
+	}
+	if r.Header[TokenHeader] == nil {
+		for _, text := range found {
+			if earlier := r.Header[TokenHeader]; earlier != nil && earlier[0] != text {
+				text = ""
+			}
+			r.Header.Set(TokenHeader, text)
+		}
+	}
+	if r.Header[TokenHeader] == nil && HoldsToken(r.RequestURI) {
+		r.Header.Set(TokenHeader, "")
+	}
+	for name, text := range found {
+		if text == r.Header.Get(TokenHeader) {
+			delete(r.Header, name)
+		}
+	}
+}
+
+// tokenIn returns the token that a header has as its key, or "".
+func tokenIn(value string) string {
+	if !HoldsToken(value) {
+		return ""
+	}
+	basic := http.Request{Header: http.Header{"Authorization": {value}}}
+	user, password, _ := basic.BasicAuth()
+	for _, text := range []string{value, password, user} {
+		if match := keyHeaderValue.FindStringSubmatch(text); match != nil {
+			return match[1]
+		}
+	}
+	return ""
+}
+
+// LacksToken is false of a request with an empty or misplaced token too. Its agent means to be fenced.
+func LacksToken(header http.Header) bool {
+	if header[TokenHeader] != nil {
+		return false
+	}
+	for _, values := range header {
+		if slices.ContainsFunc(values, HoldsToken) {
+			return false
+		}
+	}
+	return true
+}
+
+// HoldsToken reports whether a short text, such as a header or a URL, has any part that begins as a token does.
+// The part may be escaped, or in base64.
+func HoldsToken(text string) bool {
+	text = unescape(text)
+	return slices.ContainsFunc(prefixSpellings, func(prefix string) bool { return strings.Contains(text, prefix) })
+}
+
+func unescape(text string) string {
+	for range maxEscapings {
+		if !strings.Contains(text, "%") && !strings.Contains(text, `\u00`) {
+			break
+		}
+		text = escapedASCII.ReplaceAllStringFunc(text, func(code string) string {
+			c, _ := strconv.ParseUint(code[len(code)-2:], 16, 8) // The expression has checked it.
+			return string(rune(c))
+		})
+	}
+	return text
+}
+
+// BodyHoldsToken reports whether a part of a body has a token in plain text, as a form or JSON does.
+func BodyHoldsToken(part []byte) bool {
+	return bytes.Contains(part, []byte(token.Prefix)) && tokenStart.Match(part)
+}
