@@ -83,6 +83,8 @@ type Implementation struct {
 	// Ready, if it is set, reports that HTTP's handler has all that its peers can tell it.
 	// A node with no replica of the service is not ready until then.
 	Ready func() bool
+	// Problems, if it is set, says what HTTP's handler needs of an operator. `rootfence status` shows it.
+	Problems func() []error
 }
 
 // Run runs the node whose node.json is at configPath, until ctx ends. It calls
@@ -122,6 +124,16 @@ func Run(ctx context.Context, configPath string, implement func(Service) (Implem
 				return hear(note)
 			}
 			return nil
+		},
+		Problems: func() (problems []string) {
+			for _, listed := range c.Services {
+				if find := codes[listed.Name].Problems; find != nil {
+					for _, err := range find() {
+						problems = append(problems, fmt.Sprintf("%s, for the service %s: %v", c.Name, listed.Name, err))
+					}
+				}
+			}
+			return problems
 		},
 		Ready:     func(name string) bool { return codes[name].Ready == nil || codes[name].Ready() },
 		Connect:   peers.Store,

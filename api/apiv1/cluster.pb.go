@@ -22,6 +22,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type EndSecretsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndSecretsRequest) Reset() {
+	*x = EndSecretsRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndSecretsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndSecretsRequest) ProtoMessage() {}
+
+func (x *EndSecretsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndSecretsRequest.ProtoReflect.Descriptor instead.
+func (*EndSecretsRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *EndSecretsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+type EndSecretsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndSecretsResponse) Reset() {
+	*x = EndSecretsResponse{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndSecretsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndSecretsResponse) ProtoMessage() {}
+
+func (x *EndSecretsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndSecretsResponse.ProtoReflect.Descriptor instead.
+func (*EndSecretsResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
 type GetMapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the map that the caller has. If the node's is no newer, the answer's map has only
@@ -33,7 +113,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[0]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +125,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[0]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +138,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{0}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetMapRequest) GetKnownVersion() uint64 {
@@ -84,7 +164,7 @@ type GetMapResponse struct {
 
 func (x *GetMapResponse) Reset() {
 	*x = GetMapResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[1]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +176,7 @@ func (x *GetMapResponse) String() string {
 func (*GetMapResponse) ProtoMessage() {}
 
 func (x *GetMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[1]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +189,7 @@ func (x *GetMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapResponse.ProtoReflect.Descriptor instead.
 func (*GetMapResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetMapResponse) GetMap() *ClusterMap {
@@ -165,7 +245,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[2]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +257,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[2]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +270,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -283,7 +363,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +375,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[3]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +388,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Restored) GetGeneration() uint32 {
@@ -348,7 +428,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +440,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[4]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +453,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gap) GetGroup() uint32 {
@@ -419,7 +499,7 @@ type RetiredSecrets struct {
 
 func (x *RetiredSecrets) Reset() {
 	*x = RetiredSecrets{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +511,7 @@ func (x *RetiredSecrets) String() string {
 func (*RetiredSecrets) ProtoMessage() {}
 
 func (x *RetiredSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +524,7 @@ func (x *RetiredSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredSecrets.ProtoReflect.Descriptor instead.
 func (*RetiredSecrets) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetiredSecrets) GetRevision() uint64 {
@@ -484,7 +564,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +576,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +589,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetId() uint64 {
@@ -569,7 +649,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +661,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +674,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Service) GetName() string {
@@ -652,7 +732,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +744,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +757,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Group) GetId() uint32 {
@@ -766,7 +846,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +858,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +871,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -842,7 +922,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +934,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +947,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListAuditEventsRequest) GetActor() string {
@@ -911,7 +991,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1003,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1016,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -968,7 +1048,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1060,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1073,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 // What one node says of itself.
@@ -1047,7 +1127,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1139,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1152,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeStatus) GetCaller() string {
@@ -1275,7 +1355,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1367,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1380,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1395,7 +1475,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1487,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1500,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type Health struct {
@@ -1446,7 +1526,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1538,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1551,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Health) GetClusterId() string {
@@ -1558,7 +1638,7 @@ type ScrubHealth struct {
 
 func (x *ScrubHealth) Reset() {
 	*x = ScrubHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1650,7 @@ func (x *ScrubHealth) String() string {
 func (*ScrubHealth) ProtoMessage() {}
 
 func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1663,7 @@ func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubHealth.ProtoReflect.Descriptor instead.
 func (*ScrubHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScrubHealth) GetPasses() uint64 {
@@ -1619,7 +1699,7 @@ type KeyFingerprints struct {
 
 func (x *KeyFingerprints) Reset() {
 	*x = KeyFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1711,7 @@ func (x *KeyFingerprints) String() string {
 func (*KeyFingerprints) ProtoMessage() {}
 
 func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1724,7 @@ func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyFingerprints) GetRevision() uint64 {
@@ -1673,7 +1753,7 @@ type KeyListFingerprints struct {
 
 func (x *KeyListFingerprints) Reset() {
 	*x = KeyListFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1765,7 @@ func (x *KeyListFingerprints) String() string {
 func (*KeyListFingerprints) ProtoMessage() {}
 
 func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1778,7 @@ func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyListFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyListFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeyListFingerprints) GetWhole() []byte {
@@ -1727,7 +1807,7 @@ type RegisterKeysRequest struct {
 
 func (x *RegisterKeysRequest) Reset() {
 	*x = RegisterKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1819,7 @@ func (x *RegisterKeysRequest) String() string {
 func (*RegisterKeysRequest) ProtoMessage() {}
 
 func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1832,7 @@ func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterKeysRequest.ProtoReflect.Descriptor instead.
 func (*RegisterKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegisterKeysRequest) GetBefore() *KeyFingerprints {
@@ -1786,7 +1866,7 @@ type RestorePointHealth struct {
 
 func (x *RestorePointHealth) Reset() {
 	*x = RestorePointHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1878,7 @@ func (x *RestorePointHealth) String() string {
 func (*RestorePointHealth) ProtoMessage() {}
 
 func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1891,7 @@ func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePointHealth.ProtoReflect.Descriptor instead.
 func (*RestorePointHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestorePointHealth) GetNumber() uint64 {
@@ -1853,7 +1933,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1945,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1958,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeHealth) GetNode() *Node {
@@ -1916,7 +1996,7 @@ type ArchiveHealth struct {
 
 func (x *ArchiveHealth) Reset() {
 	*x = ArchiveHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2008,7 @@ func (x *ArchiveHealth) String() string {
 func (*ArchiveHealth) ProtoMessage() {}
 
 func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2021,7 @@ func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveHealth.ProtoReflect.Descriptor instead.
 func (*ArchiveHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArchiveHealth) GetLagMs() uint64 {
@@ -2032,7 +2112,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2124,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2137,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -2223,7 +2303,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2315,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2328,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -2269,7 +2349,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2361,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2374,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -2326,7 +2406,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2418,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2431,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -2387,7 +2467,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2479,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2492,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -2439,7 +2519,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2531,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2544,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -2485,7 +2565,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2577,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2590,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -2547,7 +2627,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2639,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2652,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -2607,7 +2687,7 @@ type SetAddressRequest struct {
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2699,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2712,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -2651,7 +2731,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2743,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2756,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -2695,7 +2775,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2787,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2800,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2747,7 +2827,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2839,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2852,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -2817,7 +2897,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2909,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2922,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -2879,7 +2959,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2971,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2984,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -2940,7 +3020,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3032,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3045,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -2996,7 +3076,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3088,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3101,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -3057,7 +3137,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3149,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3162,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -3117,7 +3197,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3209,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3222,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Key) GetName() string {
@@ -3200,7 +3280,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3292,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3305,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -3262,7 +3342,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3354,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3367,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -3319,7 +3399,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3411,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3424,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 type ListKeysResponse struct {
@@ -3356,7 +3436,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3448,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3461,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3400,7 +3480,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3492,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3505,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -3439,7 +3519,10 @@ var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"4\n" +
+	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"-\n" +
+	"\x11EndSecretsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\x14\n" +
+	"\x12EndSecretsResponse\"4\n" +
 	"\rGetMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\x91\x02\n" +
 	"\x0eGetMapResponse\x12*\n" +
@@ -3732,7 +3815,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\x90\x10\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xe1\x10\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -3765,7 +3848,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\vSetProvider\x12 .rootfence.v1.SetProviderRequest\x1a\x1c.rootfence.v1.ProviderChange\x12S\n" +
 	"\x0eRemoveProvider\x12#.rootfence.v1.RemoveProviderRequest\x1a\x1c.rootfence.v1.ProviderChange\x12X\n" +
 	"\rListProviders\x12\".rootfence.v1.ListProvidersRequest\x1a#.rootfence.v1.ListProvidersResponse\x12F\n" +
-	"\aObserve\x12\x1c.rootfence.v1.ObserveRequest\x1a\x1d.rootfence.v1.ObserveResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"\aObserve\x12\x1c.rootfence.v1.ObserveRequest\x1a\x1d.rootfence.v1.ObserveResponse\x12O\n" +
+	"\n" +
+	"EndSecrets\x12\x1f.rootfence.v1.EndSecretsRequest\x1a .rootfence.v1.EndSecretsResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_cluster_proto_rawDescOnce sync.Once
@@ -3779,166 +3864,170 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
-	(*GetMapRequest)(nil),           // 0: rootfence.v1.GetMapRequest
-	(*GetMapResponse)(nil),          // 1: rootfence.v1.GetMapResponse
-	(*ClusterMap)(nil),              // 2: rootfence.v1.ClusterMap
-	(*Restored)(nil),                // 3: rootfence.v1.Restored
-	(*Gap)(nil),                     // 4: rootfence.v1.Gap
-	(*RetiredSecrets)(nil),          // 5: rootfence.v1.RetiredSecrets
-	(*Node)(nil),                    // 6: rootfence.v1.Node
-	(*Service)(nil),                 // 7: rootfence.v1.Service
-	(*Group)(nil),                   // 8: rootfence.v1.Group
-	(*AuditEvent)(nil),              // 9: rootfence.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 10: rootfence.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 11: rootfence.v1.ListAuditEventsResponse
-	(*GetNodeStatusRequest)(nil),    // 12: rootfence.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 13: rootfence.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 14: rootfence.v1.ReplicaStatus
-	(*GetHealthRequest)(nil),        // 15: rootfence.v1.GetHealthRequest
-	(*Health)(nil),                  // 16: rootfence.v1.Health
-	(*ScrubHealth)(nil),             // 17: rootfence.v1.ScrubHealth
-	(*KeyFingerprints)(nil),         // 18: rootfence.v1.KeyFingerprints
-	(*KeyListFingerprints)(nil),     // 19: rootfence.v1.KeyListFingerprints
-	(*RegisterKeysRequest)(nil),     // 20: rootfence.v1.RegisterKeysRequest
-	(*RestorePointHealth)(nil),      // 21: rootfence.v1.RestorePointHealth
-	(*NodeHealth)(nil),              // 22: rootfence.v1.NodeHealth
-	(*ArchiveHealth)(nil),           // 23: rootfence.v1.ArchiveHealth
-	(*GroupHealth)(nil),             // 24: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 25: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 26: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 27: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 28: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 29: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 30: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 31: rootfence.v1.ReplaceNodeRequest
-	(*SetAddressRequest)(nil),       // 32: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 33: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 34: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 35: rootfence.v1.AddServiceRequest
-	(*GrowServiceRequest)(nil),      // 36: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 37: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 38: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 39: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 40: rootfence.v1.MapChange
-	(*Key)(nil),                     // 41: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 42: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 43: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 44: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 45: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 46: rootfence.v1.RevokeKeyRequest
-	nil,                             // 47: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 48: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	nil,                             // 49: rootfence.v1.KeyFingerprints.ListsEntry
-	nil,                             // 50: rootfence.v1.KeyListFingerprints.KeysEntry
-	(*commonv1.Declarations)(nil),   // 51: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 52: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 53: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 54: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 55: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 56: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 57: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 58: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 59: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 60: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 61: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 62: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 63: rootfence.v1.ListProvidersResponse
+	(*EndSecretsRequest)(nil),       // 0: rootfence.v1.EndSecretsRequest
+	(*EndSecretsResponse)(nil),      // 1: rootfence.v1.EndSecretsResponse
+	(*GetMapRequest)(nil),           // 2: rootfence.v1.GetMapRequest
+	(*GetMapResponse)(nil),          // 3: rootfence.v1.GetMapResponse
+	(*ClusterMap)(nil),              // 4: rootfence.v1.ClusterMap
+	(*Restored)(nil),                // 5: rootfence.v1.Restored
+	(*Gap)(nil),                     // 6: rootfence.v1.Gap
+	(*RetiredSecrets)(nil),          // 7: rootfence.v1.RetiredSecrets
+	(*Node)(nil),                    // 8: rootfence.v1.Node
+	(*Service)(nil),                 // 9: rootfence.v1.Service
+	(*Group)(nil),                   // 10: rootfence.v1.Group
+	(*AuditEvent)(nil),              // 11: rootfence.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),  // 12: rootfence.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil), // 13: rootfence.v1.ListAuditEventsResponse
+	(*GetNodeStatusRequest)(nil),    // 14: rootfence.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 15: rootfence.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 16: rootfence.v1.ReplicaStatus
+	(*GetHealthRequest)(nil),        // 17: rootfence.v1.GetHealthRequest
+	(*Health)(nil),                  // 18: rootfence.v1.Health
+	(*ScrubHealth)(nil),             // 19: rootfence.v1.ScrubHealth
+	(*KeyFingerprints)(nil),         // 20: rootfence.v1.KeyFingerprints
+	(*KeyListFingerprints)(nil),     // 21: rootfence.v1.KeyListFingerprints
+	(*RegisterKeysRequest)(nil),     // 22: rootfence.v1.RegisterKeysRequest
+	(*RestorePointHealth)(nil),      // 23: rootfence.v1.RestorePointHealth
+	(*NodeHealth)(nil),              // 24: rootfence.v1.NodeHealth
+	(*ArchiveHealth)(nil),           // 25: rootfence.v1.ArchiveHealth
+	(*GroupHealth)(nil),             // 26: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 27: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 28: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 29: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 30: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 31: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 32: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 33: rootfence.v1.ReplaceNodeRequest
+	(*SetAddressRequest)(nil),       // 34: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 35: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 36: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 37: rootfence.v1.AddServiceRequest
+	(*GrowServiceRequest)(nil),      // 38: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 39: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 40: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 41: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 42: rootfence.v1.MapChange
+	(*Key)(nil),                     // 43: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 44: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 45: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 46: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 47: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 48: rootfence.v1.RevokeKeyRequest
+	nil,                             // 49: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 50: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	nil,                             // 51: rootfence.v1.KeyFingerprints.ListsEntry
+	nil,                             // 52: rootfence.v1.KeyListFingerprints.KeysEntry
+	(*commonv1.Declarations)(nil),   // 53: rootfence.v1.Declarations
+	(*SetServiceRequest)(nil),       // 54: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 55: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 56: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 57: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 58: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 59: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 60: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 61: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 62: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 63: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 64: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 65: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
-	2,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	47, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
-	8,  // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
-	6,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
-	7,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
-	8,  // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
-	5,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
-	3,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
-	4,  // 8: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	51, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
-	9,  // 10: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
-	14, // 11: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	48, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	18, // 13: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	22, // 14: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	24, // 15: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	21, // 16: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	17, // 17: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
-	18, // 18: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	49, // 19: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	50, // 20: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
-	18, // 21: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
-	18, // 22: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
-	6,  // 23: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	13, // 24: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	14, // 25: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	23, // 26: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	6,  // 27: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	6,  // 28: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	5,  // 29: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	7,  // 30: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	51, // 31: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	2,  // 32: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	41, // 33: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	41, // 34: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	19, // 35: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
-	0,  // 36: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	12, // 37: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	15, // 38: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	25, // 39: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	44, // 40: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	10, // 41: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	27, // 42: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	29, // 43: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	30, // 44: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	31, // 45: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	34, // 46: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	32, // 47: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	33, // 48: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	20, // 49: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
-	35, // 50: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	36, // 51: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	37, // 52: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	52, // 53: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	42, // 54: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	46, // 55: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	53, // 56: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	54, // 57: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	55, // 58: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	56, // 59: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	57, // 60: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	58, // 61: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	38, // 62: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	1,  // 63: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	13, // 64: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	16, // 65: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	26, // 66: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	45, // 67: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	11, // 68: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	28, // 69: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	40, // 70: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	40, // 71: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	40, // 72: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	40, // 73: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	40, // 74: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	40, // 75: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	40, // 76: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	40, // 77: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	40, // 78: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	40, // 79: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	59, // 80: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	43, // 81: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	43, // 82: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	60, // 83: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	60, // 84: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	61, // 85: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	62, // 86: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	62, // 87: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	63, // 88: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	39, // 89: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	63, // [63:90] is the sub-list for method output_type
-	36, // [36:63] is the sub-list for method input_type
+	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
+	49, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	10, // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
+	8,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
+	9,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
+	10, // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
+	7,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
+	5,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
+	6,  // 8: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
+	53, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	11, // 10: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
+	16, // 11: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
+	50, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	20, // 13: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	24, // 14: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	26, // 15: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	23, // 16: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	19, // 17: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
+	20, // 18: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	51, // 19: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	52, // 20: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	20, // 21: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
+	20, // 22: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
+	8,  // 23: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	15, // 24: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	16, // 25: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	25, // 26: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	8,  // 27: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	8,  // 28: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	7,  // 29: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	9,  // 30: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	53, // 31: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	4,  // 32: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	43, // 33: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	43, // 34: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	21, // 35: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
+	2,  // 36: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	14, // 37: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	17, // 38: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	27, // 39: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	46, // 40: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	12, // 41: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	29, // 42: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	31, // 43: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	32, // 44: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	33, // 45: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	36, // 46: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	34, // 47: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	35, // 48: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	22, // 49: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	37, // 50: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	38, // 51: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	39, // 52: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	54, // 53: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	44, // 54: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	48, // 55: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	55, // 56: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	56, // 57: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	57, // 58: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	58, // 59: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	59, // 60: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	60, // 61: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	40, // 62: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 63: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	3,  // 64: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	15, // 65: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	18, // 66: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	28, // 67: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	47, // 68: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	13, // 69: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	30, // 70: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	42, // 71: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	42, // 72: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	42, // 73: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	42, // 74: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	42, // 75: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	42, // 76: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	42, // 77: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	42, // 78: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	42, // 79: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	42, // 80: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	61, // 81: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	45, // 82: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	45, // 83: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	62, // 84: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	62, // 85: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	63, // 86: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	64, // 87: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	64, // 88: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	65, // 89: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	41, // 90: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 91: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	64, // [64:92] is the sub-list for method output_type
+	36, // [36:64] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name
@@ -3952,15 +4041,15 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_providers_proto_init()
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
-	file_rootfence_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,7 @@ const (
 	Cluster_RemoveProvider_FullMethodName  = "/rootfence.v1.Cluster/RemoveProvider"
 	Cluster_ListProviders_FullMethodName   = "/rootfence.v1.Cluster/ListProviders"
 	Cluster_Observe_FullMethodName         = "/rootfence.v1.Cluster/Observe"
+	Cluster_EndSecrets_FullMethodName      = "/rootfence.v1.Cluster/EndSecrets"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -92,6 +93,8 @@ type ClusterClient interface {
 	ListProviders(ctx context.Context, in *ListProvidersRequest, opts ...grpc.CallOption) (*ListProvidersResponse, error)
 	// Waits a few seconds for a change to be complete. To only look, an auditor's or a revoker's key is enough.
 	Observe(ctx context.Context, in *ObserveRequest, opts ...grpc.CallOption) (*ObserveResponse, error)
+	// From version 6. Records that a service's upstream accepts no secret but those that its proxies or gateways now send.
+	EndSecrets(ctx context.Context, in *EndSecretsRequest, opts ...grpc.CallOption) (*EndSecretsResponse, error)
 }
 
 type clusterClient struct {
@@ -372,6 +375,16 @@ func (c *clusterClient) Observe(ctx context.Context, in *ObserveRequest, opts ..
 	return out, nil
 }
 
+func (c *clusterClient) EndSecrets(ctx context.Context, in *EndSecretsRequest, opts ...grpc.CallOption) (*EndSecretsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EndSecretsResponse)
+	err := c.cc.Invoke(ctx, Cluster_EndSecrets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -416,6 +429,8 @@ type ClusterServer interface {
 	ListProviders(context.Context, *ListProvidersRequest) (*ListProvidersResponse, error)
 	// Waits a few seconds for a change to be complete. To only look, an auditor's or a revoker's key is enough.
 	Observe(context.Context, *ObserveRequest) (*ObserveResponse, error)
+	// From version 6. Records that a service's upstream accepts no secret but those that its proxies or gateways now send.
+	EndSecrets(context.Context, *EndSecretsRequest) (*EndSecretsResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -506,6 +521,9 @@ func (UnimplementedClusterServer) ListProviders(context.Context, *ListProvidersR
 }
 func (UnimplementedClusterServer) Observe(context.Context, *ObserveRequest) (*ObserveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Observe not implemented")
+}
+func (UnimplementedClusterServer) EndSecrets(context.Context, *EndSecretsRequest) (*EndSecretsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EndSecrets not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -1014,6 +1032,24 @@ func _Cluster_Observe_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_EndSecrets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EndSecretsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).EndSecrets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_EndSecrets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).EndSecrets(ctx, req.(*EndSecretsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1128,6 +1164,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Observe",
 			Handler:    _Cluster_Observe_Handler,
+		},
+		{
+			MethodName: "EndSecrets",
+			Handler:    _Cluster_EndSecrets_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -827,6 +827,142 @@ func (x *NoteToolServerResponse) GetDeclarations() *commonv1.Declarations {
 	return nil
 }
 
+// Each fingerprint is a slow hash of a secret with the salt, in 16 bytes.
+type NoteSecretsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With any salt but the service's, the call only returns that one.
+	Salt []byte `protobuf:"bytes,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	// Those that the caller is about to send. They are recorded unless the caller lacks a recorded one.
+	InUse [][]byte `protobuf:"bytes,2,rep,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	// Those that it masks, and that may still be valid. They are recorded too while there is room, until EndSecrets.
+	Former [][]byte `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
+	// Texts that it has, and that its owner calls public. They are never recorded.
+	Public        [][]byte `protobuf:"bytes,4,rep,name=public,proto3" json:"public,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteSecretsRequest) Reset() {
+	*x = NoteSecretsRequest{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteSecretsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteSecretsRequest) ProtoMessage() {}
+
+func (x *NoteSecretsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteSecretsRequest.ProtoReflect.Descriptor instead.
+func (*NoteSecretsRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *NoteSecretsRequest) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
+func (x *NoteSecretsRequest) GetInUse() [][]byte {
+	if x != nil {
+		return x.InUse
+	}
+	return nil
+}
+
+func (x *NoteSecretsRequest) GetFormer() [][]byte {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *NoteSecretsRequest) GetPublic() [][]byte {
+	if x != nil {
+		return x.Public
+	}
+	return nil
+}
+
+type NoteSecretsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is empty before cluster version 6, which records nothing.
+	Salt []byte `protobuf:"bytes,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	// Those of the request that are recorded. No others are told, since they could be guessed at offline.
+	Recorded [][]byte `protobuf:"bytes,2,rep,name=recorded,proto3" json:"recorded,omitempty"`
+	// How many recorded ones the request lacks.
+	Missing       uint32 `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteSecretsResponse) Reset() {
+	*x = NoteSecretsResponse{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteSecretsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteSecretsResponse) ProtoMessage() {}
+
+func (x *NoteSecretsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteSecretsResponse.ProtoReflect.Descriptor instead.
+func (*NoteSecretsResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *NoteSecretsResponse) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
+func (x *NoteSecretsResponse) GetRecorded() [][]byte {
+	if x != nil {
+		return x.Recorded
+	}
+	return nil
+}
+
+func (x *NoteSecretsResponse) GetMissing() uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
+}
+
 type PassUnfencedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request has been counted already.
@@ -839,7 +975,7 @@ type PassUnfencedRequest struct {
 
 func (x *PassUnfencedRequest) Reset() {
 	*x = PassUnfencedRequest{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +987,7 @@ func (x *PassUnfencedRequest) String() string {
 func (*PassUnfencedRequest) ProtoMessage() {}
 
 func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[12]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1000,7 @@ func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedRequest.ProtoReflect.Descriptor instead.
 func (*PassUnfencedRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PassUnfencedRequest) GetAgain() bool {
@@ -892,7 +1028,7 @@ type PassUnfencedResponse struct {
 
 func (x *PassUnfencedResponse) Reset() {
 	*x = PassUnfencedResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1040,7 @@ func (x *PassUnfencedResponse) String() string {
 func (*PassUnfencedResponse) ProtoMessage() {}
 
 func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1053,7 @@ func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedResponse.ProtoReflect.Descriptor instead.
 func (*PassUnfencedResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PassUnfencedResponse) GetPass() bool {
@@ -948,7 +1084,7 @@ type SinkCall struct {
 
 func (x *SinkCall) Reset() {
 	*x = SinkCall{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1096,7 @@ func (x *SinkCall) String() string {
 func (*SinkCall) ProtoMessage() {}
 
 func (x *SinkCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1109,7 @@ func (x *SinkCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCall.ProtoReflect.Descriptor instead.
 func (*SinkCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SinkCall) GetId() uint64 {
@@ -1021,7 +1157,7 @@ type SinkBatch struct {
 
 func (x *SinkBatch) Reset() {
 	*x = SinkBatch{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1169,7 @@ func (x *SinkBatch) String() string {
 func (*SinkBatch) ProtoMessage() {}
 
 func (x *SinkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1182,7 @@ func (x *SinkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkBatch.ProtoReflect.Descriptor instead.
 func (*SinkBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SinkBatch) GetService() string {
@@ -1081,7 +1217,7 @@ type SinkAnswer struct {
 
 func (x *SinkAnswer) Reset() {
 	*x = SinkAnswer{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1229,7 @@ func (x *SinkAnswer) String() string {
 func (*SinkAnswer) ProtoMessage() {}
 
 func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1242,7 @@ func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswer.ProtoReflect.Descriptor instead.
 func (*SinkAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SinkAnswer) GetId() uint64 {
@@ -1183,7 +1319,7 @@ type SinkAnswers struct {
 
 func (x *SinkAnswers) Reset() {
 	*x = SinkAnswers{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1331,7 @@ func (x *SinkAnswers) String() string {
 func (*SinkAnswers) ProtoMessage() {}
 
 func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1344,7 @@ func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswers.ProtoReflect.Descriptor instead.
 func (*SinkAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SinkAnswers) GetAnswers() []*SinkAnswer {
@@ -1287,7 +1423,16 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05place\x18\x01 \x01(\tR\x05place\"n\n" +
 	"\x16NoteToolServerResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12>\n" +
-	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"?\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"o\n" +
+	"\x12NoteSecretsRequest\x12\x12\n" +
+	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x15\n" +
+	"\x06in_use\x18\x02 \x03(\fR\x05inUse\x12\x16\n" +
+	"\x06former\x18\x03 \x03(\fR\x06former\x12\x16\n" +
+	"\x06public\x18\x04 \x03(\fR\x06public\"_\n" +
+	"\x13NoteSecretsResponse\x12\x12\n" +
+	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
+	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
+	"\amissing\x18\x03 \x01(\rR\amissing\"?\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
 	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\"D\n" +
@@ -1320,7 +1465,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\aleaders\x18\x02 \x03(\v2&.rootfence.v1.SinkAnswers.LeadersEntryR\aleaders\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xbe\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x92\x06\n" +
 	"\x04Sink\x12C\n" +
 	"\x06Commit\x12\x1b.rootfence.v1.CommitRequest\x1a\x1c.rootfence.v1.CommitResponse\x12@\n" +
 	"\x05Admit\x12\x1a.rootfence.v1.AdmitRequest\x1a\x1b.rootfence.v1.AdmitResponse\x12R\n" +
@@ -1329,7 +1474,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12U\n" +
 	"\fPassUnfenced\x12!.rootfence.v1.PassUnfencedRequest\x1a\".rootfence.v1.PassUnfencedResponse\x12L\n" +
 	"\tOpenToken\x12\x1e.rootfence.v1.OpenTokenRequest\x1a\x1f.rootfence.v1.OpenTokenResponse\x12[\n" +
-	"\x0eNoteToolServer\x12#.rootfence.v1.NoteToolServerRequest\x1a$.rootfence.v1.NoteToolServerResponse\x12@\n" +
+	"\x0eNoteToolServer\x12#.rootfence.v1.NoteToolServerRequest\x1a$.rootfence.v1.NoteToolServerResponse\x12R\n" +
+	"\vNoteSecrets\x12 .rootfence.v1.NoteSecretsRequest\x1a!.rootfence.v1.NoteSecretsResponse\x12@\n" +
 	"\x06Stream\x12\x17.rootfence.v1.SinkBatch\x1a\x19.rootfence.v1.SinkAnswers(\x010\x01B*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
@@ -1344,7 +1490,7 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_sink_proto_rawDescData
 }
 
-var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
 	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
@@ -1358,55 +1504,59 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*OpenTokenResponse)(nil),            // 9: rootfence.v1.OpenTokenResponse
 	(*NoteToolServerRequest)(nil),        // 10: rootfence.v1.NoteToolServerRequest
 	(*NoteToolServerResponse)(nil),       // 11: rootfence.v1.NoteToolServerResponse
-	(*PassUnfencedRequest)(nil),          // 12: rootfence.v1.PassUnfencedRequest
-	(*PassUnfencedResponse)(nil),         // 13: rootfence.v1.PassUnfencedResponse
-	(*SinkCall)(nil),                     // 14: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),                    // 15: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),                   // 16: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),                  // 17: rootfence.v1.SinkAnswers
-	nil,                                  // 18: rootfence.v1.SinkAnswers.LeadersEntry
-	(*commonv1.Receipt)(nil),             // 19: rootfence.v1.Receipt
-	(*commonv1.Declarations)(nil),        // 20: rootfence.v1.Declarations
-	(*commonv1.Error)(nil),               // 21: rootfence.v1.Error
-	(*commonv1.ListPermitsRequest)(nil),  // 22: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil), // 23: rootfence.v1.ListPermitsResponse
+	(*NoteSecretsRequest)(nil),           // 12: rootfence.v1.NoteSecretsRequest
+	(*NoteSecretsResponse)(nil),          // 13: rootfence.v1.NoteSecretsResponse
+	(*PassUnfencedRequest)(nil),          // 14: rootfence.v1.PassUnfencedRequest
+	(*PassUnfencedResponse)(nil),         // 15: rootfence.v1.PassUnfencedResponse
+	(*SinkCall)(nil),                     // 16: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 17: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 18: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 19: rootfence.v1.SinkAnswers
+	nil,                                  // 20: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 21: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 22: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 23: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 24: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 25: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
-	19, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
-	19, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	20, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
-	19, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
-	20, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
+	21, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
+	21, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
+	22, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	21, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	22, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
 	0,  // 5: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
 	2,  // 6: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
 	4,  // 7: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
 	6,  // 8: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	14, // 9: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	21, // 10: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	19, // 11: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	20, // 12: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	16, // 13: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	18, // 14: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	16, // 9: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	23, // 10: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	21, // 11: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	22, // 12: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	18, // 13: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	20, // 14: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
 	0,  // 15: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
 	2,  // 16: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
 	4,  // 17: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
 	6,  // 18: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	22, // 19: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	12, // 20: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	24, // 19: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	14, // 20: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
 	8,  // 21: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
 	10, // 22: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
-	15, // 23: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 24: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 25: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 26: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 27: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	23, // 28: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	13, // 29: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
-	9,  // 30: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
-	11, // 31: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
-	17, // 32: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
+	12, // 23: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
+	17, // 24: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 25: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 26: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 27: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 28: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	25, // 29: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	15, // 30: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	9,  // 31: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
+	11, // 32: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
+	13, // 33: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
+	19, // 34: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1423,7 +1573,7 @@ func file_rootfence_v1_sink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_sink_proto_rawDesc), len(file_rootfence_v1_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Sink_PassUnfenced_FullMethodName   = "/rootfence.v1.Sink/PassUnfenced"
 	Sink_OpenToken_FullMethodName      = "/rootfence.v1.Sink/OpenToken"
 	Sink_NoteToolServer_FullMethodName = "/rootfence.v1.Sink/NoteToolServer"
+	Sink_NoteSecrets_FullMethodName    = "/rootfence.v1.Sink/NoteSecrets"
 	Sink_Stream_FullMethodName         = "/rootfence.v1.Sink/Stream"
 )
 
@@ -52,6 +53,8 @@ type SinkClient interface {
 	OpenToken(ctx context.Context, in *OpenTokenRequest, opts ...grpc.CallOption) (*OpenTokenResponse, error)
 	// From version 5. Says which tool server a gateway has started with. New declarations are then about that one.
 	NoteToolServer(ctx context.Context, in *NoteToolServerRequest, opts ...grpc.CallOption) (*NoteToolServerResponse, error)
+	// Records the fingerprints of the secrets that a proxy or gateway sends to its upstream, and says which it lacks.
+	NoteSecrets(ctx context.Context, in *NoteSecretsRequest, opts ...grpc.CallOption) (*NoteSecretsResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error)
 }
@@ -144,6 +147,16 @@ func (c *sinkClient) NoteToolServer(ctx context.Context, in *NoteToolServerReque
 	return out, nil
 }
 
+func (c *sinkClient) NoteSecrets(ctx context.Context, in *NoteSecretsRequest, opts ...grpc.CallOption) (*NoteSecretsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NoteSecretsResponse)
+	err := c.cc.Invoke(ctx, Sink_NoteSecrets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *sinkClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SinkBatch, SinkAnswers], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Sink_ServiceDesc.Streams[0], Sink_Stream_FullMethodName, cOpts...)
@@ -178,6 +191,8 @@ type SinkServer interface {
 	OpenToken(context.Context, *OpenTokenRequest) (*OpenTokenResponse, error)
 	// From version 5. Says which tool server a gateway has started with. New declarations are then about that one.
 	NoteToolServer(context.Context, *NoteToolServerRequest) (*NoteToolServerResponse, error)
+	// Records the fingerprints of the secrets that a proxy or gateway sends to its upstream, and says which it lacks.
+	NoteSecrets(context.Context, *NoteSecretsRequest) (*NoteSecretsResponse, error)
 	// Commit, Admit, CheckPermit and Settle, batched. Answers come in any order and grouping. gRPC only.
 	Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error
 	mustEmbedUnimplementedSinkServer()
@@ -213,6 +228,9 @@ func (UnimplementedSinkServer) OpenToken(context.Context, *OpenTokenRequest) (*O
 }
 func (UnimplementedSinkServer) NoteToolServer(context.Context, *NoteToolServerRequest) (*NoteToolServerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method NoteToolServer not implemented")
+}
+func (UnimplementedSinkServer) NoteSecrets(context.Context, *NoteSecretsRequest) (*NoteSecretsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteSecrets not implemented")
 }
 func (UnimplementedSinkServer) Stream(grpc.BidiStreamingServer[SinkBatch, SinkAnswers]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
@@ -382,6 +400,24 @@ func _Sink_NoteToolServer_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sink_NoteSecrets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NoteSecretsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SinkServer).NoteSecrets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sink_NoteSecrets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SinkServer).NoteSecrets(ctx, req.(*NoteSecretsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Sink_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(SinkServer).Stream(&grpc.GenericServerStream[SinkBatch, SinkAnswers]{ServerStream: stream})
 }
@@ -427,6 +463,10 @@ var Sink_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "NoteToolServer",
 			Handler:    _Sink_NoteToolServer_Handler,
+		},
+		{
+			MethodName: "NoteSecrets",
+			Handler:    _Sink_NoteSecrets_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -59,7 +59,8 @@ func (m mirrored) passesOnlyWhatIsAllowed(t *testing.T) {
 				t.Errorf("%s arrived as %q", line, got.Header.Values(name))
 			}
 		}
-		if got.Line != strings.Replace(q.line, " /", " /v1/", 1) || got.Body != q.body {
+		want := strings.NewReplacer(" /?", " /v1?", " /", " /v1/").Replace(q.line)
+		if got.Line != strings.TrimSuffix(want, "/") || got.Body != q.body {
 			t.Errorf("%v arrived as %v", q, got)
 		}
 	}
@@ -86,7 +87,8 @@ func (m mirrored) leadsLinksToItself(t *testing.T) {
 	const outside = "/.rootfence/outside"
 	token := m.root(t).Token
 	for target, want := range map[string]string{
-		"http://SELF/v1/next?a=b%20c#d": "/next?a=b%20c#d", "/v1/a%2Fb": "/a%2Fb", "//SELF/v1/": "/",
+		"http://SELF/v1/next?a=b%20c#d": "/next?a=b%20c#d", "/v1/a%2Fb": "/a%2Fb", "//SELF/v1": "/",
+		"/v1/": "/.rootfence/slash",
 		"next": "/a/next", "?page=2": "/a/b?page=2", "https://API.example:443/v1/next": "/next",
 		"/v10": outside, "/v1//host": outside, "/v1/../admin": outside, "../../admin": outside, "http://SELF/": outside,
 		"https://SELF/v1/next": outside, "http://other.example/v1/next": outside, "//other.example": outside,

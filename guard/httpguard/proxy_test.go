@@ -252,7 +252,7 @@ func (m mirrored) staysUnderTheBase(t *testing.T) {
 	}
 	m.take(t, 0)
 	for _, path := range []string{
-		"/", "//admin", "/@admin", "/a%2Fb//c/", "/.well-known/a..b", "/100%25", "/caf%C3%A9?q=../..&a=%zz;b", "/a?",
+		"/a", "//admin", "/@admin", "/a%2Fb//c/", "/.well-known/a..b", "/100%25", "/caf%C3%A9?q=../..&a=%zz;b", "/a?",
 		"/" + strings.Repeat("p", 1000), "/a%2Fb|c", "/{a}%2f^", "/café%2F", "/%7e%41",
 	} {
 		request{line: "GET " + path, token: token}.send(t, m.proxies[0], "")

@@ -30,8 +30,6 @@ var (
 	errChanged = reason.StaleView.Errorf("the service's settings changed while this request arrived; send it again")
 	errStale   = reason.StaleView.Errorf("this proxy cannot tell whether its settings have changed; " +
 		"try again, or try another node")
-	errUninformed = reason.Unavailable.Errorf("this proxy is new, and no other has told it what to mask yet; " +
-		"try again, or try another node")
 )
 
 // rules is all of a proxy that settings can change. A request keeps the rules that it arrived under.

@@ -1,11 +1,15 @@
 package httpguard_test
 
 import (
+	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -13,7 +17,11 @@ import (
 func TestACarriersScope(t *testing.T) {
 	t.Parallel()
 	var reached atomic.Int32
-	r := newRig(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Add(1) }), false)
+	r := newRig(t, http.HandlerFunc(func(_ http.ResponseWriter, q *http.Request) {
+		reached.Add(1)
+		// A server that leaves a large body unread hangs up on it, which may lose the answer.
+		_, _ = io.Copy(io.Discard, q.Body)
+	}), false)
 	for _, proxy := range []string{r.proxies[0], r.embed(t, httpguard.Config{})} {
 		reached.Store(0)
 		root := r.root(t)
@@ -22,7 +30,8 @@ func TestACarriersScope(t *testing.T) {
 		heir, reader := parent.Child("heir", service), parent.Child("reader", service, "GET /status")
 		// The ledger keeps only the start of a long path, and the scope is checked against all of it.
 		long := "POST /mail/" + strings.Repeat("a", 300)
-		for _, c := range []struct {
+		var allowed []string
+		for i, c := range []struct {
 			token, line string
 			want        reason.Reason
 		}{
@@ -39,14 +48,25 @@ func TestACarriersScope(t *testing.T) {
 		} {
 			// A large body has its token checked before it is read.
 			for _, body := range []string{"", strings.Repeat("x", 2<<20)} {
-				got := request{line: c.line, token: c.token, body: body}.send(t, proxy, c.want)
-				if c.want != "" && got.status != http.StatusForbidden {
-					t.Errorf("%.80s got the status %d", c.line, got.status)
+				// send repeats a request whose answer is lost, which is another effect unless it has a key.
+				keys := []string{fmt.Sprint(i, "-", len(body))}
+				if c.want != "" {
+					keys = append(keys, "")
+				} else {
+					allowed = append(allowed, keys...)
+				}
+				for _, key := range keys {
+					got := request{line: c.line, token: c.token, key: key, body: body}.send(t, proxy, c.want)
+					if c.want != "" && got.status != http.StatusForbidden {
+						t.Errorf("%.80s got the status %d", c.line, got.status)
+					}
 				}
 			}
 		}
 		root.Revoke()
-		if rows := len(r.ledger(t, root)); reached.Load() != 8 || rows != 8 {
+		// An allowed call whose permit could not be checked in time is given back unsent, and tried again.
+		isRetried := func(row *apiv1.Receipt) bool { return row.Outcome == "failed" && slices.Contains(allowed, row.Key) }
+		if rows := len(slices.DeleteFunc(r.ledger(t, root), isRetried)); reached.Load() != 8 || rows != 8 {
 			t.Errorf("%d requests reached the upstream, and the ledger has %d; want 8", reached.Load(), rows)
 		}
 	}

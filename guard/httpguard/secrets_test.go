@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -104,26 +106,92 @@ type emptyStore struct{}
 func (emptyStore) Load() ([]byte, error) { return nil, nil }
 func (emptyStore) Save([]byte) error     { return nil }
 
+func TestProxiesThatHaveAllLostASecretSendNothing(t *testing.T) {
+	t.Parallel()
+	const next = "Authorization: Bearer the-next-secret\n"
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, secret) }), false)
+	read, operator := request{line: "GET /", token: r.root(t).Token}, localtest.Connect(t, r.File).Cluster(client.Options{})
+	read.send(t, r.proxies[0], "")
+	loseNotes := func() {
+		for _, node := range r.nodes {
+			must.Do(t, r.Kill(node))
+		}
+		must.Do(t, os.WriteFile(r.credentialFile, []byte(next), 0o600))
+		for _, node := range r.File.Nodes {
+			must.Do(t, os.RemoveAll(filepath.Join(node.DataDir, service+".masked")))
+		}
+		for _, node := range r.nodes {
+			must.Do(t, r.Restart(node))
+		}
+		for _, proxy := range r.proxies {
+			localtest.Eventually(t, func() error {
+				got := read.sendOnce(t.Context(), proxy)
+				if got.status == http.StatusOK {
+					t.Fatalf("the agent got %s", got.body)
+				} else if got.reason() != reason.Unavailable || !strings.Contains(got.body, "end-secrets") {
+					return fmt.Errorf("the agent got %v", got)
+				}
+				return nil
+			})
+		}
+		localtest.Eventually(t, func() error {
+			health, err := operator.GetHealth(t.Context(), &apiv1.GetHealthRequest{})
+			if !strings.Contains(fmt.Sprint(health.GetProblems()), "end-secrets") {
+				return fmt.Errorf("the status has %v, %w", health.GetProblems(), err)
+			}
+			return nil
+		})
+	}
+	serves := func(want string) {
+		t.Helper()
+		for _, proxy := range r.proxies {
+			if got := read.send(t, proxy, ""); got.body != want {
+				t.Errorf("it came as %s, want %s", got.body, want)
+			}
+		}
+	}
+	loseNotes()
+	must.Do(t, os.WriteFile(r.credentialFile, []byte(next+"secret = "+secret), 0o600))
+	serves(strings.Repeat("*", len(secret)))
+	loseNotes()
+	must.Get(operator.EndSecrets(t.Context(), &apiv1.EndSecretsRequest{Service: service}))
+	serves(secret)
+}
+
 func TestANewProxySendsNothingUntilItHasHeardFromAnother(t *testing.T) {
 	t.Parallel()
-	const former = "the-former-secret"
-	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, former) }), false)
-	file := filepath.Join(t.TempDir(), "headers")
-	must.Do(t, os.WriteFile(file, []byte("X-Key: "+former), 0o600))
-	peer := must.Get(httpguard.New(httpguard.Config{Upstream: r.upstream.URL, CredentialFile: file}))
-	var linked atomic.Bool
-	peers := func(_ context.Context, note []byte) ([][]byte, bool) {
-		if !linked.Load() {
-			return nil, false
-		}
-		return [][]byte{peer.Hear(note)}, true
-	}
-	proxy := r.embed(t, httpguard.Config{Store: emptyStore{}, Peers: peers})
-	read := request{line: "GET /", token: r.root(t).Token}
-	read.send(t, proxy, reason.Unavailable)
-	linked.Store(true)
-	if got := read.send(t, proxy, ""); got.body != strings.Repeat("*", len(former)) {
-		t.Errorf("it came as %s", got.body)
+	for name, view := range map[string]func(guard.Sink) guard.Sink{
+		"with a record":              func(sink guard.Sink) guard.Sink { return sink },
+		"with none, as at version 5": func(sink guard.Sink) guard.Sink { return struct{ guard.Sink }{sink} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				fmt.Fprint(w, secret)
+			}), false)
+			read := request{line: "GET /", token: r.root(t).Token}
+			read.send(t, r.proxies[0], "")
+			peer := must.Get(httpguard.New(httpguard.Config{Upstream: r.upstream.URL, CredentialFile: r.credentialFile}))
+			var linked atomic.Bool
+			peers := func(_ context.Context, note []byte) ([][]byte, bool) {
+				if !linked.Load() {
+					return nil, false
+				}
+				return [][]byte{peer.Hear(note)}, true
+			}
+			file := filepath.Join(t.TempDir(), "headers")
+			must.Do(t, os.WriteFile(file, []byte("X-Key: the-next-secret"), 0o600))
+			config := httpguard.Config{Upstream: r.upstream.URL, CredentialFile: file, Store: emptyStore{}, Peers: peers}
+			effects := guard.New(view(localtest.Connect(t, r.File).GuardSink(service)), nil)
+			server := httptest.NewServer(must.Get(httpguard.New(config)).Handler(effects))
+			defer server.Close()
+			proxy := server.URL
+			read.send(t, proxy, reason.Unavailable)
+			linked.Store(true)
+			if got := read.send(t, proxy, ""); got.body != strings.Repeat("*", len(secret)) {
+				t.Errorf("it came as %s", got.body)
+			}
+		})
 	}
 }
 

@@ -75,7 +75,9 @@ func (u *upload) store(part []byte, readErr error) error {
 	if u.fenced != nil {
 		return nil //nolint:nilerr // It is read only for its digest.
 	}
-	if _, err := u.call.body.Write(part); err != nil {
+	if _, err := u.call.body.Write(part); errors.Is(err, spool.ErrNoDirectory) {
+		return reason.Unavailable.Errorf("the request was not sent: at this node, %v", err)
+	} else if err != nil {
 		return reason.Overloaded.Errorf("the request was not sent, since %v; send fewer large bodies at once", err)
 	}
 	return nil

@@ -91,6 +91,9 @@ func passes(offer *toolserver.Offer, q *request) bool {
 // The effect goes on if the agent hangs up.
 func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	effect, err := q.effect()
+	if err == nil {
+		err = g.server.CheckMasksAll()
+	}
 	m := methods[q.method]
 	if err == nil && m.aboutTask && m.read {
 		err = q.checkSmall()

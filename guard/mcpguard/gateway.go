@@ -126,6 +126,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
 		Notes: config.Notes, Audience: gateway.listeners, Sink: sink, Log: cmp.Or(config.Log, slog.Default()),
 		Processes: processes, Timeout: timeout, NoHelpers: config.NoHelpers, Store: config.Store,
+		NoteSecrets: g.NoteSecrets,
 	})
 	if err != nil {
 		return nil, err

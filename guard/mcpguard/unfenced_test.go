@@ -52,6 +52,9 @@ func TestObserveMode(t *testing.T) {
 		old := r.agent(t, r.version)
 		old.authority = http.Header{"Authorization": {"Bearer its own"}}
 		old.call("", "{}", reason.Unauthenticated)
+		// The service's later gateways do not have that key.
+		r.stopGateway()
+		must.Get(operator.EndSecrets(t.Context(), &apiv1.EndSecretsRequest{Service: service}))
 	})
 	forEach(t, cluster, "a command lends no environment", stdioSetups, func(t *testing.T, r *rig) {
 		observe(t, true, "on")

@@ -29,7 +29,7 @@ func implementProxy(s sinknode.Service) (sinknode.Implementation, error) {
 	}
 	return sinknode.Implementation{
 		HTTP: proxy.Handler, Resolver: proxy.Resolver, CheckSettings: proxy.Check, Hear: proxy.Hear,
-		Ready: proxy.Ready,
+		Ready: proxy.Ready, Problems: proxy.Problems,
 	}, nil
 }
 

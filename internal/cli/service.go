@@ -24,7 +24,8 @@ func newServiceCommand() *cobra.Command {
 	command.AddCommand(
 		newServiceAddCommand(cluster, output), newServiceSetCommand(cluster, output),
 		newServiceGrowCommand(cluster, output),
-		newDeclareCommand(cluster, output), newServiceObserveCommand(cluster, output))
+		newDeclareCommand(cluster, output), newServiceObserveCommand(cluster, output),
+		newEndSecretsCommand(cluster, output))
 	return command
 }
 

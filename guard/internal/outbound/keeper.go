@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -32,19 +34,20 @@ type Secrets struct {
 	// former has the secrets that these have replaced, which may still be valid, other proxies' tokens,
 	// and the secrets in the present URL, which an answer from an earlier one may quote.
 	former []entry
-	// uninformed means that neither a store nor a peer has said what the former secrets are.
-	uninformed bool
+	// doubt is why an answer could quote a secret that is not masked, or nil.
+	doubt error
 	// next is the state that has replaced this one.
 	next atomic.Pointer[Secrets]
 }
 
-// MayLackFormer reports that an answer could quote a former secret which only other proxies know.
-func (s *Secrets) MayLackFormer() bool { return s.uninformed }
+// CheckMasksAll returns why no agent's request may be sent: the answer could quote a secret that is not masked.
+func (s *Secrets) CheckMasksAll() error { return s.doubt }
 
 // Keeper follows a credential file and the upstream's URL, and keeps the OAuth token that the file asks for.
 // It works only when it is called, so it need not be closed.
 type Keeper struct {
-	log *slog.Logger
+	log        *slog.Logger
+	complaints rate.Sometimes
 	// peers and store may be nil.
 	peers Peers
 	store Store
@@ -63,16 +66,16 @@ type Keeper struct {
 	formerValues, formerTokens []entry
 	// heardValues are masked and stored, but not told, or those that all have dropped would go round for good.
 	heardValues []entry
-	uninformed  bool
-	grant       *grant
-	live        liveTokens
+	// uninformed says that neither a store, a peer nor the cluster has said what the former secrets are.
+	uninformed bool
+	register   register
+	grant      *grant
+	live       liveTokens
 	// tellAt is set while some peer may not know this proxy's secrets.
 	tellAt time.Time
 	// Until it has heard from a peer, requests wait for catchingUp, which is closed when a round of tries ends.
 	heard, hasTried bool
 	catchingUp      chan struct{}
-	// wasAnswered says that the last note got an answer, if only an empty one.
-	wasAnswered bool
 	// saved is the state that the store has, and failedAt when it last could not be written.
 	saved    *Secrets
 	failedAt time.Time
@@ -80,7 +83,10 @@ type Keeper struct {
 
 // NewKeeper returns a Keeper that has no file yet.
 func NewKeeper(log *slog.Logger, peers Peers) *Keeper {
-	return &Keeper{log: log, peers: peers, current: &Secrets{}, grant: &grant{}, live: liveTokens{}}
+	return &Keeper{
+		log: log, complaints: rate.Sometimes{Interval: time.Minute}, peers: peers,
+		current: &Secrets{}, grant: &grant{}, live: liveTokens{},
+	}
 }
 
 // Use follows the file at the path from now on, or none if that is empty, for the upstream at the URL.
@@ -116,6 +122,7 @@ func (k *Keeper) Current() *Secrets {
 	}
 	k.tellIfDue()
 	k.await(k.catchingUp)
+	k.await(k.noteIfDue())
 	k.await(k.renew())
 	k.remember()
 	return k.current
@@ -148,9 +155,18 @@ func (k *Keeper) look() {
 		return
 	}
 	k.complaint = ""
-	if !f.equal(k.current.file) {
+	if k.isEndpoint {
+		k.learnFile(f)
+	} else if !f.equal(k.current.file) {
 		k.adopt(f)
 		k.log.Info("the credential file has changed, and is in force", "path", k.path)
+	}
+}
+
+// learnFile masks a file's secrets, and goes on sending those that it began with.
+func (k *Keeper) learnFile(f file) {
+	if k.learnValues(valuesOf(f.hidden())) {
+		k.publish(k.current.file, k.current.token)
 	}
 }
 
@@ -175,7 +191,7 @@ func (k *Keeper) adopt(f file) {
 // publish replaces the current state.
 func (k *Keeper) publish(f file, token string) {
 	old := k.current
-	next := &Secrets{file: f, token: token, rejected: old.rejected, uninformed: k.uninformed}
+	next := &Secrets{file: f, token: token, rejected: old.rejected}
 	if token != old.token {
 		next.rejected = new(atomic.Bool)
 		if old.token != "" {
@@ -189,6 +205,12 @@ func (k *Keeper) publish(f file, token string) {
 	k.formerValues = slices.DeleteFunc(k.formerValues, isPresent)
 	k.heardValues = slices.DeleteFunc(k.heardValues, isPresent)
 	next.former = slices.Concat(k.inURL, k.formerValues, k.heardValues, k.formerTokens)
+	for _, e := range k.register.pinned {
+		if !isPresent(e) && !slices.Contains(f.hidden(), e) && !slices.Contains(next.former, e) {
+			next.former = append(next.former, e)
+		}
+	}
+	next.doubt = k.doubtWith(f)
 	for other := range k.live {
 		if e := bearer(other); other != token && !slices.Contains(next.former, e) {
 			next.former = append(next.former, e)

@@ -50,6 +50,8 @@ type Upstream struct {
 	// URL has no user or password.
 	URL *url.URL
 	*Credential
+	// Keeper is set by New. Its calls bring in more secrets to mask.
+	Keeper *Keeper
 
 	address string
 	proxy   *url.URL
@@ -71,7 +73,7 @@ func ParseURL(rawURL string) (*url.URL, error) {
 	return u, nil
 }
 
-// New is for a single endpoint, which may have its key in its path. It reads a credential file of headers once.
+// New is for a single endpoint, which may have its key in its path. It sends the headers that its credential file has now.
 // The store, which may be nil, has the secrets of earlier starts masked too.
 func New(rawURL, credentialFile string, store Store, log *slog.Logger) (*Upstream, error) {
 	k := NewKeeper(cmp.Or(log, slog.Default()), nil)
@@ -88,7 +90,11 @@ func New(rawURL, credentialFile string, store Store, log *slog.Logger) (*Upstrea
 			credentialFile)
 	}
 	k.remember()
-	return upstreamAt(rawURL, secrets, false, log)
+	u, err := upstreamAt(rawURL, secrets, false, log)
+	if err == nil {
+		u.Keeper = k
+	}
+	return u, err
 }
 
 // Check returns what is wrong with a credential file, as it is now, for the upstream at the URL.

@@ -26,7 +26,6 @@ const (
 )
 
 // Peers sends a secret note to the service's other proxies. It returns their answers, and whether all gave one.
-// An empty answer is from a proxy that has no former secrets, and does not tell its OAuth tokens.
 type Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
 
 // liveTokens has the tokens of all the service's proxies, and when each expires.
@@ -36,7 +35,8 @@ type liveTokens map[string]time.Time
 func (k *Keeper) note() []byte {
 	// A header in doubt may be another node's name, and would withhold its answers.
 	isHeaderInDoubt := func(v value) bool { return !v.Secret && v.Name != inPath }
-	lives := map[string]any{valuesKey: slices.DeleteFunc(k.values(), isHeaderInDoubt)}
+	told := append(valuesOf(k.register.pinned), k.values()...)
+	lives := map[string]any{valuesKey: slices.DeleteFunc(told, isHeaderInDoubt)}
 	for token, expiry := range k.live {
 		lives[token] = time.Until(expiry)
 	}
@@ -70,11 +70,21 @@ func (k *Keeper) Hear(note []byte) []byte {
 func (k *Keeper) learn(note []byte) {
 	var lives map[string]time.Duration
 	var lists map[string][]value
-	// Each takes the members of its own type. A proxy of an earlier release answers with nothing.
+	// Each takes the members of its own type.
 	_, _ = json.Unmarshal(note, &lives), json.Unmarshal(note, &lists)
-	isNews := false
+	isNews := k.learnValues(lists[valuesKey])
+	for token, life := range lives {
+		isNews = k.live.add(token, life) || isNews
+	}
+	if isNews {
+		k.publish(k.current.file, k.current.token)
+	}
+}
+
+// learnValues reports whether any was new.
+func (k *Keeper) learnValues(values []value) (isNews bool) {
 	var excess []entry
-	for _, v := range lists[valuesKey] {
+	for _, v := range values {
 		switch {
 		case slices.Contains(k.values(), v):
 		case len(k.formerValues) < maxFormerValues:
@@ -84,12 +94,7 @@ func (k *Keeper) learn(note []byte) {
 		}
 	}
 	k.heardValues = retire(k.heardValues, excess, nil, maxHeardValues)
-	for token, life := range lives {
-		isNews = k.live.add(token, life) || isNews
-	}
-	if isNews {
-		k.publish(k.current.file, k.current.token)
-	}
+	return isNews
 }
 
 // tell exchanges secrets with the other proxies. It gives up the lock meanwhile.
@@ -103,10 +108,9 @@ func (k *Keeper) tell() {
 	answers, all := k.peers(ctx, note)
 	cancel()
 	k.mu.Lock()
-	k.heard, k.wasAnswered = k.heard || all, len(answers) > 0
+	k.heard = k.heard || all || len(answers) > 0
 	for _, answer := range answers {
 		k.learn(answer)
-		k.heard = k.heard || len(answer) > 0 || k.current.file.settings[oauthURL] == ""
 	}
 	if k.heard && k.uninformed {
 		k.uninformed = false
@@ -117,24 +121,16 @@ func (k *Keeper) tell() {
 	}
 }
 
-// Informed reports that no former secret may be lacking. Until then it asks the peers, and may wait for them.
+// Informed reports that no secret may be lacking. Until then it asks the peers and the cluster, and may wait for them.
 func (k *Keeper) Informed() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.uninformed {
+	if k.current.doubt != nil {
 		k.tellIfDue()
 		k.await(k.catchingUp)
+		k.await(k.noteIfDue())
 	}
-	return !k.uninformed
-}
-
-// Ready is Informed, but also true while only peers of release 0.4.0 hold the proxy back.
-// An upgrade of one node at a time would never come to them otherwise.
-func (k *Keeper) Ready() bool {
-	informed := k.Informed()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return informed || k.wasAnswered
+	return k.current.doubt == nil
 }
 
 // tellIfDue works in the background.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -54,24 +53,5 @@ func TestAProxyWithNoCredentialAsksItsPeers(t *testing.T) {
 	must.Get(k.Use("http://127.0.0.1", ""))
 	if !masks(k, former) {
 		t.Error("it shows a secret that another proxy knows")
-	}
-}
-
-func TestAPeerThatKeepsItsTokensInformsOnlyAProxyWithoutOAuth(t *testing.T) {
-	for file, want := range map[string]bool{
-		"X-Key: the-present-secret": true,
-		"oauth_token_url = http://127.0.0.1/\noauth_client_id = id\noauth_client_secret = the-secret": false,
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			k := keeperOf(t, file)
-			k.peers = func(context.Context, []byte) ([][]byte, bool) { return [][]byte{nil}, false }
-			must.Do(t, k.Recall(&memoryStore{}))
-			if got := k.Informed(); got != want {
-				t.Errorf("with %q it is informed: %t", file, got)
-			}
-			if !k.Ready() {
-				t.Errorf("with %q it is not ready, so that peer would never be upgraded", file)
-			}
-		})
 	}
 }

@@ -34,6 +34,7 @@ func (v value) entry() entry {
 type stored struct {
 	Values []value    `json:"values"`
 	Heard  []value    `json:"heard,omitempty"`
+	Pinned []value    `json:"pinned,omitempty"`
 	Tokens liveTokens `json:"tokens"`
 }
 
@@ -69,6 +70,9 @@ func (k *Keeper) Recall(store Store) error {
 	for _, v := range s.Heard {
 		k.heardValues = append(k.heardValues, v.entry())
 	}
+	for _, v := range s.Pinned {
+		k.register.pinned = append(k.register.pinned, v.entry())
+	}
 	maps.Copy(k.live, s.Tokens)
 	k.publish(file{}, "")
 	return nil
@@ -80,7 +84,8 @@ func (k *Keeper) remember() {
 	if k.store == nil || k.uninformed || k.saved == k.current || time.Since(k.failedAt) < tellAgain {
 		return
 	}
-	note, _ := json.Marshal(stored{k.values(), valuesOf(k.heardValues), k.live}) // Its types cannot fail.
+	// Its types cannot fail.
+	note, _ := json.Marshal(stored{k.values(), valuesOf(k.heardValues), valuesOf(k.register.pinned), k.live})
 	if err := k.store.Save(note); err != nil {
 		k.failedAt = time.Now()
 		k.log.Error("the credential could not be noted, so a restart may forget to mask it", "err", err)

@@ -1,9 +1,12 @@
 package spool
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,17 +32,39 @@ type Room struct {
 	logging  rate.Sometimes
 }
 
-// NewRoom returns a room with the usual limits.
+// NewRoom returns a room with the usual limits. It logs a Problem at once, since small bodies would hide that.
 func NewRoom(log *slog.Logger) *Room {
-	return &Room{
+	r := &Room{
 		Memory: Budget{Limit: sharedMemory}, Disk: Budget{Limit: sharedDisk},
 		log: log, logging: rate.Sometimes{Interval: time.Second},
 		FreeDisk: func() int64 { return freeBytes(os.TempDir()) },
 	}
+	if err := r.Problem(); err != nil {
+		log.Error(err.Error())
+	}
+	return r
 }
 
-func (r *Room) warn(message string, cause error) {
+// Problem returns ErrNoDirectory with its cause, or nil. A full disk is none, since that may pass by itself.
+func (r *Room) Problem() error {
+	file, err := namelessFile()
+	if file != nil {
+		file.Close()
+	}
+	if err == nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EMFILE) {
+		return nil
+	}
+	return fmt.Errorf("%w (%w)", ErrNoDirectory, err)
+}
+
+// refuse logs why a body gets no disk, and returns the error for its writer.
+func (r *Room) refuse(message string, cause error) error {
+	shown := ErrNoRoom
+	if problem := r.Problem(); problem != nil {
+		shown, message, cause = ErrNoDirectory, problem.Error(), nil
+	}
 	r.logging.Do(func() { r.log.Warn(message, "dir", os.TempDir(), "err", cause) })
+	return shown
 }
 
 // NewBody returns an empty body that takes from the root's share.

@@ -26,7 +26,18 @@ const (
 var (
 	ErrTooLarge = errors.New("its body is longer than 1 GiB")
 	ErrNoRoom   = errors.New("there is no room for its body now, for this root or in all")
+	// ErrNoDirectory is the ErrNoRoom that lasts until an operator acts.
+	ErrNoDirectory error = lastingLack{}
 )
+
+type lastingLack struct{}
+
+func (lastingLack) Error() string {
+	return "large bodies cannot be stored, since the temporary directory is missing or cannot be written; " +
+		"the operator must set TMPDIR to one that can"
+}
+
+func (lastingLack) Unwrap() error { return ErrNoRoom }
 
 // Body holds one body: its beginning in memory, and the rest in a file that has no name. It lets an agent and
 // the upstream each go at their own speed, so that a slow agent never keeps a permit open.
@@ -88,8 +99,7 @@ func (s *Body) takeMemory(size int64) bool {
 func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 	for s.diskTaken < fileSize {
 		if s.room.FreeDisk() < minFreeDisk+s.Reserve {
-			s.room.warn("no large body is stored, since the disk is nearly full; free some, or set TMPDIR", nil)
-			return nil, ErrNoRoom
+			return nil, s.room.refuse("the disk is nearly full, and takes no large body; free some, or set TMPDIR", nil)
 		}
 		if !s.room.Disk.Take(s.diskRoot, diskStep) {
 			return nil, ErrNoRoom
@@ -104,11 +114,10 @@ func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 		_, err = file.Write(p)
 	}
 	if err != nil {
-		s.room.warn("could not store a large body; set TMPDIR to a directory that can be written", err)
 		if file != s.file {
 			file.Close()
 		}
-		return nil, ErrNoRoom
+		return nil, s.room.refuse("could not store a large body", err)
 	}
 	return file, nil
 }

@@ -75,6 +75,8 @@ func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Me
 		return p.Hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.NoteToolServer:
 		return p.Hosts(from, request.Service) || p.IsAuthority(from)
+	case *pb.NoteSecrets:
+		return p.Hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.Deliver:
 		return p.IsAuthority(from)
 	}

@@ -93,6 +93,8 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.removeProvider(c.RemoveProvider.GetName()), nil
 	case *pb.ChangeControl_Observe:
 		return d.observe(c.Observe)
+	case *pb.ChangeControl_EndSecrets:
+		return d.endSecrets(c.EndSecrets.GetService())
 	case *pb.ChangeControl_CreateKey:
 		return d.createKey(c.CreateKey)
 	case *pb.ChangeControl_RevokeKey:

@@ -52,6 +52,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.note(request.Service, edit, replica.AnswerTo(request, reply))
 	case *pb.NoteToolServer:
 		r.noteToolServer(request, replica.AnswerTo(request, reply))
+	case *pb.NoteSecrets:
+		r.noteSecrets(request, replica.AnswerTo(request, reply))
 	case *pb.Observation:
 		r.advanceObservation(request, replica.AnswerTo(request, reply))
 	case *pb.RecordEvent:

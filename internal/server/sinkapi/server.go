@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/token"
 )
@@ -37,6 +38,8 @@ type Config struct {
 	Places map[string]string
 	// Observes says whether a service's requests without a token may pass. If it is nil, none may.
 	Observes func(service string) (bool, error)
+	// State returns the control group's. If it is nil, no secret is recorded.
+	State func() *pb.ControlState
 	// Leased returns the newest map, and whether it is known to be current. If it is nil, the Caller's always is.
 	Leased func() (*topology.Map, bool)
 	// Lock is the one that their guards run under, or nil.

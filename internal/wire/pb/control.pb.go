@@ -40,6 +40,8 @@ type ControlState struct {
 	Observations     []*Observation    `protobuf:"bytes,123,rep,name=observations,proto3" json:"observations,omitempty"`
 	// They are not in the map, which agents may read.
 	Settings []*ServiceSettings `protobuf:"bytes,150,rep,name=settings,proto3" json:"settings,omitempty"`
+	// From version 6.
+	UpstreamSecrets []*UpstreamSecrets `protobuf:"bytes,165,rep,name=upstream_secrets,json=upstreamSecrets,proto3" json:"upstream_secrets,omitempty"`
 	// From version 5, and only in the answer to a WatchControl: the group's disks may be old, and revoked keys be back.
 	Suspect bool `protobuf:"varint,40,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// From version 5.
@@ -148,6 +150,13 @@ func (x *ControlState) GetObservations() []*Observation {
 func (x *ControlState) GetSettings() []*ServiceSettings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *ControlState) GetUpstreamSecrets() []*UpstreamSecrets {
+	if x != nil {
+		return x.UpstreamSecrets
 	}
 	return nil
 }
@@ -295,6 +304,122 @@ func (x *ToolServers) GetLast() string {
 	return ""
 }
 
+// The fingerprints of the secrets that a service's upstream has been sent, and may therefore quote.
+type UpstreamSecrets struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The one that was last in use comes first.
+	Fingerprints [][]byte `protobuf:"bytes,2,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// The owner has ended the former ones, so only those in use are recorded.
+	FormersEnded  bool `protobuf:"varint,3,opt,name=formers_ended,json=formersEnded,proto3" json:"formers_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpstreamSecrets) Reset() {
+	*x = UpstreamSecrets{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpstreamSecrets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpstreamSecrets) ProtoMessage() {}
+
+func (x *UpstreamSecrets) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpstreamSecrets.ProtoReflect.Descriptor instead.
+func (*UpstreamSecrets) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UpstreamSecrets) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *UpstreamSecrets) GetFingerprints() [][]byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *UpstreamSecrets) GetFormersEnded() bool {
+	if x != nil {
+		return x.FormersEnded
+	}
+	return false
+}
+
+// Reply: NoteSecretsResponse.
+type NoteSecrets struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Service       string                    `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Request       *apiv1.NoteSecretsRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteSecrets) Reset() {
+	*x = NoteSecrets{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteSecrets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteSecrets) ProtoMessage() {}
+
+func (x *NoteSecrets) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteSecrets.ProtoReflect.Descriptor instead.
+func (*NoteSecrets) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NoteSecrets) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *NoteSecrets) GetRequest() *apiv1.NoteSecretsRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // Says that a gateway has started with a tool server. Reply: NoteToolServerResponse.
 type NoteToolServer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +431,7 @@ type NoteToolServer struct {
 
 func (x *NoteToolServer) Reset() {
 	*x = NoteToolServer{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +443,7 @@ func (x *NoteToolServer) String() string {
 func (*NoteToolServer) ProtoMessage() {}
 
 func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +456,7 @@ func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteToolServer.ProtoReflect.Descriptor instead.
 func (*NoteToolServer) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NoteToolServer) GetService() string {
@@ -361,7 +486,7 @@ type FirstUpstream struct {
 
 func (x *FirstUpstream) Reset() {
 	*x = FirstUpstream{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +498,7 @@ func (x *FirstUpstream) String() string {
 func (*FirstUpstream) ProtoMessage() {}
 
 func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +511,7 @@ func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstUpstream.ProtoReflect.Descriptor instead.
 func (*FirstUpstream) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FirstUpstream) GetService() string {
@@ -415,7 +540,7 @@ type ConfiguredHeaders struct {
 
 func (x *ConfiguredHeaders) Reset() {
 	*x = ConfiguredHeaders{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +552,7 @@ func (x *ConfiguredHeaders) String() string {
 func (*ConfiguredHeaders) ProtoMessage() {}
 
 func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +565,7 @@ func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredHeaders.ProtoReflect.Descriptor instead.
 func (*ConfiguredHeaders) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfiguredHeaders) GetService() string {
@@ -479,7 +604,7 @@ type ConfiguredProxy struct {
 
 func (x *ConfiguredProxy) Reset() {
 	*x = ConfiguredProxy{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +616,7 @@ func (x *ConfiguredProxy) String() string {
 func (*ConfiguredProxy) ProtoMessage() {}
 
 func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +629,7 @@ func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredProxy.ProtoReflect.Descriptor instead.
 func (*ConfiguredProxy) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfiguredProxy) GetFirst() *FirstUpstream {
@@ -552,7 +677,7 @@ type ServiceSettings struct {
 
 func (x *ServiceSettings) Reset() {
 	*x = ServiceSettings{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +689,7 @@ func (x *ServiceSettings) String() string {
 func (*ServiceSettings) ProtoMessage() {}
 
 func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +702,7 @@ func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSettings.ProtoReflect.Descriptor instead.
 func (*ServiceSettings) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ServiceSettings) GetService() string {
@@ -605,7 +730,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +742,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +755,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredKey) GetKey() *apiv1.Key {
@@ -659,7 +784,7 @@ type WatchControl struct {
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +796,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +809,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchControl) GetVersion() uint64 {
@@ -725,6 +850,7 @@ type ChangeControl struct {
 	//	*ChangeControl_SetProvider
 	//	*ChangeControl_RemoveProvider
 	//	*ChangeControl_Observe
+	//	*ChangeControl_EndSecrets
 	//	*ChangeControl_SetService
 	//	*ChangeControl_Hold
 	Change isChangeControl_Change `protobuf_oneof:"change"`
@@ -738,7 +864,7 @@ type ChangeControl struct {
 
 func (x *ChangeControl) Reset() {
 	*x = ChangeControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +876,7 @@ func (x *ChangeControl) String() string {
 func (*ChangeControl) ProtoMessage() {}
 
 func (x *ChangeControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +889,7 @@ func (x *ChangeControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControl.ProtoReflect.Descriptor instead.
 func (*ChangeControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeControl) GetSecret() string {
@@ -933,6 +1059,15 @@ func (x *ChangeControl) GetObserve() *apiv1.ObserveRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetEndSecrets() *apiv1.EndSecretsRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_EndSecrets); ok {
+			return x.EndSecrets
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetSetService() *apiv1.SetServiceRequest {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeControl_SetService); ok {
@@ -1037,6 +1172,10 @@ type ChangeControl_Observe struct {
 	Observe *apiv1.ObserveRequest `protobuf:"bytes,124,opt,name=observe,proto3,oneof"`
 }
 
+type ChangeControl_EndSecrets struct {
+	EndSecrets *apiv1.EndSecretsRequest `protobuf:"bytes,165,opt,name=end_secrets,json=endSecrets,proto3,oneof"`
+}
+
 type ChangeControl_SetService struct {
 	SetService *apiv1.SetServiceRequest `protobuf:"bytes,150,opt,name=set_service,json=setService,proto3,oneof"`
 }
@@ -1079,6 +1218,8 @@ func (*ChangeControl_RemoveProvider) isChangeControl_Change() {}
 
 func (*ChangeControl_Observe) isChangeControl_Change() {}
 
+func (*ChangeControl_EndSecrets) isChangeControl_Change() {}
+
 func (*ChangeControl_SetService) isChangeControl_Change() {}
 
 func (*ChangeControl_Hold) isChangeControl_Change() {}
@@ -1094,7 +1235,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1247,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1260,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -1146,7 +1287,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1299,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1312,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -1193,7 +1334,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1346,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1359,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -1250,7 +1391,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1403,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1416,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -1339,7 +1480,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1492,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1505,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1451,7 +1592,7 @@ type OwedBound struct {
 
 func (x *OwedBound) Reset() {
 	*x = OwedBound{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1604,7 @@ func (x *OwedBound) String() string {
 func (*OwedBound) ProtoMessage() {}
 
 func (x *OwedBound) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1617,7 @@ func (x *OwedBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedBound.ProtoReflect.Descriptor instead.
 func (*OwedBound) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OwedBound) GetDigest() []byte {
@@ -1511,7 +1652,7 @@ type Examination struct {
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1664,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1677,7 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Examination) GetPeers() []uint64 {
@@ -1563,7 +1704,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1716,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1729,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -1618,7 +1759,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1771,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1784,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -1671,7 +1812,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"\xf6\x05\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x1brootfence/v1/webhooks.proto\"\xca\x06\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -1682,7 +1823,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x11webhooks_revision\x18y \x01(\x04R\x10webhooksRevision\x124\n" +
 	"\tproviders\x18z \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12F\n" +
 	"\fobservations\x18{ \x03(\v2\".rootfence.internal.v1.ObservationR\fobservations\x12C\n" +
-	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\x12\x18\n" +
+	"\bsettings\x18\x96\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\bsettings\x12R\n" +
+	"\x10upstream_secrets\x18\xa5\x01 \x03(\v2&.rootfence.internal.v1.UpstreamSecretsR\x0fupstreamSecrets\x12\x18\n" +
 	"\asuspect\x18( \x01(\bR\asuspect\x12N\n" +
 	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\x12F\n" +
 	"\ftool_servers\x18\xa0\x01 \x03(\v2\".rootfence.internal.v1.ToolServersR\vtoolServers\x129\n" +
@@ -1693,7 +1835,14 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\vToolServers\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\tR\x04last\"@\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\"t\n" +
+	"\x0fUpstreamSecrets\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\"\n" +
+	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12#\n" +
+	"\rformers_ended\x18\x03 \x01(\bR\fformersEnded\"c\n" +
+	"\vNoteSecrets\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12:\n" +
+	"\arequest\x18\x02 \x01(\v2 .rootfence.v1.NoteSecretsRequestR\arequest\"@\n" +
 	"\x0eNoteToolServer\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\"A\n" +
@@ -1718,7 +1867,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x80\v\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xc5\v\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -1744,6 +1893,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fset_provider\x18z \x01(\v2 .rootfence.v1.SetProviderRequestH\x00R\vsetProvider\x12N\n" +
 	"\x0fremove_provider\x18{ \x01(\v2#.rootfence.v1.RemoveProviderRequestH\x00R\x0eremoveProvider\x128\n" +
 	"\aobserve\x18| \x01(\v2\x1c.rootfence.v1.ObserveRequestH\x00R\aobserve\x12C\n" +
+	"\vend_secrets\x18\xa5\x01 \x01(\v2\x1f.rootfence.v1.EndSecretsRequestH\x00R\n" +
+	"endSecrets\x12C\n" +
 	"\vset_service\x18\x96\x01 \x01(\v2\x1f.rootfence.v1.SetServiceRequestH\x00R\n" +
 	"setService\x129\n" +
 	"\x04hold\x18\x97\x01 \x01(\v2\".rootfence.internal.v1.ServiceHoldH\x00R\x04hold\x12\x18\n" +
@@ -1807,110 +1958,117 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
 	(*ServiceHold)(nil),                 // 1: rootfence.internal.v1.ServiceHold
 	(*ToolServers)(nil),                 // 2: rootfence.internal.v1.ToolServers
-	(*NoteToolServer)(nil),              // 3: rootfence.internal.v1.NoteToolServer
-	(*FirstUpstream)(nil),               // 4: rootfence.internal.v1.FirstUpstream
-	(*ConfiguredHeaders)(nil),           // 5: rootfence.internal.v1.ConfiguredHeaders
-	(*ConfiguredProxy)(nil),             // 6: rootfence.internal.v1.ConfiguredProxy
-	(*ServiceSettings)(nil),             // 7: rootfence.internal.v1.ServiceSettings
-	(*StoredKey)(nil),                   // 8: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 9: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 10: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 11: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                     // 12: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 13: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 14: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 15: rootfence.internal.v1.Probe
-	(*OwedBound)(nil),                   // 16: rootfence.internal.v1.OwedBound
-	(*Examination)(nil),                 // 17: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 18: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 19: rootfence.internal.v1.AuditCursor
-	nil,                                 // 20: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 21: rootfence.v1.ClusterMap
-	(*apiv1.KeyFingerprints)(nil),       // 22: rootfence.v1.KeyFingerprints
-	(*apiv1.Webhook)(nil),               // 23: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 24: rootfence.v1.Provider
-	(*Observation)(nil),                 // 25: rootfence.internal.v1.Observation
-	(*apiv1.ProxySettings)(nil),         // 26: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 27: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 28: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 29: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 30: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 31: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 32: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 33: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 34: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 35: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 36: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 37: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 38: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 39: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 40: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 41: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 42: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 43: rootfence.v1.ObserveRequest
-	(*apiv1.SetServiceRequest)(nil),     // 44: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 45: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 46: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 47: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 48: rootfence.internal.v1.UncheckedEvent
+	(*UpstreamSecrets)(nil),             // 3: rootfence.internal.v1.UpstreamSecrets
+	(*NoteSecrets)(nil),                 // 4: rootfence.internal.v1.NoteSecrets
+	(*NoteToolServer)(nil),              // 5: rootfence.internal.v1.NoteToolServer
+	(*FirstUpstream)(nil),               // 6: rootfence.internal.v1.FirstUpstream
+	(*ConfiguredHeaders)(nil),           // 7: rootfence.internal.v1.ConfiguredHeaders
+	(*ConfiguredProxy)(nil),             // 8: rootfence.internal.v1.ConfiguredProxy
+	(*ServiceSettings)(nil),             // 9: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 10: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 11: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 12: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 13: rootfence.internal.v1.RaiseVersion
+	(*Founded)(nil),                     // 14: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 15: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 16: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 17: rootfence.internal.v1.Probe
+	(*OwedBound)(nil),                   // 18: rootfence.internal.v1.OwedBound
+	(*Examination)(nil),                 // 19: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 20: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 21: rootfence.internal.v1.AuditCursor
+	nil,                                 // 22: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 23: rootfence.v1.ClusterMap
+	(*apiv1.KeyFingerprints)(nil),       // 24: rootfence.v1.KeyFingerprints
+	(*apiv1.Webhook)(nil),               // 25: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 26: rootfence.v1.Provider
+	(*Observation)(nil),                 // 27: rootfence.internal.v1.Observation
+	(*apiv1.NoteSecretsRequest)(nil),    // 28: rootfence.v1.NoteSecretsRequest
+	(*apiv1.ProxySettings)(nil),         // 29: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 30: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 31: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 32: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 33: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 34: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 35: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 36: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 37: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 38: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 39: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 40: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 41: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 42: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 43: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 44: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 45: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 46: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 47: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 48: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 49: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 50: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 51: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 52: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	21, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	8,  // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	22, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	23, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	24, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	25, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	7,  // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
-	4,  // 7: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
-	2,  // 8: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
-	1,  // 9: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
-	4,  // 10: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	5,  // 11: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	26, // 12: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	27, // 13: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	28, // 14: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	29, // 15: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	30, // 16: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	31, // 17: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	32, // 18: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	33, // 19: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	34, // 20: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	35, // 21: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
-	8,  // 22: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	36, // 23: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	37, // 24: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	38, // 25: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	39, // 26: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	40, // 27: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	41, // 28: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	42, // 29: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	43, // 30: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	44, // 31: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	1,  // 32: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	45, // 33: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 34: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	45, // 35: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	46, // 36: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	0,  // 37: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	47, // 38: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	7,  // 39: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	18, // 40: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	6,  // 41: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	17, // 42: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	16, // 43: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	48, // 44: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	20, // 45: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	23, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	10, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	24, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	25, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	26, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	27, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	9,  // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	3,  // 7: rootfence.internal.v1.ControlState.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
+	6,  // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
+	2,  // 9: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
+	1,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
+	28, // 11: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
+	6,  // 12: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	7,  // 13: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	29, // 14: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	30, // 15: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	31, // 16: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	32, // 17: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	33, // 18: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	34, // 19: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	35, // 20: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	36, // 21: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	37, // 22: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	38, // 23: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	10, // 24: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	39, // 25: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	40, // 26: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	41, // 27: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	42, // 28: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	43, // 29: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	44, // 30: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	45, // 31: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	46, // 32: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	47, // 33: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	48, // 34: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	1,  // 35: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	49, // 36: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 37: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	49, // 38: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	50, // 39: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	0,  // 40: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	51, // 41: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	9,  // 42: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	20, // 43: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	8,  // 44: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	19, // 45: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	18, // 46: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	52, // 47: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	22, // 48: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -1921,7 +2079,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 	file_rootfence_internal_v1_observe_proto_init()
 	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_scrub_proto_init()
-	file_rootfence_internal_v1_control_proto_msgTypes[10].OneofWrappers = []any{
+	file_rootfence_internal_v1_control_proto_msgTypes[12].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
 		(*ChangeControl_ReplaceNode)(nil),
@@ -1939,6 +2097,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_SetProvider)(nil),
 		(*ChangeControl_RemoveProvider)(nil),
 		(*ChangeControl_Observe)(nil),
+		(*ChangeControl_EndSecrets)(nil),
 		(*ChangeControl_SetService)(nil),
 		(*ChangeControl_Hold)(nil),
 	}
@@ -1948,7 +2107,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

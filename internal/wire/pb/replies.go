@@ -16,6 +16,7 @@ func (*ConfiguredHeaders) ReplyType() *Empty    { return nil }
 func (*RecordEvent) ReplyType() *Empty          { return nil }
 
 func (*NoteToolServer) ReplyType() *apiv1.NoteToolServerResponse { return nil }
+func (*NoteSecrets) ReplyType() *apiv1.NoteSecretsResponse       { return nil }
 
 // Requests to the control group about reading the archive through.
 

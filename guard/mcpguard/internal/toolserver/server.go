@@ -75,6 +75,8 @@ type Config struct {
 	Command             []string
 	// Store may be nil.
 	Store outbound.Store
+	// NoteSecrets, if set, has the cluster record the secrets that a URL is sent.
+	NoteSecrets outbound.NoteFunc
 	// Processes bounds the processes of the command that serve one root each. With 0, all roots share one.
 	Processes int
 	// NoHelpers allows a command whose helpers cannot be seen.
@@ -143,6 +145,8 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the tool server: %w", err)
 		}
+		upstream.Keeper.NoteWith(config.NoteSecrets)
+		upstream.Keeper.Informed() // It records them before their first use, and logs what it lacks.
 		bare, err := upstream.WithoutCredential()
 		if err != nil {
 			return nil, fmt.Errorf("the tool server: %w", err)

@@ -1,0 +1,135 @@
+package control
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// An upstream may quote any secret that it was ever sent, so each of a service's proxies and gateways must mask them
+// all. The control group records a fingerprint of each, and never its text. So a proxy that has lost a text can tell.
+// See journal/upstream-secret-fingerprints.md.
+
+const (
+	// maxUpstreamSecrets bounds a service's record, since each secret is searched for in every answer.
+	maxUpstreamSecrets = 24
+	// maxOffered bounds the fingerprints of one request.
+	maxOffered      = 512
+	fingerprintSize = 16
+)
+
+func findUpstreamSecrets(state *pb.ControlState, service string) *pb.UpstreamSecrets {
+	return find(state.UpstreamSecrets, func(s *pb.UpstreamSecrets) bool { return s.Service == service })
+}
+
+func hasFingerprint(list [][]byte, one []byte) bool {
+	return slices.ContainsFunc(list, func(other []byte) bool { return bytes.Equal(other, one) })
+}
+
+// NoteSecrets returns the answer to a note. That holds only once the record which it returns, unless that is nil,
+// has replaced the service's.
+func NoteSecrets(state *pb.ControlState, note *pb.NoteSecrets) (*apiv1.NoteSecretsResponse, *pb.UpstreamSecrets, error) {
+	if (&draft{ControlState: state}).clusterVersion() < topology.SixthVersion {
+		return &apiv1.NoteSecretsResponse{}, nil, nil
+	}
+	salt, r := sha256.Sum256(fmt.Appendf(nil, "upstream secrets %s %s", state.Map.ClusterId, note.Service)), note.Request
+	answer := &apiv1.NoteSecretsResponse{Salt: salt[:]}
+	if !bytes.Equal(r.GetSalt(), salt[:]) {
+		return answer, nil, nil
+	}
+	offered := slices.Concat(r.InUse, r.Former, r.Public)
+	if err := limits.Count("fingerprints", len(offered), maxOffered); err != nil {
+		return nil, nil, err
+	}
+	if slices.ContainsFunc(offered, func(f []byte) bool { return len(f) != fingerprintSize }) {
+		return nil, nil, reason.Invalid.Errorf("a fingerprint has another length; send %d bytes", fingerprintSize)
+	}
+	record := findUpstreamSecrets(state, note.Service)
+	recorded := record.GetFingerprints()
+	for _, f := range recorded {
+		if !hasFingerprint(offered, f) {
+			answer.Missing++
+		}
+	}
+	// A caller that lacks one will send nothing, so its own secret must not stop those that serve.
+	var changed *pb.UpstreamSecrets
+	if next := withSecrets(record, r); answer.Missing == 0 && !slices.EqualFunc(next, recorded, bytes.Equal) {
+		changed = &pb.UpstreamSecrets{Service: note.Service, Fingerprints: next, FormersEnded: record.GetFormersEnded()}
+		recorded = next
+	}
+	answer.Recorded = slices.DeleteFunc(offered, func(f []byte) bool { return !hasFingerprint(recorded, f) })
+	return answer, changed, nil
+}
+
+// withSecrets returns a record's fingerprints with those of a request. Only one that is in use pushes another out.
+func withSecrets(record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest) (next [][]byte) {
+	recorded := record.GetFingerprints()
+	candidates := recorded
+	if slices.ContainsFunc(r.InUse, func(f []byte) bool { return !hasFingerprint(recorded, f) }) {
+		candidates = slices.Concat(r.InUse, recorded)
+	}
+	if !record.GetFormersEnded() {
+		candidates = slices.Concat(candidates, r.Former)
+	}
+	for _, f := range candidates {
+		if len(next) < max(maxUpstreamSecrets, len(r.InUse), len(recorded)) && !hasFingerprint(next, f) {
+			next = append(next, f)
+		}
+	}
+	return next
+}
+
+func (r *role) noteSecrets(note *pb.NoteSecrets, reply replica.Answer[*apiv1.NoteSecretsResponse]) {
+	d := &draft{ControlState: proto.CloneOf(r.proposed)}
+	// On old disks, a fingerprint may be forgotten.
+	if d.service(note.Service) == nil || r.leader.Suspect() {
+		reply(nil, reason.Unavailable.Errorf("the control group cannot record a secret yet; try again"))
+		return
+	}
+	answer, changed, err := NoteSecrets(d.ControlState, note)
+	entry := &pb.ControlEntry{}
+	if changed != nil {
+		d.setUpstreamSecrets(changed)
+		d.Version++
+		if err = r.checkRoom(d.ControlState); err == nil {
+			entry.State, r.proposed = d.ControlState, d.ControlState
+		}
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	r.propose(entry, func() { reply(answer, nil) })
+}
+
+func (d *draft) setUpstreamSecrets(record *pb.UpstreamSecrets) {
+	isOld := func(s *pb.UpstreamSecrets) bool { return s.Service == record.Service }
+	d.UpstreamSecrets = append(slices.DeleteFunc(d.UpstreamSecrets, isOld), record)
+}
+
+// endSecrets empties a service's record. Its proxies and gateways then record again the secrets that they send.
+func (d *draft) endSecrets(name string) (*apiv1.AuditEvent, error) {
+	if err := d.clusterVersion().Require(topology.SixthVersion, "ending a service's former secrets"); err != nil {
+		return nil, err
+	}
+	if !d.service(name).GetExternal() {
+		return nil, reason.NotFound.Errorf("no external service is named %.60q; `rootfence status` lists them", name)
+	}
+	record := findUpstreamSecrets(d.ControlState, name)
+	if record.GetFormersEnded() && len(record.Fingerprints) == 0 {
+		return nil, nil //nolint:nilnil // The change has been made.
+	}
+	d.setUpstreamSecrets(&pb.UpstreamSecrets{Service: name, FormersEnded: true})
+	detail := fmt.Sprintf("%d were recorded", len(record.GetFingerprints()))
+	return &apiv1.AuditEvent{Action: "end-secrets", Target: name, Detail: detail}, nil
+}
