@@ -77,7 +77,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if c.keyless && c.refusal != nil {
 		return nil, c.refusal
 	}
-	h.bind(c)
+	h.bind(&c.effect, c)
 	return c, nil
 }
 

@@ -59,6 +59,7 @@ func (x *exchange) do(effect guard.Effect) (*apiv1.CommitResponse, error) {
 			return done, err
 		}
 		effect.Operation = operationOf(x.call.method, x.hop.asked)
+		x.bind(&effect, x.call)
 	}
 }
 

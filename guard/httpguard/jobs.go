@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -18,7 +17,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
-	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // The permit of an answer that starts a job stays open with the path of the job's status as its external reference, so
@@ -191,9 +189,20 @@ func (r *rules) mayHideJob(seen fields) bool {
 // startsNoJob reports a call of which the owner has said that.
 func (r *rules) startsNoJob(call string) bool { return callpattern.Find(r.jobs.Never, call) != "" }
 
-// startedNoJob is that for a permit. An operation of nearly the greatest length may have been shortened.
+// startedNoJob is that for a permit, whose operation may have been shortened.
 func (r *rules) startedNoJob(attempt guard.Attempt) bool {
-	return len(attempt.Operation) <= limits.Operation-utf8.UTFMax && r.startsNoJob(attempt.Operation)
+	if len(attempt.Operation) <= surelyKept {
+		return r.startsNoJob(attempt.Operation)
+	}
+	start := attempt.Operation[:surelyKept]
+	if to, _ := addresseeOf(attempt.VoidScope); to.rest != "" {
+		return r.startsNoJob(start + to.rest)
+	}
+	// Only a pattern that takes any ending can decide now. The cut must not fall inside an escape.
+	start, _, _ = strings.Cut(start, "%")
+	return slices.ContainsFunc(r.jobs.Never, func(pattern string) bool {
+		return strings.HasSuffix(pattern, "*") && callpattern.Matches(pattern, start)
+	})
 }
 
 // followFound returns the outcome of an attempt that a resolver calls committed. That may only mean that

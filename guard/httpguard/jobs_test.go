@@ -536,3 +536,50 @@ func TestAnAnswerThatTheResolverFindsStillStartsItsJob(t *testing.T) {
 		r.checkLedger(t, root, outcome)
 	}
 }
+
+func TestTheOwnersWordEndsThePermitOfALongPath(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(echo), false)
+	settings := followingJobs("/jobs/{id}")
+	r.set(t, settings)
+	long, longer := strings.Repeat("a", 300), strings.Repeat("a", 3000)
+	plain, others := r.root(t), []*guardtest.Root{r.root(t), r.root(t)}
+	for path, root := range map[string]*guardtest.Root{
+		"/files/" + longer: plain, "/notes/" + long + "/title": plain,
+		"/notes/" + long + "/export": others[0], "/notes/" + longer + "/export": others[1],
+	} {
+		q := request{line: "POST " + path + "?status=204", token: root.Token}
+		if got := q.sendUntilTaken(t.Context(), r.proxies[0]); got.outcome() != "open" {
+			t.Fatalf("%.20s got %v", path, got)
+		}
+	}
+	settings.Jobs.Never = []string{"POST /files/*", "POST /notes/*/title", "POST /notes/*a"}
+	r.set(t, settings)
+	r.checkLedger(t, plain, "committed", "committed")
+	for _, root := range others {
+		root.RevokeAndBeHeldUp()
+	}
+}
+
+func TestA202ThatIsTooLongToKeepHoldsUpNoSibling(t *testing.T) {
+	t.Parallel()
+	var requests atomic.Int32
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		requests.Add(1)
+		w.WriteHeader(http.StatusAccepted)
+		fmt.Fprint(w, strings.Repeat("x", 200_000))
+	}), false)
+	root := r.root(t)
+	q := request{line: "POST /jobs", key: "k"}
+	for _, name := range []string{"first", "sibling"} {
+		q.token = root.Child(name, service)
+		if got := q.send(t, r.proxies[0], ""); got.status != http.StatusAccepted {
+			t.Errorf("the %s got %d", name, got.status)
+		}
+	}
+	got := q.send(t, r.proxies[1], reason.AnswerUnavailable)
+	if got.outcome() != "open" || got.header.Get("Rootfence-Upstream-Status") != "202" || requests.Load() != 2 {
+		t.Errorf("after %d requests, the retry got %v", requests.Load(), got)
+	}
+	root.RevokeAndBeHeldUp()
+}

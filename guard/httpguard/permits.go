@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
@@ -44,23 +45,39 @@ type addressee struct {
 	// fingerprint and identity are those of the request's rules. An earlier release's permit may lack them.
 	fingerprint, identity string
 	tenant                http.Header
+	// rest is the call from its byte surelyKept on, if its operation may have been shortened, or "".
+	rest string
 }
 
 // upstreamField stands beside the tenant's headers, whose names are never in lower case. An earlier release would
 // send any other field as a header. Of this one it reads the first value, and drops them all.
 const upstreamField = "at"
 
+const (
+	// surelyKept is how many bytes of any call its operation has.
+	surelyKept = limits.Operation - utf8.UTFMax
+	// restMark begins the value of upstreamField that has the rest.
+	restMark = "rest:"
+)
+
 func (a addressee) String() string {
 	fields := url.Values{upstreamField: {a.fingerprint, a.identity}}
+	if a.rest != "" {
+		fields.Add(upstreamField, restMark+a.rest)
+	}
 	maps.Copy(fields, a.tenant)
 	return fields.Encode()
 }
 
 func addresseeOf(voidScope string) (addressee, error) {
 	fields, err := url.ParseQuery(externalref.Private(voidScope))
-	at := slices.Concat(fields[upstreamField], []string{"", ""})
+	at := slices.Concat(fields[upstreamField], []string{"", "", ""})
 	fields.Del(upstreamField)
-	return addressee{at[0], at[1], http.Header(fields)}, err
+	a := addressee{fingerprint: at[0], identity: at[1], tenant: http.Header(fields)}
+	if rest, isRest := strings.CutPrefix(at[2], restMark); isRest {
+		a.rest = rest
+	}
+	return a, err
 }
 
 // isSameTenant reports whether two permits' requests went to one upstream, with the same credential and tenant.
@@ -68,14 +85,14 @@ func isSameTenant(voidScope, other string) bool {
 	own := func(scope string) string {
 		a, _ := addresseeOf(scope)
 		maps.DeleteFunc(a.tenant, func(name string, _ []string) bool { return choosesVersion(name) })
+		a.rest = ""
 		return a.String()
 	}
 	return own(voidScope) == own(other)
 }
 
-// bind says in the call's effect how its permit may be decided, whatever is set later.
-func (r *rules) bind(c *call) {
-	e := &c.effect
+// bind says in an effect of the call how its permit may be decided, whatever is set later.
+func (r *rules) bind(e *guard.Effect, c *call) {
 	e.Voidable, e.VoidScope = r.canDecide(), ""
 	e.Traits = traits.Traits{Adapter: traits.Proxy, Upstream: traits.Upstream{Place: r.place, Moved: r.moved}}
 	switch {
@@ -90,8 +107,15 @@ func (r *rules) bind(c *call) {
 	if r.jobs != nil { // Any call can start a job with a 202.
 		e.Traits.Outlasts = traits.Job
 	}
-	private := addressee{r.fingerprint, r.identity, r.headers.ofQuestions(c.header)}
+	private := addressee{fingerprint: r.fingerprint, identity: r.identity, tenant: r.headers.ofQuestions(c.header)}
+	if r.jobs != nil && len(e.Operation) > surelyKept {
+		private.rest = e.Operation[surelyKept:]
+	}
 	scope := externalref.WithPrivate(e.VoidScope, private.String())
+	if len(e.Traits.Spell(scope)) > limits.VoidScope {
+		private.rest = ""
+		scope = externalref.WithPrivate(e.VoidScope, private.String())
+	}
 	// Asking without the tenant's headers would get another tenant's answer, so then nobody asks.
 	if e.Voidable = len(e.Traits.Spell(scope)) <= limits.VoidScope; e.Voidable {
 		e.VoidScope = scope

@@ -2,6 +2,7 @@ package httpguard_test
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,7 +11,9 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestTheAPINeverGetsATokenThatStandsForItsKey(t *testing.T) {
@@ -86,4 +89,35 @@ func TestTheRootPathIsTheUpstreamsURLAsItWasWritten(t *testing.T) {
 	r.set(t, &apiv1.ProxySettings{Upstream: r.upstream.URL + "/v2/"})
 	check("/", "/v2/", "/")
 	check("/.rootfence/slash", "/v2/", "/")
+}
+
+// The proxy cannot tell a link from data. But a client sends the user of a URL only with that URL.
+func TestATokenInTheProxysURLFollowsNoLinkInABody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		if q.URL.Path == "/v1/items" {
+			fmt.Fprint(w, "http://", q.Host, "/v1/next")
+		} else {
+			fmt.Fprintf(w, "it has %q", q.Header.Get("Authorization")+q.Header.Get("Rootfence-Token"))
+		}
+	}), false)
+	get := func(url string) (body string) {
+		localtest.Eventually(t, func() error {
+			response, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)))
+			must.Do(t, err)
+			defer response.Body.Close()
+			if body = string(must.Get(io.ReadAll(response.Body))); response.StatusCode != http.StatusOK {
+				return errors.New(body)
+			}
+			return nil
+		})
+		return body
+	}
+	link := get(strings.Replace(r.proxies[0], "://", "://"+r.root(t).Token+"@", 1) + "/items")
+	if link != r.upstream.URL+"/v1/next" {
+		t.Fatalf("the body came as %s", link)
+	}
+	if got := get(link); got != `it has ""` {
+		t.Errorf("the API says that %s", got)
+	}
 }

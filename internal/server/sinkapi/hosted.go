@@ -192,7 +192,7 @@ func (h *hosted) prepareSettle(version topology.Version, r *apiv1.SettleRequest,
 		// If only this map is behind, the partition ends the permit.
 		op.Outcome = ident.Open
 	}
-	// The proxy's result is never empty, unless it could not keep the answer.
+	// A proxy's result is empty only if it is of version 5, and could not keep the answer.
 	if op.Outcome == ident.Open && len(r.Result) == 0 && declared.StatusOf(r.Declaration) == http.StatusAccepted &&
 		!strings.HasPrefix(r.ExternalRef, externalref.Started) {
 		op.SetEmptyAnswer()
