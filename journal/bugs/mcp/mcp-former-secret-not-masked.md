@@ -1,6 +1,6 @@
 # The gateway masked no former secret
 
-Status: fixed in part.
+Status: fixed. [The cluster records each secret's fingerprint](../../upstream-secret-fingerprints.md).
 
 **Found by** reading the gateway's code. After a rotation and a restart, a tool that quotes earlier requests showed the old key.
 

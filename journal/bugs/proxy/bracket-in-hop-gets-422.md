@@ -1,6 +1,6 @@
 # A retry through a 307 with brackets got 422 from Python's clients
 
-Status: fixed in part.
+Status: fixed. [The proxy now follows a 307 itself](../../proxy-follows-307.md).
 
 **Found by** a tester of [the fix that gives no request another's receipt](other-request-told-committed.md). With four real clients and 34 locations, that fix turned 28 of 272 retries from 201 into 422.
 

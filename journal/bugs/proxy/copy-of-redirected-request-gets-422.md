@@ -1,6 +1,6 @@
 # A copy of a redirected request got `KEY_REUSED`, though its effect had happened
 
-Status: fixed in part.
+Status: fixed. [The proxy now follows a 307 itself](../../proxy-follows-307.md).
 
 **Found by** testers of the proxy's redirects, in four ways: the API served one copy and redirected another, a location redirected to itself, a client respelled a location, and copies raced.
 

@@ -1,6 +1,6 @@
 # A 202 with an empty body replayed as `IN_PROGRESS`
 
-Status: fixed in part.
+Status: fixed. [The proxy's last case](../../proxy-small-stalls.md) followed later.
 
 Found by reading the Python guard. The Go and TypeScript guards did the same, where a 202 with a body replays as `open`.
 

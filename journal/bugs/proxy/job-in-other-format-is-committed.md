@@ -1,6 +1,6 @@
 # A queued job was committed if its answer was XML, a list, or trimmed
 
-Status: fixed in part.
+Status: fixed. [The proxy's last case](../../proxy-small-stalls.md) followed later.
 
 **Found by** a tester of the proxy. With `--job-url '/tasks/{id}'`, an agent sent `Accept: application/xml`. The write's 201 described a queued job, and the revoke was acknowledged before the job ran.
 `?fields=name` did the same.

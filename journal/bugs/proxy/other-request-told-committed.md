@@ -1,6 +1,6 @@
 # A redirected request that never ran was told `committed`
 
-Status: fixed in part.
+Status: fixed. [The proxy now follows a 307 itself](../../proxy-follows-307.md).
 
 **Found by** a tester of the proxy's redirects. A request got a 307 and did not follow it. Another with the same key committed. The first one's retry got its 307 again, with the other's outcome and receipt.
 

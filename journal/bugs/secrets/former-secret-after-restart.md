@@ -1,6 +1,6 @@
 # A restart unmasked the former secrets
 
-Status: fixed in part.
+Status: fixed. [The cluster records each secret's fingerprint](../../upstream-secret-fingerprints.md).
 
 Found by a tester of the proxy. After a rotation and a restart, a page that quotes earlier requests showed the old key, which the API still took.
 

@@ -1,6 +1,6 @@
 # A proxy did not mask secrets that its peers knew
 
-Status: fixed in part.
+Status: fixed. [The cluster records each secret's fingerprint](../../upstream-secret-fingerprints.md).
 
 **Found by** reading the proxy's code. An answer showed a secret in three cases.
 
