@@ -81,7 +81,8 @@ func (x *exchange) hopTo(location string) (next hop, err error) {
 	if x.upstream.MaskSecrets(path) != nil || string(path) != encodedPath(next.asked) {
 		return next, errSecretInHop
 	}
-	if err := checkRequestLine(&http.Request{Method: x.call.method, URL: next.asked, RequestURI: location}); err != nil {
+	line := &http.Request{Method: x.call.method, URL: next.asked, RequestURI: location}
+	if err := checkRequestLine(line); err != nil {
 		return next, err
 	}
 	if err := x.parameters.checkQuery(next.asked.RawQuery); err != nil {

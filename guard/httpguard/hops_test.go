@@ -114,7 +114,9 @@ func TestARedirectedRequestHasOneAnswer(t *testing.T) {
 	if len(api.keys) != 1 {
 		t.Errorf("the hops had the keys %v", api.keys)
 	}
-	isEffect := func(row *apiv1.Receipt) bool { return row.Outcome == "committed" && row.Operation == "POST /new/slots" }
+	isEffect := func(row *apiv1.Receipt) bool {
+		return row.Outcome == "committed" && row.Operation == "POST /new/slots"
+	}
 	if rows := r.ledger(t, root); !slices.ContainsFunc(rows, isEffect) {
 		t.Errorf("the ledger does not say where the request took effect: %v", rows)
 	}

@@ -65,7 +65,9 @@ func TestACarriersScope(t *testing.T) {
 		}
 		root.Revoke()
 		// An allowed call whose permit could not be checked in time is given back unsent, and tried again.
-		isRetried := func(row *apiv1.Receipt) bool { return row.Outcome == "failed" && slices.Contains(allowed, row.Key) }
+		isRetried := func(row *apiv1.Receipt) bool {
+			return row.Outcome == "failed" && slices.Contains(allowed, row.Key)
+		}
 		if rows := len(slices.DeleteFunc(r.ledger(t, root), isRetried)); reached.Load() != 8 || rows != 8 {
 			t.Errorf("%d requests reached the upstream, and the ledger has %d; want 8", reached.Load(), rows)
 		}

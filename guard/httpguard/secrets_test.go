@@ -110,7 +110,8 @@ func TestProxiesThatHaveAllLostASecretSendNothing(t *testing.T) {
 	t.Parallel()
 	const next = "Authorization: Bearer the-next-secret\n"
 	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, secret) }), false)
-	read, operator := request{line: "GET /", token: r.root(t).Token}, localtest.Connect(t, r.File).Cluster(client.Options{})
+	read := request{line: "GET /", token: r.root(t).Token}
+	operator := localtest.Connect(t, r.File).Cluster(client.Options{})
 	read.send(t, r.proxies[0], "")
 	loseNotes := func() {
 		for _, node := range r.nodes {

@@ -39,7 +39,7 @@ func TestTheAPINeverGetsATokenThatStandsForItsKey(t *testing.T) {
 			{line: "POST /orders?key=" + strings.Replace(root.Token, "_", "%5F", 1)},
 			{line: "POST /orders", headers: []string{"Cookie: session=" + basic}},
 			{line: "POST /orders", body: "text=hello&token=" + root.Token},
-			{line: "POST /orders", body: `{"text": "` + strings.Repeat("x", 100_000) + `", "key": "` + root.Token + `"}`},
+			{line: "POST /orders", body: fmt.Sprintf(`{"text": "%0100000d", "key": %q}`, 0, root.Token)},
 		} {
 			q.send(t, r.proxies[0], reason.Unauthenticated)
 		}
@@ -103,7 +103,8 @@ func TestATokenInTheProxysURLFollowsNoLinkInABody(t *testing.T) {
 	}), false)
 	get := func(url string) (body string) {
 		localtest.Eventually(t, func() error {
-			response, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)))
+			q := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
+			response, err := http.DefaultClient.Do(q)
 			must.Do(t, err)
 			defer response.Body.Close()
 			if body = string(must.Get(io.ReadAll(response.Body))); response.StatusCode != http.StatusOK {

@@ -73,7 +73,8 @@ func ParseURL(rawURL string) (*url.URL, error) {
 	return u, nil
 }
 
-// New is for a single endpoint, which may have its key in its path. It sends the headers that its credential file has now.
+// New is for a single endpoint, which may have its key in its path.
+// It sends the headers that its credential file has now.
 // The store, which may be nil, has the secrets of earlier starts masked too.
 func New(rawURL, credentialFile string, store Store, log *slog.Logger) (*Upstream, error) {
 	k := NewKeeper(cmp.Or(log, slog.Default()), nil)

@@ -56,7 +56,8 @@ func TestTheRecordOfAnUpstreamsSecrets(t *testing.T) {
 		{inUse: "e", missing: 1, record: "d"},
 	} {
 		if step.ends {
-			next, event, err := Decide(d.ControlState, by(operatorKey, &pb.ChangeControl{Change: endSecrets}), time.Time{})
+			change := by(operatorKey, &pb.ChangeControl{Change: endSecrets})
+			next, event, err := Decide(d.ControlState, change, time.Time{})
 			if d.ControlState = next; err != nil || event.GetAction() != "end-secrets" {
 				t.Fatalf("the end got %v and %v", event, err)
 			}
