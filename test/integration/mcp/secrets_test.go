@@ -27,9 +27,12 @@ func TestAGatewayMasksFormerSecrets(t *testing.T) {
 		})
 	upstream := httptest.NewServer(sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return tools }, nil))
 	t.Cleanup(upstream.Close)
-	r, dir := newRig(t), t.TempDir()
-	token, file := r.root(t).Token, filepath.Join(dir, "headers")
+	dir := t.TempDir()
+	file := filepath.Join(dir, "headers")
 	for _, lock := range [][]string{nil, {"--lock-file", filepath.Join(dir, "lock")}} {
+		// With another lock the gateway has another store, and would lack the secrets that one cluster has recorded.
+		r := newRig(t)
+		token := r.root(t).Token
 		for _, keys := range [][2]string{{header, inPath}, {"the-second-secret", "mcp"}, {"the-third-secret", "mcp"}} {
 			must.Do(t, os.WriteFile(file, []byte("Authorization: Bearer "+keys[0]), 0o600))
 			g := r.runGateway(t, append(lock, "--upstream", upstream.URL+"/"+keys[1], "--credential-file", file)...)
