@@ -115,10 +115,12 @@ func TestOnlyARequestWithNoTokenAtAllPassesAnObservedProxy(t *testing.T) {
 	o.observe(true, "on")
 	o.call(node, "/a?b=c", own, "200 unfenced /base/a?b=c body, owner: false, own: true, attempt: false, token: false")
 	o.call(node, "/a", http.Header{"Authorization": {"bearer " + token}}, fenced)
+	o.call(node, "/a", http.Header{"X-Api-Key": {token}}, fenced)
+	o.call(node, "/a", http.Header{"Authorization": {token}}, fenced)
 	o.call(node, "/a/%2e%2e/%2e%2e/outside", own, "401")
 	o.call(node, "/a?key="+token, own, "401")
 	for _, header := range []http.Header{
-		{"Rootfence-Token": {""}}, {"X-Api-Key": {token}}, {"Authorization": {token}}, bearer(token[:len(token)-1]),
+		{"Rootfence-Token": {""}}, {"Cookie": {"key=" + token}}, {"User-Agent": {token}}, bearer(token[:len(token)-1]),
 	} {
 		o.call(node, "/a", header, "401 UNAUTHENTICATED")
 	}
