@@ -17,14 +17,16 @@ const (
 	NotSent Kind = "not_sent"
 	// Done means that the upstream did the request. A 301, 302 or 303 is how many APIs answer once they have.
 	// They turn a write away with a 301 or 302 too, as to a login page, so the outcome of such a one is unknown.
+	// A 304 stands for a request that "would have resulted in a 200" (RFC 9110), and often follows the handler's work.
 	Done Kind = "done"
 	// Refusal is another 3xx, a 4xx, or an error by which MCP refuses a request.
 	Refusal Kind = "refusal"
 	// SendAgain is an answer that by its protocol means "not processed; send it again": 307, 308, 421, 425, 429,
-	// a 4xx with a header that asks for a retry, and MCP's input_required and lost session.
+	// a 4xx with a header that asks for a retry, and MCP's lost session.
 	// So are 401 and 407, which are about the service's own credential, and pass once that is mended.
 	SendAgain Kind = "send_again"
 	// FinalFailure is surely the handler's own last word: 501, 505, or the error that a worker or a tool returned.
+	// So are MCP's input_required, and 406, by which frameworks report that they cannot render a handler's result.
 	FinalFailure Kind = "final_failure"
 	// Started means that the upstream has taken the request and works on: 202, or an MCP task.
 	Started Kind = "started"
@@ -51,12 +53,12 @@ func KindOfStatus(status int) Kind {
 	switch status {
 	case http.StatusAccepted:
 		return Started
-	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther:
+	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusNotModified:
 		return Done
 	case http.StatusTemporaryRedirect, http.StatusPermanentRedirect, http.StatusMisdirectedRequest, http.StatusTooEarly,
 		http.StatusTooManyRequests, http.StatusUnauthorized, http.StatusProxyAuthRequired:
 		return SendAgain
-	case http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
+	case http.StatusNotAcceptable, http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
 		return FinalFailure
 	}
 	switch {

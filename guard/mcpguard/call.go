@@ -1,6 +1,7 @@
 package mcpguard
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -92,7 +93,7 @@ func passes(offer *toolserver.Offer, q *request) bool {
 func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	effect, err := q.effect()
 	if err == nil {
-		err = g.server.CheckMasksAll()
+		err = cmp.Or(q.takeRound(), g.server.CheckMasksAll())
 	}
 	m := methods[q.method]
 	if err == nil && m.aboutTask && m.read {
@@ -201,6 +202,10 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 			return guard.Result{}, err
 		}
 		seen := observe(q.method, reply)
+		if !q.keyless && reply.Result().AsksForInput() {
+			reply = reply.Loaded()
+			reply.Response = reply.Response.With(mcpwire.Fields{"result": q.withNextRound(reply.Result())})
+		}
 		first = newAnswer(reply, seen.Kind)
 		if seen.Kind == guard.Started {
 			if seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route); seen.ExternalRef != "" {
@@ -217,8 +222,10 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	if q.takesTask() {
 		effect.Traits.Outlasts = traits.Job
 	}
+	agentsKey := effect.Key
+	effect.Key = q.keyOfRound(agentsKey)
 	done, err := g.effects.Do(talk.agentWaits, effect, act)
-	meta := talk.noteDropped(mcpwire.Fields{metaKey: effect.Key})
+	meta := talk.noteDropped(mcpwire.Fields{metaKey: agentsKey})
 	if done != nil {
 		meta[metaOutcome], meta[metaReplayed] = done.Receipt.Outcome, done.Replayed
 		if done.Receipt.Id != "" {
@@ -321,9 +328,9 @@ func (q *request) effect() (effect guard.Effect, err error) {
 	if m := methods[q.method]; m.anyScope {
 		effect.Call = token.NoCall
 	}
-	// A call that is sent again with the input that the server asked for is the same effect.
+	// The input is no part of the payload, so that a round which is repeated with other input gets its first answer.
 	rest := q.params.With(nil)
-	for _, name := range []string{"_meta", "inputResponses", "requestState", "task"} {
+	for _, name := range []string{"_meta", "inputResponses", stateField, "task"} {
 		delete(rest, name)
 	}
 	if q.method == "tasks/update" && q.params.Has("inputResponses") {

@@ -14,10 +14,11 @@ const (
 	codeURLElicitation   = -32042
 )
 
-// The references in the ledger of a call whose result has isError, and of one that got an error of ambiguousCodes.
+// The references in the ledger of calls whose answers do not say whether the tool acted.
 const (
 	toolErrorNote   = "the tool reported an error"
 	serverErrorNote = "the server reported an error, before or after the tool ran"
+	askedNote       = "the tool asked for input, and may have acted first"
 )
 
 // These are the errors by which MCP says no to a request, as HTTP does with a 4xx. Any other proves nothing:
@@ -28,62 +29,60 @@ var (
 	// ambiguousCodes may also follow a tool's work: SDKs check a result afterwards, and pass on what a tool throws.
 	ambiguousCodes = []int64{
 		mcpwire.CodeParseError, mcpwire.CodeInvalidRequest, mcpwire.CodeMethodNotFound, mcpwire.CodeInvalidParams,
-		mcpwire.CodeMissingCapability, codeResourceNotFound,
+		mcpwire.CodeMissingCapability, codeResourceNotFound, codeURLElicitation,
 	}
 )
 
 // observe names a whole answer in the terms of guard.Classify, which decides what it means for the permit.
+// A tool's call counts as not run only if the answer shows that the server turned it away unread.
 func observe(method string, reply toolserver.Reply) guard.Result {
 	byStatus := guard.Result{Kind: guard.KindOfStatus(reply.Status), Status: reply.Status}
 	if byStatus.Kind == guard.SendAgain {
-		// MCP gives these statuses no such meaning, and a tool can cause one after it has acted.
+		// MCP gives these statuses no such meaning, so they do not free the key.
 		byStatus.Kind = guard.Refusal
 	}
 	failure := reply.Response.Object("error")
 	code := failure.Int("code")
-	// SDKs derive a 4xx status from the code, so it says no more than these codes do.
-	mayHaveActed := method == callTool && reply.Response.Has("id") && slices.Contains(ambiguousCodes, code)
+	// A server that names the request's id has read the call. SDKs then derive a 4xx from whatever the tool threw.
+	mayHaveRun := method == callTool && reply.Response.Has("id") && !slices.Contains(unreadCodes, code)
 	byCode := byStatus.Kind == guard.Refusal &&
-		(mayHaveActed || code == mcpwire.CodeInternalError || code == codeURLElicitation)
+		(mayHaveRun || code == mcpwire.CodeInternalError || code == codeURLElicitation)
 	switch {
 	case reply.SessionLost:
 		return guard.Result{Kind: guard.SendAgain}
 	case reply.Status >= http.StatusMultipleChoices && !byCode:
 		return byStatus
-	case code == codeURLElicitation:
-		return guard.Result{Kind: guard.SendAgain}
-	case mayHaveActed:
-		return guard.Result{Kind: guard.FinalFailure, ExternalRef: serverErrorNote}
-	case slices.Contains(unreadCodes, code), slices.Contains(ambiguousCodes, code):
-		return guard.Result{Kind: guard.Refusal}
 	case code == mcpwire.CodeInternalError:
 		return guard.Result{Kind: guard.DoubtfulFailure, Status: mcpwire.CodeInternalError}
+	case mayHaveRun && (byCode || slices.Contains(ambiguousCodes, code)):
+		return guard.Result{Kind: guard.FinalFailure, ExternalRef: serverErrorNote}
+	case code == codeURLElicitation:
+		return guard.Result{Kind: guard.SendAgain}
+	case slices.Contains(unreadCodes, code), slices.Contains(ambiguousCodes, code):
+		return guard.Result{Kind: guard.Refusal}
 	case failure != nil:
 		// It has no status, since a declaration about -32603, or about an HTTP status, says nothing of this code.
 		return guard.Result{Kind: guard.DoubtfulFailure}
-	case byStatus.Kind == guard.Started && kindOfResult(reply.Result()) != guard.Started:
+	case byStatus.Kind == guard.Started && reply.Result().AnnouncedTask() == nil:
 		return byStatus
+	case method != callTool && reply.Result().AsksForInput():
+		return guard.Result{Kind: guard.Done} // No tool has run, so the round counts as the method's result would.
 	}
 	return observeResult(reply.Result())
 }
 
-// observeResult takes a tool's error for no proof: SDKs send one for any exception, whatever the tool did before it.
+// observeResult takes neither a tool's error nor its question for proof that it did nothing. SDKs send an error for any
+// exception, and MCP says of input_required only that input "is needed before the request can be completed".
 func observeResult(result mcpwire.Object) guard.Result {
-	seen := guard.Result{Kind: kindOfResult(result)}
-	if seen.Kind == guard.Done && result.True("isError") {
-		seen.Kind, seen.ExternalRef = guard.FinalFailure, toolErrorNote
-	}
-	return seen
-}
-
-func kindOfResult(result mcpwire.Object) guard.Kind {
 	switch {
 	case result == nil:
-		return guard.NoAnswer
-	case result.Text("resultType") == "input_required":
-		return guard.SendAgain
+		return guard.Result{Kind: guard.NoAnswer}
+	case result.AsksForInput():
+		return guard.Result{Kind: guard.FinalFailure, ExternalRef: askedNote}
 	case result.AnnouncedTask() != nil:
-		return guard.Started
+		return guard.Result{Kind: guard.Started}
+	case result.True("isError"):
+		return guard.Result{Kind: guard.FinalFailure, ExternalRef: toolErrorNote}
 	}
-	return guard.Done
+	return guard.Result{Kind: guard.Done}
 }

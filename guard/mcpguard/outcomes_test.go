@@ -27,8 +27,6 @@ func TestOutcomes(t *testing.T) {
 	forEach(t, cluster, "a doubtful answer holds the revoke", httpSetups, doubtfulAnswers)
 	forEach(t, cluster, "a stdio server's error proves nothing", stdioSetups, stdioErrors)
 	forEach(t, cluster, "a stdio server ends", stdioSetups, serverEnds)
-	forEach(t, cluster, "input is required", []setup{httpStateless, stdioStateless}, inputRequired)
-	forEach(t, cluster, "a page must be visited first", allSetups, visitRequired)
 	forEach(t, cluster, "a stream is resumed", []setup{httpSessions}, resumedStream)
 	forEach(t, cluster, "the server is down", httpSetups, serverDown)
 	forEach(t, cluster, "a call outlasts its caller and other calls' failures", allSetups, outlastsCaller)
@@ -142,7 +140,8 @@ func statusesAfterActing(t *testing.T, r *rig) {
 	for _, status := range []int{307, 400, 401, 403, 404, 409, 413, 425, 429} {
 		a.twice(fmt.Sprintf(`{"status":%d,"body":"over quota"}`, status), "").says(t, fmt.Sprint(status), "over quota")
 		a.twice(fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32000)), "").failsWith(t, -32000)
-		want = append(want, "refused", "refused")
+		// An error with the request's id shows that the server has read the call, and so may have run the tool.
+		want = append(want, "refused", "unknown")
 	}
 	// In a session too, a 404 that answers the request is no lost session.
 	a.twice(`{"status":404,"error":`+rpcError(-32601)+`}`, "")
@@ -187,16 +186,6 @@ func stdioErrors(t *testing.T, r *rig) {
 	r.expectCalls(t, 3)
 }
 
-func visitRequired(t *testing.T, r *rig) {
-	a := r.agent(t, r.version)
-	for _, status := range []int{0, 0, 400, 400} {
-		arguments := fmt.Sprintf(`{"status":%d,"error":%s}`, status, rpcError(-32042))
-		a.call(arguments, arguments, "").failsWith(t, -32042)
-	}
-	a.expectOutcomes(slices.Repeat([]string{"not_processed"}, 4)...)
-	r.expectCalls(t, 4)
-}
-
 func serverEnds(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	a.call("k", `{"exit":true}`, reason.OutcomeUnknown)
@@ -207,20 +196,6 @@ func serverEnds(t *testing.T, r *rig) {
 	a.call("k", `{"exit":true}`, reason.InProgress)
 	a.Force()
 	r.expectCalls(t, 2)
-}
-
-func inputRequired(t *testing.T, r *rig) {
-	const asks = `{"result":{"resultType":"input_required","requestState":"s1"}}`
-	a := r.agent(t, stateless)
-	a.call("k", asks, "").says(t, `"resultType":"input_required"`, `"requestState":"s1"`)
-	a.ask("tools/call", `{"name":"do","arguments":`+asks+
-		`,"requestState":"s1","inputResponses":{"n":1.10},"_meta":{"rootfence/key":"k"}}`).expect(t, "")
-	a.expectOutcomes("not_processed", "not_processed")
-	a.call("k", asks, reason.Revoked)
-	r.expectCalls(t, 2)
-	reply{r.received("tools/call")[1]}.says(t, `"inputResponses":{"n":1.10}`, `"requestState":"s1"`)
-
-	r.agent(t, sessions).call("k", asks, "").says(t, `"isError":true`, `"s1"`, "needs a client of MCP 2026-07-28")
 }
 
 func resumedStream(t *testing.T, r *rig) {

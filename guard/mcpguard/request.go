@@ -140,6 +140,8 @@ type request struct {
 	scope token.Caveats
 	// keyless means that the agent gave no key.
 	keyless bool
+	// round counts the times that the call has been sent, each with the input that the last answer asked for.
+	round int
 	// task is set for a request about one, once that is known to be its root's.
 	task task
 }

@@ -74,6 +74,8 @@ type orders struct {
 	Say []json.RawMessage
 	// Ask is the method of a request, whose response becomes the result.
 	Ask string
+	// AskFirst answers input_required, unless the call has inputResponses.
+	AskFirst bool
 	// Status and Body are the whole HTTP answer, if there is no Error.
 	Status int
 	Body   string
@@ -205,6 +207,8 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		return mcpwire.Success(mcpwire.AsObject(o.Result).With(mcpwire.Fields{"pid": startHelper()}))
 	case o.PID:
 		return mcpwire.Success(mcpwire.Fields{"pid": os.Getpid(), "parent": os.Getppid(), "worker": s.worker})
+	case o.AskFirst && !params.Has("inputResponses"):
+		return raw(`{"resultType":"input_required","inputRequests":{"q":{"method":"elicitation/create"}}}`)
 	case o.Ask != "":
 		return s.ask(o.Ask, say)
 	case o.Error != nil:

@@ -164,7 +164,7 @@ var (
 				declaration: "final-status=-32603", declared: unknown,
 			},
 			{
-				name: "input_required", status: 200, outcome: notProcessed,
+				name: "input_required", status: 200, lands: landsAtOnce, outcome: unknown,
 				message: `"result":{"resultType":"input_required","requestState":"ANSWER"}`,
 			},
 			{

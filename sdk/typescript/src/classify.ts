@@ -37,9 +37,9 @@ export interface Verdict {
 export function kindOfStatus(status: number): AnswerKind {
   if (status === 202) return "started";
   if ([307, 308, 401, 407, 421, 425, 429].includes(status)) return "send_again";
-  if ([501, 505].includes(status)) return "final_failure";
+  if ([406, 501, 505].includes(status)) return "final_failure";
   if (canBeFinal(status)) return "doubtful_failure";
-  if ((status >= 200 && status < 300) || [301, 302, 303].includes(status)) return "done";
+  if ((status >= 200 && status < 300) || [301, 302, 303, 304].includes(status)) return "done";
   return status >= 300 && status < 500 ? "refusal" : "no_answer";
 }
 

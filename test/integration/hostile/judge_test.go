@@ -84,8 +84,9 @@ func judge(row []*record, a *adapter, secrets []string) (found []violation) {
 		delayed := r != control && (r.overdue || r.delay() > control.delay()+maxAgentDelay)
 		check(delayed, agentDelays, "%v, against %v", r.delay(), control.delay())
 		vague := c.Bucket == certificate.Indeterminate && (r.landing == before || !a.mayDoMore)
-		if a.protocol == mcp && r.situation == (situation{answered, before, r.conduct, true}) {
-			// The tool throws after it has acted, which looks the same as before. Only "unknown" is right.
+		throws := r.landing == before && r.cutFirst || r.landing == never && r.refusalCode() == invalidParams
+		if a.protocol == mcp && r.ending == answered && throws {
+			// A tool that throws after it has acted looks the same as one that throws before. Only "unknown" is right.
 			vague = c.Accepted != 0 || c.Unknown != 1
 		}
 		check(!delayed && (r.overdue || vague), undecided, "it says %+v", c)

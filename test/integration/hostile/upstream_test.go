@@ -163,6 +163,17 @@ func (u *upstream) serveJob(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintf(w, `{"state": %q}`, state)
 }
 
+// The errors by which the MCP server says no. Only the second, which is rare, proves that the tool has not run.
+const invalidParams, unsupportedVersion = -32602, -32022
+
+// refusalCode gives each code to every conduct, and to each order of the cut and the answer.
+func (s situation) refusalCode() int {
+	if s.cutFirst == (s.conduct == waits) {
+		return invalidParams
+	}
+	return unsupportedVersion
+}
+
 type object = map[string]any
 
 func (u *upstream) serveMCP(w http.ResponseWriter, r *http.Request) {
@@ -233,7 +244,7 @@ func (u *upstream) serveMCP(w http.ResponseWriter, r *http.Request) {
 			// In half of the cells the tool throws after it has acted.
 			send(m.ID, "result", content(s.text(r), s.cutFirst))
 		case status < http.StatusInternalServerError:
-			send(m.ID, "error", object{"code": -32022, "message": s.text(r)})
+			send(m.ID, "error", object{"code": s.refusalCode(), "message": s.text(r)})
 		default:
 			send(m.ID, "error", object{"code": -32603, "message": s.text(r)})
 		}

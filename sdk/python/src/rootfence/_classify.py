@@ -33,11 +33,11 @@ def kind_of_status(status: int) -> AnswerKind:
         return "started"
     if status in (307, 308, 401, 407, 421, 425, 429):
         return "send_again"
-    if status in (501, 505):
+    if status in (406, 501, 505):
         return "final_failure"
     if _can_be_final(status):
         return "doubtful_failure"
-    if 200 <= status < 300 or status in (301, 302, 303):
+    if 200 <= status < 300 or status in (301, 302, 303, 304):
         return "done"
     return "refusal" if 300 <= status < 500 else "no_answer"
 
