@@ -11,9 +11,9 @@ import (
 
 // durably keeps a crash or a failover from undoing what the sink is about to be told.
 // It also lets through the warning that commitDurably looks for, which a role's settings may hide.
-const durably = `SELECT set_config('synchronous_commit', 'on', true)
-	WHERE current_setting('synchronous_commit') <> 'remote_apply';
-SELECT set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';`
+const durably = `SELECT
+	CASE WHEN current_setting('synchronous_commit') <> 'remote_apply' THEN set_config('synchronous_commit', 'on', true) END,
+	CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', true) END;`
 
 // standbyWaitFile is the server's source file that warns of a wait that was cut short. Its text may be translated.
 const standbyWaitFile = "syncrep.c"
@@ -23,7 +23,7 @@ var (
 	errBusy          = errors.New("the work has left rows or a batch open, so it was not committed; close them")
 )
 
-// commitDurably sends one message of statements that end in COMMIT. A COMMIT that is cancelled while it waits for a
+// commitDurably sends one message of statements that has a COMMIT. A COMMIT that is cancelled while it waits for a
 // standby reports success, with a warning. pgx shows warnings only to a handler that the pool's owner sets,
 // so this reads the server's messages itself.
 func commitDurably(ctx context.Context, conn *pgconn.PgConn, statements string) error {

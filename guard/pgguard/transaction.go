@@ -24,11 +24,8 @@ const finishTimeout = 10 * time.Second
 const (
 	divisionByZero   = "22012"
 	notNullViolation = "23502"
-	noSuchSavepoint  = "3B001"
 	lockNotAvailable = "55P03"
-
-	classRollback     = "40"
-	classIntervention = "57"
+	queryCanceled    = "57014"
 )
 
 // The protocol's statuses of a session.
@@ -153,6 +150,8 @@ func (db *DB) afterFailedCommit(ctx context.Context, attempt guard.Attempt, comm
 	case found.Outcome == ident.Committed:
 		return guard.Result{}, fmt.Errorf("attempt %s has already committed a transaction; use one for each attempt",
 			attempt.ID)
+	case hasCode(commitErr, queryCanceled):
+		commitErr = fmt.Errorf("%w: %w", guard.ErrVoided, commitErr)
 	}
 	return guard.Result{}, guard.NotDone(commitErr)
 }

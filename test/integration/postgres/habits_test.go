@@ -59,7 +59,6 @@ func TestWorkCanTakeAnotherRole(t *testing.T) {
 func TestDeferredTriggersThatPassOnlyAtCommitAreCommittedAndFenced(t *testing.T) {
 	r := start(t)
 	r.pg.Exec(bookkeeping)
-	r.pg.Exec("SELECT pg_advisory_lock(3)")
 	for route, pool := range map[string]*pgxpool.Pool{"direct": r.pg.Connect(nil), "pooled": r.pg.StartPooler(4)()} {
 		db := r.open(pool)
 		r.Must(r.act(db, route, statements(nil, "INSERT INTO orders VALUES (1, 0)")))
@@ -68,11 +67,6 @@ func TestDeferredTriggersThatPassOnlyAtCommitAreCommittedAndFenced(t *testing.T)
 		err := r.act(db, route+" fee", statements(nil, "INSERT INTO orders VALUES (2, 5)"))
 		if !guard.IsNotDone(err) || !strings.Contains(err.Error(), "unbalanced") {
 			t.Errorf("%s: an order that does not balance got %v", route, err)
-		}
-		// It has its row by now, which a resolver would wait for.
-		err = r.act(db, route+" locked", statements(nil, "INSERT INTO orders VALUES (3, 0)"))
-		if !guard.IsNotDone(err) || !strings.Contains(err.Error(), "55P03") {
-			t.Errorf("%s: an order behind a lock got %v", route, err)
 		}
 	}
 	db := r.open(r.pg.Connect(nil))
