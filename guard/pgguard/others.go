@@ -20,12 +20,13 @@ const (
 )
 
 var errNotThisServer = errors.New("the attempt was not admitted for this server, or not at this address; " +
-	"after a restart of the server, run a process that connects at the address that the holder used")
+	"after a restart of the server, run a process on the holder's machine, with its connection string")
 
 // otherServers reaches the servers that attempts were admitted for, when the reserved connections lead elsewhere.
 // Each has one connection, so however many attempts an old primary has left, there is one search for it at a time.
 type otherServers struct {
 	config func() *pgxpool.Config
+	isAt   func(scope string, conn *pgconn.PgConn) string
 
 	mu      sync.Mutex
 	byScope map[string]*otherServer
@@ -89,7 +90,7 @@ func (o *otherServers) find(ctx context.Context, scope string) (*otherServer, er
 		return callers(ctx, c)
 	}
 	config.ConnConfig.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		results, err := conn.Exec(ctx, "SELECT WHERE "+isAt(scope)).ReadAll()
+		results, err := conn.Exec(ctx, "SELECT WHERE "+o.isAt(scope, conn)).ReadAll()
 		if err == nil && results[0].CommandTag.RowsAffected() == 0 {
 			return errNotThisServer
 		}

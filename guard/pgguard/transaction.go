@@ -62,7 +62,9 @@ func (transaction) Traits() traits.Traits { return traits.Traits{Adapter: traits
 func (transaction) SendsNoKey() {}
 
 func (t transaction) Act(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-	attempt.VoidScope = t.scopeOf(attempt)
+	if attempt.VoidScope == "" { // A caller has made it without a guard.
+		attempt.VoidScope = t.nextScope()
+	}
 	result, commitErr, err := t.transact(ctx, attempt, t.options, t.work)
 	if commitErr != nil {
 		return t.afterFailedCommit(ctx, attempt, commitErr)

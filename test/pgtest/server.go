@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"os/exec"
 	"os/user"
@@ -77,8 +78,10 @@ func Launch(ctx context.Context, settings ...string) (_ *Server, err error) {
 }
 
 // Crash ends the server without a flush of its buffers, and starts it again on the same port.
-func (s *Server) Crash(ctx context.Context) error {
+// It has the further arguments from then on.
+func (s *Server) Crash(ctx context.Context, arguments ...string) error {
 	s.halt()
+	s.arguments = append(s.arguments, arguments...)
 	return s.start(ctx)
 }
 
@@ -95,6 +98,20 @@ func (s *Server) Detach(ctx context.Context) error {
 func (s *Server) Stop() error {
 	s.halt()
 	return errors.Join(os.RemoveAll(s.dir), s.port.Close())
+}
+
+// Dir returns a directory that the server can write to, such as for a Unix socket.
+func (s *Server) Dir() string { return s.dir }
+
+// ListenOnlyOnSocket restarts the server with no TCP port, and with a Unix socket of the default port in Dir.
+func (s *Server) ListenOnlyOnSocket(ctx context.Context) error {
+	address, err := url.Parse(s.URL)
+	if err != nil {
+		return err
+	}
+	address.Host, address.RawQuery = "", address.RawQuery+"&port=5432&host="+s.dir
+	s.URL = address.String()
+	return s.Crash(ctx, "-h", "", "-p", "5432", "-k", s.dir)
 }
 
 // Log returns the end of the server's log.
