@@ -195,6 +195,9 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) {
 			return guard.Result{}, guard.NotDone(err)
 		}
+		if q.takesTask() && (err != nil || mayHideTask(q, reply)) {
+			g.starts.noteLost(q.client.Carrier.Birth)
+		}
 		if errors.Is(err, toolserver.ErrHelpersLeft) {
 			return guard.Result{ExternalRef: externalref.HelpersLeft, Outlasts: traits.Helpers}, err
 		}
@@ -291,9 +294,12 @@ func (g *Gateway) poll(q *request, _ guard.Effect, talk *conversation) response 
 	if err == nil {
 		anothers = g.checkStillOwn(ctx, q, reply.Result())
 	}
-	switch {
+	switch working := g.stillWorking(q, anothers); {
 	case guard.IsFenced(context.Cause(ctx)):
 		err = context.Cause(ctx)
+	case working != nil:
+		reply.Text.Release()
+		return working.response(q, talk.noteDropped(mcpwire.Fields{}))
 	case anothers != nil:
 		err = anothers
 	case errors.Is(err, toolserver.ErrTaskLost):

@@ -42,6 +42,9 @@ type task struct {
 // call returns what a request about the task is checked as.
 func (t task) call() string { return callpattern.ToolPrefix + t.tool }
 
+// name tells the task from every other root's and call's.
+func (t task) name() string { return string(t.root) + "\n" + t.handle }
+
 // hasTakenIDOf reports that the last task with an id at a place is another than the one that was asked for.
 // At a URL with no sessions, that one may be newer than this gateway knows, so there its date decides if it has one.
 func (t task) hasTakenIDOf(asked task) bool {
@@ -75,7 +78,7 @@ type knownTasks struct {
 func placeOf(route toolserver.Route, id string) string { return route.Run + route.Session + "\n" + id }
 
 func (k *knownTasks) remember(t task) {
-	k.byName.Put(string(t.root)+"\n"+t.handle, t)
+	k.byName.Put(t.name(), t)
 	k.byName.Put(string(t.root)+"\n"+t.ID, t)
 }
 

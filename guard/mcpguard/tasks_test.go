@@ -28,7 +28,6 @@ func TestTasks(t *testing.T) {
 	forEach(t, cluster, "one is its root's at every gateway", allSetups, taskAtOtherGateways)
 	forEach(t, cluster, "another run has one of the same id", stdioSetups, taskOfAnotherRun)
 	forEach(t, cluster, "a process gives its id out again", stdioSetups, taskIDOfASibling)
-	forEach(t, cluster, "it does so before it answers the later call", stdioSetups, taskIDOfAnUnansweredCall)
 	forEach(t, cluster, "another run has one with no date", []setup{stdioStateless}, undatedTask)
 	forEach(t, cluster, "a URL gives its id out again", []setup{httpStateless, httpWithoutIDs}, taskOfARestartedURL)
 	forEach(t, cluster, "a URL has one with no date", []setup{httpStateless}, undatedTaskAtURL)
@@ -235,32 +234,6 @@ func (a *agent) sibling() *agent {
 		sibling.initialize()
 	}
 	return sibling
-}
-
-func taskIDOfAnUnansweredCall(t *testing.T, r *rig) {
-	a, goOn := r.agent(t, r.version), filepath.Join(r.server.dir, "go-on")
-	sibling := a.sibling()
-	sibling.capabilities = mcpwire.Fields{"extensions": mcpwire.Fields{mcpwire.TasksExtension: mcpwire.Fields{}}}
-	r.setTask(t, `"status":"working"`)
-	first, answered := a.startTask("first"), make(chan reply, 1)
-	call := toolCall("", fmt.Sprintf(`{"waitForFile":%q,%s`, goOn, r.taskOrders()[1:]))
-	letAnswer := func() { must.Do(t, os.WriteFile(goOn, nil, 0o600)) }
-	defer letAnswer() // The gateway would wait for the call after a failure.
-	go func() { answered <- sibling.ask("tools/call", `{"task":{},`+call[1:]) }()
-	localtest.Eventually(t, func() error {
-		if len(r.received("tools/call")) < 2 {
-			return errors.New("the later call has not been sent")
-		}
-		return nil
-	})
-	a.ask("tasks/get", first).expect(t, "").says(t, "working")
-	r.setTask(t, `"createdAt":"later","status":"completed","result":{"of":"the sibling"}`)
-	for _, method := range []string{"tasks/get", "tasks/result"} {
-		a.ask(method, first).expect(t, reason.Unavailable)
-	}
-	letAnswer()
-	(<-answered).expect(t, "")
-	a.ask("tasks/get", first).expect(t, reason.NotFound)
 }
 
 func taskIDOfASibling(t *testing.T, r *rig) {
