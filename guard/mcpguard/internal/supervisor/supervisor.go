@@ -46,7 +46,7 @@ func init() {
 	}
 }
 
-// Command describes what to run. Its standard error is this program's.
+// Command describes what to run. Its standard error is copied to this program's, as far as that is read.
 type Command struct {
 	Arguments, Environment []string
 	Input, Output          *os.File
@@ -159,16 +159,22 @@ func supervise(notes, path string, arguments []string) int {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE)
 	syscall.CloseOnExec(lifelineDescriptor)
 	adoptOrphans()
+	log, err := newCommandLog()
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "could not make a pipe for the log of %s: %v\n", path, err)
+		return 0
+	}
+	defer log.finish()
 	removeNote, err := leaveNote(notes)
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "could not note the start of %s: %v\n", path, err)
+		fmt.Fprintf(log, "could not note the start of %s: %v\n", path, err)
 		return 0
 	}
 	command, err := syscall.ForkExec(path, arguments, &syscall.ProcAttr{
-		Env: os.Environ(), Files: []uintptr{0, 1, 2, inheritedDescriptor},
+		Env: os.Environ(), Files: []uintptr{0, 1, log.theirs.Fd(), inheritedDescriptor},
 	})
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "could not start %s: %v\n", path, err)
+		fmt.Fprintf(log, "could not start %s: %v\n", path, err)
 		removeNote()
 		return 0
 	}
@@ -193,7 +199,7 @@ func supervise(notes, path string, arguments []string) int {
 		case <-time.After(killInterval):
 		}
 	}
-	fmt.Fprintf(os.Stderr, "%s has started processes that cannot be killed; end them yourself\n", path)
+	fmt.Fprintf(log, "%s has started processes that cannot be killed; end them yourself\n", path)
 	return 1
 }
 
