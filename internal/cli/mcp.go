@@ -17,7 +17,7 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/guard/mcpguard/gatewaylock"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
-	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/keypair"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
@@ -94,14 +94,14 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	if f.MaxProcesses < 1 {
 		return fmt.Errorf("--max-processes is %d; give at least 1", f.MaxProcesses)
 	}
-	listener, url, err := f.open()
+	// The client outlives the signal, to settle the calls under way.
+	life, end := context.WithCancel(context.WithoutCancel(command.Context()))
+	defer end()
+	listener, url, err := f.open(life)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	// The client outlives the signal, to settle the calls under way.
-	life, end := context.WithCancel(context.WithoutCancel(command.Context()))
-	defer end()
 	c, err := cluster.connect(life)
 	if err != nil {
 		return err
@@ -141,14 +141,19 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 	return nil
 }
 
-func (f *gatewayFlags) open() (_ net.Listener, url string, _ error) {
+// open serves renewed TLS files until life ends.
+func (f *gatewayFlags) open(life context.Context) (_ net.Listener, url string, _ error) {
 	var security *tls.Config
 	if f.keyFile != "" {
-		identity, err := config.ReadKeyPair(f.certificateFile, f.keyFile)
+		pair, err := keypair.Load(f.certificateFile, f.keyFile)
 		if err != nil {
 			return nil, "", fmt.Errorf("%w; check --tls-certificate and --tls-key", err)
 		}
-		security = &tls.Config{Certificates: []tls.Certificate{identity}}
+		go pair.KeepCurrent(life, func(err error) {
+			f.Log.Warn("the gateway keeps its last certificate, since the files cannot be used", "error", err)
+		})
+		current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.Current(), nil }
+		security = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: current}
 	} else if host, _, err := net.SplitHostPort(f.listen); err == nil && !limits.IsLoopback(host) {
 		return nil, "", fmt.Errorf("on %s, tokens would cross the network in plain text; "+
 			"give --tls-certificate and --tls-key, or listen on 127.0.0.1", f.listen)

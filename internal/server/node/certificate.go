@@ -4,19 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"sync/atomic"
 	"time"
 
-	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/keypair"
 )
 
-const (
-	// reloadInterval is how often the files that tls.certificateFile and tls.keyFile name are read.
-	reloadInterval = time.Second
-	// A certificate is reported once it has less than expiryWarning left, and less than a tenth of its life.
-	expiryWarning = 14 * 24 * time.Hour
-)
+// A certificate is reported once it has less than expiryWarning left, and less than a tenth of its life.
+const expiryWarning = 14 * 24 * time.Hour
 
 // certificates is what a node shows to its peers and its clients. It is safe for concurrent use.
 type certificates struct {
@@ -24,9 +19,9 @@ type certificates struct {
 	identity tls.Certificate
 	expiry   time.Time
 	issuer   string
-	// files is nil if clients are shown the identity too.
-	files  *config.ClientTLS
-	loaded atomic.Pointer[tls.Certificate]
+	// files and pair are nil if clients are shown the identity too.
+	files *config.ClientTLS
+	pair  *keypair.Files
 }
 
 func loadCertificates(c *config.Node) (*certificates, error) {
@@ -38,49 +33,42 @@ func loadCertificates(c *config.Node) (*certificates, error) {
 	if all.issuer, all.expiry, err = c.Keys.Issuer(); err != nil {
 		return nil, err
 	}
-	all.loaded.Store(&all.identity)
 	if c.TLS == nil || c.TLS.CertificateFile == "" {
 		return all, nil
 	}
 	all.files = c.TLS
-	if err := all.reload(); err != nil {
+	if all.pair, err = keypair.Load(c.TLS.CertificateFile, c.TLS.KeyFile); err != nil {
 		return nil, fmt.Errorf("reading the client port's certificate: %w; check tls.certificateFile and tls.keyFile",
 			err)
 	}
 	return all, nil
 }
 
-func (c *certificates) reload() error {
-	pair, err := config.ReadKeyPair(c.files.CertificateFile, c.files.KeyFile)
-	if err == nil {
-		c.loaded.Store(&pair)
+// keepCurrent takes up renewed files until ctx ends.
+func (c *certificates) keepCurrent(ctx context.Context, warn func(message string, args ...any)) {
+	if c.files != nil {
+		c.pair.KeepCurrent(ctx, func(err error) {
+			warn("the client port keeps its last certificate, since the files cannot be used", "error", err)
+		})
 	}
-	return err
 }
 
-// keepCurrent takes up renewed files until ctx ends. While they do not make a pair, the last one stays in use.
-func (c *certificates) keepCurrent(ctx context.Context, warn func(message string, args ...any)) {
+// served returns the certificate that clients are shown.
+func (c *certificates) served() *tls.Certificate {
 	if c.files == nil {
-		return
+		return &c.identity
 	}
-	failing := false
-	pause.Every(ctx, reloadInterval, func() {
-		err := c.reload()
-		if err != nil && !failing {
-			warn("the client port keeps its last certificate, since the files cannot be used", "error", err)
-		}
-		failing = err != nil
-	})
+	return c.pair.Current()
 }
 
 func (c *certificates) forClients() *tls.Config {
-	current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.loaded.Load(), nil }
+	current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.served(), nil }
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: current}
 }
 
 // firstExpiry returns when the first of the certificates in use expires.
 func (c *certificates) firstExpiry() time.Time {
-	if served := c.loaded.Load().Leaf.NotAfter; served.Before(c.expiry) {
+	if served := c.served().Leaf.NotAfter; served.Before(c.expiry) {
 		return served
 	}
 	return c.expiry
@@ -100,7 +88,7 @@ func (c *certificates) problems(node string, now time.Time) (problems []string) 
 	}
 	check("certificate in keys.json", c.identity.Leaf.NotBefore, c.expiry, "run `rootfence rotate tls`")
 	if c.files != nil {
-		leaf := c.loaded.Load().Leaf
+		leaf := c.served().Leaf
 		check("certificate for clients", leaf.NotBefore, leaf.NotAfter, "renew "+c.files.CertificateFile)
 	}
 	return problems
