@@ -19,6 +19,7 @@ const (
 	toolErrorNote   = "the tool reported an error"
 	serverErrorNote = "the server reported an error, before or after the tool ran"
 	askedNote       = "the tool asked for input, and may have acted first"
+	malformedNote   = "the server answered with a result that is no object"
 )
 
 // These are the errors by which MCP says no to a request, as HTTP does with a 4xx. Any other proves nothing:
@@ -65,6 +66,8 @@ func observe(method string, reply toolserver.Reply) guard.Result {
 		return guard.Result{Kind: guard.DoubtfulFailure}
 	case byStatus.Kind == guard.Started && reply.Result().AnnouncedTask() == nil:
 		return byStatus
+	case reply.Response != nil && !reply.Response.Has("error") && reply.Result() == nil:
+		return guard.Result{Kind: guard.FinalFailure, ExternalRef: malformedNote}
 	case method != callTool && reply.Result().AsksForInput():
 		return guard.Result{Kind: guard.Done} // No tool has run, so the round counts as the method's result would.
 	}

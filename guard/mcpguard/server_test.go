@@ -82,6 +82,8 @@ type orders struct {
 	// Result or Error is returned, with so many bytes of content as Size says.
 	Result, Error json.RawMessage
 	Size          int
+	// Write is written in the place of the answer. $ID in it is the request's id.
+	Write string
 	// Exit ends a stdio server, and Break an HTTP connection in mid-answer.
 	Exit, Break bool
 	// PID returns the id of the process.
@@ -97,6 +99,14 @@ type orders struct {
 func ordersOf(request mcpwire.Object) (o orders) {
 	_ = json.Unmarshal(request.Object("params")["arguments"], &o)
 	return o
+}
+
+// written returns nil unless the request orders a Write.
+func written(request mcpwire.Object) []byte {
+	if text := ordersOf(request).Write; text != "" {
+		return bytes.ReplaceAll([]byte(text), []byte("$ID"), request["id"])
+	}
+	return nil
 }
 
 func (s *scripted) record(message mcpwire.Object, header http.Header) {
@@ -279,7 +289,9 @@ func (s *scripted) serveStdio() {
 		s.record(message, nil)
 		say(fmt.Appendf(nil, "[info] got a message\n"+`{"level":"info","id":%s,"result":"logged"}`, message["id"]))
 		go func() {
-			if response := s.handle(message, say); response != nil {
+			if text := written(message); text != nil {
+				say(text)
+			} else if response := s.handle(message, say); response != nil {
 				say(mcpwire.Encode(response))
 			}
 		}()
@@ -332,6 +344,8 @@ func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case response == nil:
 		w.WriteHeader(http.StatusAccepted)
+	case o.Write != "":
+		_, _ = w.Write(written(message))
 	case streaming:
 		say(mcpwire.Encode(response))
 	case o.Resume:

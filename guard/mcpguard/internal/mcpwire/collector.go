@@ -66,9 +66,9 @@ func ReadAll(r io.Reader, newBody NewBody) (Text, error) {
 	return c.text(), err
 }
 
-// ReadLine reads one line of a stdio server.
+// ReadLine reads one line of a stdio server. Of a long line, it drops any text before the first object.
 func ReadLine(r *bufio.Reader, newBody NewBody) (Text, error) {
-	c := collector{newBody: newBody}
+	c := collector{newBody: newBody, skipsNoise: true}
 	err := copyLine(&c, r)
 	return c.text(), err
 }
@@ -90,6 +90,8 @@ type collector struct {
 	outline *outline
 	// cut means that the text is large and no JSON object, so that only its beginning is kept.
 	cut bool
+	// skipsNoise is for a line, which the server's other output may share.
+	skipsNoise bool
 }
 
 func (c *collector) Write(p []byte) (int, error) {
@@ -100,6 +102,9 @@ func (c *collector) Write(p []byte) (int, error) {
 	}
 	if len(c.whole) <= smallMessage || c.cut {
 		return len(p), nil
+	}
+	if start := objectStart.FindIndex(c.whole); c.skipsNoise && start != nil {
+		c.whole = c.whole[start[0]:]
 	}
 	c.cut = !bytes.HasPrefix(bytes.TrimSpace(c.whole), []byte("{"))
 	if !c.cut {

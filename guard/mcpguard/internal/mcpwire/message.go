@@ -150,8 +150,8 @@ func (o Object) Method() string { return o.Text("method") }
 // IsRequest reports whether a message wants a response.
 func (o Object) IsRequest() bool { return o.Has("method") && o.Has("id") }
 
-// IsResponse reports whether a message has a result or an error.
-func (o Object) IsResponse() bool { return !o.Has("method") && (o.Has("result") || o.Has("error")) }
+// IsResponse reports whether a message has a result, even a null one, or an error.
+func (o Object) IsResponse() bool { return !o.Has("method") && (o["result"] != nil || o.Has("error")) }
 
 // Notification returns a message that wants no response.
 func Notification(method string, params Object) Object {

@@ -260,8 +260,9 @@ func (c *conn) setVersion(version, session string) {
 
 // statusError is an HTTP answer with no result.
 type statusError struct {
-	status int
-	body   []byte
+	status   int
+	body     []byte
+	location string
 }
 
 func (e statusError) Error() string {
@@ -279,7 +280,7 @@ func resultOf(reply Reply, err error) (mcpwire.Object, error) {
 	case reply.Text.Lost != nil:
 		return nil, fmt.Errorf("its answer cannot be read: %w", reply.Text.Lost)
 	case result == nil && reply.Status != 0:
-		return nil, statusError{reply.Status, reply.Text.Bytes}
+		return nil, statusError{reply.Status, reply.Text.Bytes, reply.location}
 	case result == nil:
 		return nil, fmt.Errorf("it answered %.200q", reply.Text.Bytes)
 	}

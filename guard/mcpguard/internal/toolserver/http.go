@@ -90,8 +90,10 @@ func (e *endpoint) exchange(
 	}
 	defer func() { go drain(response.Body, hangUp) }()
 	reply := Reply{Status: response.StatusCode, session: response.Header.Get(mcpwire.SessionHeader)}
+	reply.location = e.locationOf(response)
 	handle := func(text mcpwire.Text) (more bool) {
 		withheld := text.Mask(e.upstream.Credential)
+		text = text.Mended()
 		if message := text.Message(); answers(message, request) {
 			reply.Response, reply.Text, reply.Withheld = message, text, withheld
 		} else if message := ownMessage(text); message != nil && withheld == nil {

@@ -161,7 +161,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		if errors.Is(err, errUnseen) {
 			return nil, err
 		}
-		return nil, fmt.Errorf("connecting to the tool server: %w; check that it runs and speaks MCP", err)
+		return nil, fmt.Errorf("connecting to the tool server: %w; %s", err, advice(err))
 	}
 	s.workers.Go(s.maintain)
 	return s, nil

@@ -3,6 +3,7 @@ package toolserver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -30,7 +31,12 @@ const (
 	maxLoggedLine = 1 << 10
 	// atomicWrite is how much any pipe takes whole or not at all.
 	atomicWrite = 512
+	// mixedInDelay is how long a response among other text gives way to one on a line of its own.
+	// The first may be only a copy in the server's log, with parts left out.
+	mixedInDelay = time.Second
 )
+
+var errMixedIn = errors.New("it is large, and shares its line with other output")
 
 // process is a server that speaks on its standard input and output.
 type process struct {
@@ -92,10 +98,15 @@ func (s *Server) startProcess() (_ *process, output *supervisor.Output, _ error)
 func (p *process) read(output *supervisor.Output, room *spool.Room, unrelated func(mcpwire.Object)) {
 	defer close(p.ended)
 	defer output.Close()
+	var mixedIn sync.WaitGroup
+	defer mixedIn.Wait()
+	reading, endReading := context.WithCancel(context.Background())
+	defer endReading()
 	lines := bufio.NewReaderSize(output, 64<<10)
 	for {
 		// Whose answer it is may show only at its end.
 		text, err := mcpwire.ReadLine(lines, bodiesOf(room, 0))
+		text = text.Mended()
 		if response := text.Message(); response.IsResponse() {
 			p.answerer.CompareAndSwap(0, int64(output.LastWriter()))
 			p.deliver(Reply{Response: response, Text: text})
@@ -104,11 +115,31 @@ func (p *process) read(output *supervisor.Output, room *spool.Room, unrelated fu
 		} else if len(bytes.TrimSpace(text.Bytes)) > 0 {
 			line := bytes.TrimSpace(text.Bytes[:min(len(text.Bytes), maxLoggedLine)])
 			p.log.Info("the tool server printed a line that is no message", "line", string(line))
+			for _, found := range p.awaitedIn(text) {
+				mixedIn.Go(func() {
+					pause.For(reading, mixedInDelay)
+					p.deliver(found)
+				})
+			}
 		}
 		if err != nil {
 			return
 		}
 	}
+}
+
+// awaitedIn returns the responses to calls under way that a line has among other text.
+func (p *process) awaitedIn(line mcpwire.Text) (replies []Reply) {
+	for _, text := range mcpwire.Responses(line.Bytes) {
+		if line.Large != nil || line.Lost != nil {
+			text.Lost = cmp.Or(line.Lost, errMixedIn)
+		}
+		response := text.Message()
+		if _, awaited := p.waiting.Load(string(response["id"])); awaited {
+			replies = append(replies, Reply{Response: response, Text: text})
+		}
+	}
+	return replies
 }
 
 func (p *process) deliver(reply Reply) {

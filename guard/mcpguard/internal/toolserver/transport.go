@@ -33,6 +33,8 @@ type Reply struct {
 
 	// session is the id that the server gave in its answer to initialize.
 	session string
+	// location is where an HTTP answer redirects to. It is for the operator only.
+	location string
 	// looked means that the response has the request's id.
 	looked bool
 }
