@@ -2,6 +2,7 @@ package mcpguard_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -132,4 +134,26 @@ func TestAServerThatAnswersFromElsewhereIsRefused(t *testing.T) {
 	r.config.NoHelpers = true
 	r.startGateway(t)
 	r.agent(t, stateless).warm()
+}
+
+// Nothing tells such a relay from a server that calls an API. See journal/mcp-unknown-relay.md.
+func TestAnUnknownRelayIsFencedAsARemoteServer(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, startCluster(t), stdioStateless)
+	r.config.Command = []string{must.Get(os.Executable()), relayArgument, startDaemon(t, r.config.Command)}
+	r.restart(t)
+	a := r.agent(t, stateless)
+	server := int(a.call("", `{"pid":true}`, "").result().Int("pid"))
+	finish := a.callSlowly(`{"result":{}}`)
+	a.RevokeAndBeHeldUp()
+	a.call("", "{}", reason.Revoked)
+	finish()
+	a.expectOutcomes("committed", "committed")
+	r.expectCalls(t, 2)
+	localtest.Eventually(t, func() error {
+		if syscall.Kill(server, 0) == nil {
+			return errors.New("the server's input has not been closed")
+		}
+		return nil
+	})
 }

@@ -1,6 +1,6 @@
 # One root's long MCP call makes another root's polls fail
 
-Status: open.
+Status: fixed.
 
 **Found by** a tester of [the fix for a task's id that is given out again](mcp-reused-id-gives-siblings-result.md), whose cost it is. A shared server gave the present time as each task's `createdAt`.
 While any call whose client accepts tasks was under way, each poll waited 3 s and got `UNAVAILABLE`. 0.4.0 answers these polls.
@@ -11,4 +11,4 @@ While any call whose client accepts tasks was under way, each poll waited 3 s an
 To trust ids that look like UUIDs is a guess, and would not help a server that counts, as the tester's does. A refusal that passes is better than a wrong answer.
 A server that keeps `createdAt`, as MCP asks, is not affected.
 
-**Test.** test/cases/mcp-temporal/mcp-long-call-refuses-other-polls.py shows it.
+[A later design](../../mcp-task-ids.md) fixed it.

@@ -1,6 +1,6 @@
 # A task's id that was given out again showed a sibling's result
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of the gateway. A stdio server gave a finished task's id to another carrier's task. The first carrier's handle then gave that result, of a tool that its scope forbids.
 
@@ -25,4 +25,4 @@ The resolver, `tasks/cancel` and `tasks/update` still reach a process's task by 
 
 **Test.** `TestTasks/a_process_gives_its_id_out_again` and the case after it, in guard/mcpguard.
 
-test/cases/mcp-temporal/mcp-late-reused-id-gives-siblings-result.py shows what is left.
+[A later design](../../mcp-task-ids.md) closed the first case, and shows that the rest must be assumed.

@@ -1,6 +1,6 @@
 # Helpers that the gateway did not wait for
 
-Status: fixed in part.
+Status: assumed.
 
 Found by reading the manual's caveats. A stdio server's helpers could act after the acknowledgement in three settings.
 
@@ -25,4 +25,4 @@ To refuse every server that has a socket would refuse nearly all. Only the owner
 
 **Tests.** `TestAServerBehindDockerIsRefused`, in guard/mcpguard, has a mock client that hands its input to a daemon. No real engine was run, and the refusal off Linux is only compiled.
 
-test/cases/mcp-temporal/mcp-unknown-relay-hides-helpers.py shows what is left.
+A relay that the gateway does not know [cannot be found](../../mcp-unknown-relay.md).

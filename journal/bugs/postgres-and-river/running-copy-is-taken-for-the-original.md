@@ -1,6 +1,6 @@
 # A running copy of PostgreSQL was taken for the original
 
-Status: fixed in part.
+Status: fixed.
 
 Found by reading the guide's caveat, and shown with a base backup that was started with no promotion. A resolver on the copy voided an attempt, the revoke was acknowledged, and the original then committed it.
 A staging system made from last night's snapshot, with the service's key, would do that to every attempt that a revoke waits for.
@@ -28,11 +28,13 @@ A later run commits or voids the attempt only at that address, where it cannot l
 ## What stays open
 
 A tester of the guards found the reverse. A server that has two addresses restarts, and a process that connects at the other one cannot void a dead holder's attempt.
-The revoke waits until a process connects at the holder's address, as the log now says, or for a person. test/cases/clients/restart-with-two-addresses-holds-revoke.py shows it.
+The revoke waits until a process connects at the holder's address, as the log now says, or for a person.
 Comparing `listen_addresses` instead was not built: it is `*` on most servers and on their copies, which would then void again.
 
 Two machines can have one address: on loopback, on a Unix socket, or in networks of their own. Such a copy still voids an attempt that was open when it was taken, or was admitted within the 0.1 s that one mark serves.
-So does a copy of a running machine's memory, which is the same run. test/cases/clients/copy-at-the-same-address-voids.py shows the first.
+So does a copy of a running machine's memory, which is the same run.
+
+[A later design](../../a-restart-or-a-copy.md) closed both the copy at the same address and the restart with two addresses.
 
 Take a server that crashes with an attempt open, and whose disk starts on another machine. Take another that runs on, cut off from the resolver, while a snapshot from that moment starts on that same machine.
 The new process has the same bytes and the same surroundings in both. A resolver must void in the first case, and must not in the second.
