@@ -70,4 +70,4 @@ The test workers also send heartbeats each second, where the SDKs hold them back
 - Steps whose work is over move too, since the cluster cannot know that. A rebind therefore no longer gives a long workflow an empty manifest.
 - An activity that an earlier worker spawned is a `job`, and stays one.
 
-**Tests.** `internal/core/authority/steps_test.go`; `TestStepsFollowTheirParentFromRootToRoot` in test/field; the scenarios `running activity`, `untied activity`, `deferred cancel` and `slow spawn` in test/integration/temporal, for both languages.
+**Tests.** `internal/core/authority/steps_test.go`; `TestStepsFollowTheirParentFromRootToRoot` in test/field; the scenarios `running activity`, `rebound while suspended`, `untied activity`, `deferred cancel` and `slow spawn` in test/integration/temporal, for both languages.

@@ -211,6 +211,26 @@ func runningActivity(r *rig) {
 	}
 }
 
+// reboundWhileSuspended takes a half done activity out of a suspended root, as an operator does in an incident.
+func reboundWhileSuspended(r *rig) {
+	run := r.run("suspect", "suspect", step{Do: "stream", Attempts: 1, Shielded: true})
+	later := r.run("suspect", "also suspect", signal, step{Do: "once", Attempts: 1})
+	r.Until("the stream has begun", func() bool { return r.effects("suspect") > 0 })
+	r.suspend("suspect")
+	r.signal("also suspect")
+	r.createRoot("cleared")
+	for _, id := range []string{"suspect", "also suspect"} {
+		r.untilWaiting(id, 1)
+		r.Must(r.Rebind(r.untilCarrier("suspect", id), "cleared"))
+	}
+	r.wantResults(later, fresh)
+	r.Acknowledge("suspect")
+	filed := r.effects("cleared")
+	r.Until("the stream goes on", func() bool { return r.effects("cleared") > filed })
+	r.Acknowledge("cleared")
+	r.wantRevoked(run)
+}
+
 // untiedActivity has an activity whose carrier a worker of release 0.5.0 has spawned, and has acted with.
 func untiedActivity(r *rig) {
 	run := r.run("untied", "untied", signal, once)

@@ -51,6 +51,7 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 		"cancelled while held": cancelledWhileHeld, "running activity": runningActivity,
 		"continuing parent": continuingParent, "ended token": endedToken, "long suspension": longSuspension,
 		"untied activity": untiedActivity, "deferred cancel": deferredCancel,
+		"rebound while suspended": reboundWhileSuspended,
 	} {
 		running.Go(func() { r.runScenario(name, scenario) })
 	}
