@@ -23,11 +23,11 @@ import (
 
 // auditActions has every action that an audit log records.
 var auditActions = []string{
-	"abandon", "add-node", "add-service", "amend", "block", "create-key", "create-root", "declare", "grow-service",
-	"hold-requests", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind", "register-keys",
-	"release-requests", "remove-node", "remove-provider", "remove-webhook", "replace-node", "restore", "resume",
-	"retire-secrets", "revoke", "revoke-key", "set-address", "set-provider", "set-service", "set-webhook", "settle",
-	"signal-missed", "signal-revoked", "suspend", "tool-server", "unblock", "use-root", "vouch",
+	"abandon", "add-node", "add-service", "amend", "block", "create-key", "create-root", "declare", "end-secrets",
+	"grow-service", "hold-requests", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind",
+	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-webhook", "replace-node", "restore",
+	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-provider", "set-service", "set-webhook",
+	"settle", "signal-missed", "signal-revoked", "suspend", "tool-server", "unblock", "use-root", "vouch",
 }
 
 // keylessActors act with no API key. So does each provider, as provider:NAME.
