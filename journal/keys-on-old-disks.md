@@ -47,4 +47,4 @@ A restart on current disks with a valid key shows the nodes the same bytes.
 ## Tests
 
 `TestASuspectGroupNeitherAcceptsAKeyNorDeniesOne`, `TestASuspectShardGivesNoAnswerThatNewerDisksCouldBelie`, `TestNothingActsOrExpiresWhileNobodyCanRenew`,
-and, with real processes, `TestNodesThatWereAllRolledBackRefuseToServe`.
+and, with real processes, `TestNodesThatWereAllRolledBackRefuseToServe` and `TestNoRootActsWhileOnlyTheControlGroupWaitsForTheArchive`.

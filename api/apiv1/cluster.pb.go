@@ -1986,7 +1986,7 @@ type ArchiveHealth struct {
 	FailingMs uint64 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs,proto3" json:"failing_ms,omitempty"`
 	// The archive has, or is about to have, all that a restore needs.
 	Restorable bool `protobuf:"varint,5,opt,name=restorable,proto3" json:"restorable,omitempty"`
-	// Most members have restarted, and the store has not yet shown that their disks are current. Only cuts go on.
+	// Most members have restarted, and the store has not yet shown that their disks are current. Nothing can act.
 	Suspect bool `protobuf:"varint,15,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// A restore from the newest point may need another key than the leader's. A sweep and a later point will end that.
 	NeedsOlderKey bool `protobuf:"varint,16,opt,name=needs_older_key,json=needsOlderKey,proto3" json:"needs_older_key,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,8 +28,8 @@ func (s *site) cutPower(ctx context.Context) error {
 	return nil
 }
 
-// cutPowerWithoutStore leaves nothing to show that the disks are current. A root can then be cut, but none can act, and
-// no revoke ends. Once the store is back, the cluster needs no operator. The story's calls are judged only here.
+// cutPowerWithoutStore leaves nothing to show that the disks are current. No key is then accepted, and no root
+// can act. Once the store is back, the cluster needs no operator. The story's calls are judged only here.
 func (s *story) cutPowerWithoutStore(ctx context.Context) error {
 	ended, live := s.create(ctx, "a", "first"), s.create(ctx, "b", "second")
 	c := s.spawn(ctx, s.plan(live, nil))
@@ -45,14 +46,15 @@ func (s *story) cutPowerWithoutStore(ctx context.Context) error {
 			request := s.orderExactly(ended).request
 			request.WaitMs = new(uint32(100))
 			err := s.askAuthority(ctx, "Revoke", request, &apiv1.RevokeResponse{})
-			if err == nil {
+			if err == nil || errors.Is(err, reason.Pending) {
 				addOnce(&seen.succeeded, "a revoke")
 			}
 			return err
 		}
-		s.persist(ctx, "cutting "+ended.String()+" without the store", func() (bool, error) {
+		s.persist(ctx, "an answer about "+ended.String()+" without the store", func() (bool, error) {
 			err := revoke()
-			return err == nil || errors.Is(err, reason.Pending), err
+			waits := errors.Is(err, reason.Unavailable) && strings.Contains(err.Error(), "the archive")
+			return waits || len(seen.succeeded) > 0, err
 		})
 		for until := time.Now().Add(2 * overLease); time.Now().Before(until); {
 			s.tryForgotten(ctx, []*carrier{c}, &seen)

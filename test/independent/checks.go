@@ -136,7 +136,7 @@ var promises = [checkCount]string{
 		"fails",
 	permitsKeepTheirUpstream: "a permit is decided only by the resolver and the declarations of its own upstream",
 	rebootsNeedNobody:        "with one member down, another comes back from a clean stop by itself",
-	rollbacksAreRefused: "after a restart of every node, a cluster only cuts until its store answers, and stops if " +
+	rollbacksAreRefused: "after a restart of every node, a cluster only waits until its store answers, and stops if " +
 		"its disks were rolled back",
 	restoreIsWhole: "a cluster that is lost under load is restored with whole effects, and has each row that it " +
 		"does not call missing",
