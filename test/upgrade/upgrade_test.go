@@ -140,6 +140,7 @@ func (s *site) destroySigningKeys() {
 		path := filepath.Join(filepath.Dir(s.SettingsPath(node.Name)), "keys.json")
 		var keys config.Keys
 		readJSON(s.t, path, &keys)
+		keys.Revision++ // A node refuses other keys under the revision that it has run with.
 		for owner := range keys.Signing {
 			keys.Signing[owner] = config.SecretList{Active: 9, Keys: map[uint16][]byte{9: make([]byte, 32)}}
 		}
