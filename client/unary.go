@@ -83,11 +83,8 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 // checkVersion keeps back a request that a node of an earlier release would take, and could not read again.
 func (u *unary) checkVersion(ctx context.Context, request any) error {
 	// The map's own number counts, since this client may be talking to a cluster that is older than LowestVersion.
-	known := topology.FirstVersion
-	if routes := u.group.client.routes.Load(); routes != nil {
-		known = topology.Version(routes.Proto.ClusterVersion)
-	}
-	if declared.CheckVersion(known, request) == nil {
+	knownAt := func(v topology.Version) bool { return declared.CheckVersion(v, request) == nil }
+	if knownAt(topology.FirstVersion) || knownAt(topology.Version(u.group.client.routes.Load().Proto.ClusterVersion)) {
 		return nil
 	}
 	// The version may have risen since the client last read the map.
