@@ -68,10 +68,12 @@ func quotedCalls(t *testing.T, r *rig) {
 	r.config.Timeout = 3 * time.Second
 	r.restart(t)
 	a := r.agent(t, r.version)
-	request := `{"jsonrpc": "2.0", "id": $ID, "method": "tools/call", "params": {"n": NaN, "inner": ` + answering + `{}}}}`
+	request := `{"jsonrpc": "2.0", "id": $ID, "method": "tools/call", "params": {"n": NaN, "inner": ` +
+		answering + `{}}}}`
 	a.call("k", writing(strings.Join([]string{
 		"got " + request, "got " + strings.TrimSuffix(request, "}"), `working on {"jsonrpc": "2.0", "id": $ID}`,
-		`log {"id": $ID, "result": {}}`, `{"level": "debug", "will send": ` + answering + `{}}}`, answering + `{"cut": `,
+		`log {"id": $ID, "result": {}}`, `{"level": "debug", "will send": ` + answering + `{}}}`,
+		answering + `{"cut": `,
 	}, "\n")), reason.OutcomeUnknown)
 	a.RevokeAndBeHeldUp()
 	a.Force()

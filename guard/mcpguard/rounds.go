@@ -37,7 +37,8 @@ func (q *request) takeRound() error {
 	}
 	number, state, _ := strings.Cut(marked, "/")
 	round, err := strconv.ParseUint(number, 10, 30)
-	if err != nil || round <= firstRound || state != "" && (!json.Valid([]byte(state)) || checkJSON([]byte(state)) != nil) {
+	isOneValue := json.Valid([]byte(state)) && checkJSON([]byte(state)) == nil
+	if err != nil || round <= firstRound || state != "" && !isOneValue {
 		return errChangedState
 	}
 	q.round = int(round)

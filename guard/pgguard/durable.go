@@ -12,8 +12,10 @@ import (
 // durably keeps a crash or a failover from undoing what the sink is about to be told.
 // It also lets through the warning that commitDurably looks for, which a role's settings may hide.
 const durably = `SELECT
-	CASE WHEN current_setting('synchronous_commit') <> 'remote_apply' THEN set_config('synchronous_commit', 'on', true) END,
-	CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', true) END;`
+	CASE WHEN current_setting('synchronous_commit') <> 'remote_apply'
+		THEN set_config('synchronous_commit', 'on', true) END,
+	CASE WHEN current_setting('client_min_messages') = 'error'
+		THEN set_config('client_min_messages', 'warning', true) END;`
 
 // standbyWaitFile is the server's source file that warns of a wait that was cut short. Its text may be translated.
 const standbyWaitFile = "syncrep.c"

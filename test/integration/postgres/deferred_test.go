@@ -26,9 +26,9 @@ func deferredOn(table, statements string) string {
 func TestDeferredTriggersCommitWhatAPlainTransactionWould(t *testing.T) {
 	r := start(t, "synchronous_commit=local")
 	pools := map[string]*pgxpool.Pool{"direct": r.pg.Connect(nil), "pooled": r.pg.StartPooler(2)()}
-	dbs := map[string]guard.Upstream{}
+	dbs, insert := map[string]guard.Upstream{}, statements(nil, "INSERT INTO lines VALUES (1), (2), (3)")
 	for route, pool := range pools {
-		dbs[route] = r.open(pool).Transaction(pgx.TxOptions{}, statements(nil, "INSERT INTO lines VALUES (1), (2), (3)"))
+		dbs[route] = r.open(pool).Transaction(pgx.TxOptions{}, insert)
 	}
 	for name, triggers := range map[string]string{
 		"one that knows its transaction's rows by xmin": deferredOn("lines", `INSERT INTO seen SELECT 'a fee'
@@ -37,7 +37,8 @@ func TestDeferredTriggersCommitWhatAPlainTransactionWould(t *testing.T) {
 			"INSERT INTO legs VALUES (2)") + deferredOn("legs", "INSERT INTO seen SELECT count(*) FROM legs"),
 		"one that catches errors": deferredOn("lines", "BEGIN INSERT INTO legs VALUES (1); "+
 			"EXCEPTION WHEN OTHERS THEN INSERT INTO seen VALUES (SQLERRM); END; DELETE FROM legs") +
-			deferredOn("legs", "IF EXISTS (SELECT FROM legs) THEN RAISE 'too early'; END IF; INSERT INTO seen VALUES ('ok')"),
+			deferredOn("legs", "IF EXISTS (SELECT FROM legs) THEN RAISE 'too early'; END IF; "+
+				"INSERT INTO seen VALUES ('ok')"),
 		"one that takes numbers, before a check that passes only at the end": deferredOn("lines",
 			"INSERT INTO seen VALUES (nextval('numbers')); INSERT INTO legs VALUES (1); INSERT INTO legs VALUES (-1)") +
 			deferredOn("legs", "IF (SELECT sum(n) FROM legs) <> 0 THEN RAISE 'unbalanced'; END IF"),
@@ -90,7 +91,8 @@ func TestADeferredTriggerWaitsForItsLockUntilAResolverComes(t *testing.T) {
 		_, err = blocker.Exec(r.Ctx, "SELECT pg_advisory_xact_lock(3)")
 		r.Must(err)
 		book := func(id string) func() error {
-			return background(func() error { return r.act(db, id, statements(nil, "INSERT INTO orders VALUES (3, 0)")) })
+			work := statements(nil, "INSERT INTO orders VALUES (3, 0)")
+			return background(func() error { return r.act(db, id, work) })
 		}
 		patient, voided := book(route+" patient"), book(route+" voided")
 		r.pg.Await("2", "SELECT count(*) FROM pg_locks WHERE NOT granted AND waitstart < now() - interval '1.2 s'")

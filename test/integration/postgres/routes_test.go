@@ -105,7 +105,8 @@ type countsLooks struct {
 }
 
 func (c countsLooks) Write(message []byte) (int, error) {
-	if text := string(message); strings.Contains(text, "pg_postmaster_start_time") && !strings.Contains(text, "attempts") {
+	text := string(message)
+	if strings.Contains(text, "pg_postmaster_start_time") && !strings.Contains(text, "attempts") {
 		c.looks.Add(1)
 	}
 	return c.Conn.Write(message)

@@ -28,5 +28,5 @@ func (e *endpoint) locationOf(response *http.Response) string {
 		return ""
 	}
 	location.User, location.RawQuery, location.Fragment = nil, "", ""
-	return string(e.upstream.Credential.Mask([]byte(location.String())))
+	return string(e.upstream.Mask([]byte(location.String())))
 }
