@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -28,14 +27,7 @@ const answering = `{"jsonrpc": "2.0", "id": $ID, "result": `
 // writing returns the orders for a tool that writes this text in the place of its answer.
 func writing(text string) string { return fmt.Sprintf(`{"write":%q}`, text) }
 
-// expectAnswersSoon keeps a test that fails from waiting out the default timeout.
-func (r *rig) expectAnswersSoon(t *testing.T) {
-	r.config.Timeout = 30 * time.Second
-	r.restart(t)
-}
-
 func unreadableAnswers(t *testing.T, r *rig) {
-	r.expectAnswersSoon(t)
 	a := r.agent(t, r.version)
 	for _, result := range []string{
 		`{"content": [], "mean": NaN}`, `{"range": [-Infinity,Infinity], "say": "\" NaN"}`,
@@ -48,7 +40,6 @@ func unreadableAnswers(t *testing.T, r *rig) {
 }
 
 func answersAmongNoise(t *testing.T, r *rig) {
-	r.expectAnswersSoon(t)
 	a := r.agent(t, r.version)
 	const answer = answering + `{"say": "NaN $TEXT"}}`
 	for _, line := range []string{
@@ -65,18 +56,19 @@ func answersAmongNoise(t *testing.T, r *rig) {
 }
 
 func quotedCalls(t *testing.T, r *rig) {
-	r.config.Timeout = 3 * time.Second
-	r.restart(t)
 	a := r.agent(t, r.version)
 	request := `{"jsonrpc": "2.0", "id": $ID, "method": "tools/call", "params": {"n": NaN, "inner": ` +
 		answering + `{}}}}`
-	a.call("k", writing(strings.Join([]string{
+	finish := a.callSlowly(writing(strings.Join([]string{
 		"got " + request, "got " + strings.TrimSuffix(request, "}"), `working on {"jsonrpc": "2.0", "id": $ID}`,
 		`log {"id": $ID, "result": {}}`, `{"level": "debug", "will send": ` + answering + `{}}}`,
 		answering + `{"cut": `,
-	}, "\n")), reason.OutcomeUnknown)
+	}, "\n")))
+	// By the time that this later answer is taken from its line, any of those would have been.
+	a.call("", writing("working..."+answering+"{}}"), "")
 	a.RevokeAndBeHeldUp()
-	a.Force()
+	finish()
+	a.expectOutcomes("committed", "committed")
 }
 
 func TestAFirstContactThatFailsSaysWhatToChange(t *testing.T) {

@@ -82,7 +82,7 @@ type orders struct {
 	// Result or Error is returned, with so many bytes of content as Size says.
 	Result, Error json.RawMessage
 	Size          int
-	// Write is written in the place of the answer. $ID in it is the request's id.
+	// Write is written in the place of the answer, or with WaitForFile before it. $ID in it is the request's id.
 	Write string
 	// Exit ends a stdio server, and Break an HTTP connection in mid-answer.
 	Exit, Break bool
@@ -290,8 +290,11 @@ func (s *scripted) serveStdio() {
 		say(fmt.Appendf(nil, "[info] got a message\n"+`{"level":"info","id":%s,"result":"logged"}`, message["id"]))
 		go func() {
 			if text := written(message); text != nil {
-				say(text)
-			} else if response := s.handle(message, say); response != nil {
+				if say(text); ordersOf(message).WaitForFile == "" {
+					return
+				}
+			}
+			if response := s.handle(message, say); response != nil {
 				say(mcpwire.Encode(response))
 			}
 		}()

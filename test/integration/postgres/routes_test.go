@@ -83,7 +83,7 @@ func TestAnIdleProcessAtAnotherAddressVoidsAfterEachRestart(t *testing.T) {
 		dial := c.ConnConfig.DialFunc
 		c.ConnConfig.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := dial(ctx, network, address)
-			return countsLooks{conn, &looks}, err
+			return &countsLooks{Conn: conn, looks: &looks}, err
 		}
 	}))
 	opened := guard.Attempt{ID: "of the run that it opened at", VoidScope: scopeOf(r.open(r.pg.Connect(nil)))}
@@ -91,23 +91,30 @@ func TestAnIdleProcessAtAnotherAddressVoidsAfterEachRestart(t *testing.T) {
 	r.awaitVoid(idle, opened)
 
 	looked := guard.Attempt{ID: "of a run that it only looked at", VoidScope: scopeOf(r.open(r.pg.Connect(nil)))}
-	// The first look may meet a dead connection, and the second has ended when the third begins.
+	// The first look has been noted when the second is answered.
 	before := looks.Load()
-	r.Until("the idle process has looked", func() bool { return looks.Load() >= before+3 })
+	r.Until("the idle process has looked", func() bool { return looks.Load() >= before+2 })
 	r.Must(r.pg.Crash(r.Ctx))
 	r.awaitVoid(idle, looked)
 }
 
-// countsLooks counts the queries that only ask which run the server is.
+// countsLooks counts the answers to queries that only ask which run the server is.
 type countsLooks struct {
 	net.Conn
 	looks *atomic.Int64
+	asked atomic.Bool
 }
 
-func (c countsLooks) Write(message []byte) (int, error) {
+func (c *countsLooks) Write(message []byte) (int, error) {
 	text := string(message)
-	if strings.Contains(text, "pg_postmaster_start_time") && !strings.Contains(text, "attempts") {
+	c.asked.Store(strings.Contains(text, "pg_postmaster_start_time") && !strings.Contains(text, "attempts"))
+	return c.Conn.Write(message)
+}
+
+func (c *countsLooks) Read(answer []byte) (int, error) {
+	n, err := c.Conn.Read(answer)
+	if strings.Contains(string(answer[:n]), "postgres/") && c.asked.Swap(false) {
 		c.looks.Add(1)
 	}
-	return c.Conn.Write(message)
+	return n, err
 }
