@@ -53,7 +53,7 @@ var lifecycleMutants = []mutant{
 
 	{"block-checked-on-arrival", []edit{
 		{shard + "roots.go", "	granted, writes := m.planAuthorize(a)\n", "	blocks := m.blocks\n" +
-			"	m.blocks = blocks.Empty(m.stored)\n	granted, writes := m.planAuthorize(a)\n" +
+			"	m.blocks = blocks.Empty(m.mover.Stored)\n	granted, writes := m.planAuthorize(a)\n" +
 			"	m.blocks = blocks\n"},
 		{blocks, "func (b *Blocks) index(", "func (*Blocks) Empty(state store.Reader) *Blocks {\n" +
 			"	return &Blocks{Table: store.NewTable[pb.BlockRecord](state, 'B', 0)}\n}\n\nfunc (b *Blocks) index("},
