@@ -32,6 +32,9 @@ A keeper asks before an agent's request carries a new secret, and once a second 
 The first version dropped a pinned segment of the present path, as it drops a former one that has come back. That segment then never counted as recorded, and the proxy refused for good.
 `TestAFormerKeyOfThePathStaysWithheld` found it.
 
+The first version also left the record out of restore points, though a restore is the plainest way to lose every disk. A restored cluster has a new id, so the record now keeps its own salt.
+Whoever reads the archive can guess at the hashes, which is another reason for a slow one. `TestARestoredProxyKnowsThatItLacksASecret` covers it.
+
 ## What remains
 
 - A gateway learns of another's new secret within about two seconds. An answer in that time could quote it unmasked. Proxies tell each other before they record.

@@ -42,9 +42,13 @@ func NoteSecrets(state *pb.ControlState, note *pb.NoteSecrets) (*apiv1.NoteSecre
 	if (&draft{ControlState: state}).clusterVersion() < topology.SixthVersion {
 		return &apiv1.NoteSecretsResponse{}, nil, nil
 	}
-	salt, r := sha256.Sum256(fmt.Appendf(nil, "upstream secrets %s %s", state.Map.ClusterId, note.Service)), note.Request
-	answer := &apiv1.NoteSecretsResponse{Salt: salt[:]}
-	if !bytes.Equal(r.GetSalt(), salt[:]) {
+	record, r := findUpstreamSecrets(state, note.Service), note.Request
+	salt := record.GetSalt()
+	if len(salt) == 0 {
+		salt = new(sha256.Sum256(fmt.Appendf(nil, "upstream secrets %s %s", state.Map.ClusterId, note.Service)))[:]
+	}
+	answer := &apiv1.NoteSecretsResponse{Salt: salt}
+	if !bytes.Equal(r.GetSalt(), salt) {
 		return answer, nil, nil
 	}
 	offered := slices.Concat(r.InUse, r.Former, r.Public)
@@ -54,7 +58,6 @@ func NoteSecrets(state *pb.ControlState, note *pb.NoteSecrets) (*apiv1.NoteSecre
 	if slices.ContainsFunc(offered, func(f []byte) bool { return len(f) != fingerprintSize }) {
 		return nil, nil, reason.Invalid.Errorf("a fingerprint has another length; send %d bytes", fingerprintSize)
 	}
-	record := findUpstreamSecrets(state, note.Service)
 	recorded := record.GetFingerprints()
 	for _, f := range recorded {
 		if !hasFingerprint(offered, f) {
@@ -64,7 +67,9 @@ func NoteSecrets(state *pb.ControlState, note *pb.NoteSecrets) (*apiv1.NoteSecre
 	// A caller that lacks one will send nothing, so its own secret must not stop those that serve.
 	var changed *pb.UpstreamSecrets
 	if next := withSecrets(record, r); answer.Missing == 0 && !slices.EqualFunc(next, recorded, bytes.Equal) {
-		changed = &pb.UpstreamSecrets{Service: note.Service, Fingerprints: next, FormersEnded: record.GetFormersEnded()}
+		changed = &pb.UpstreamSecrets{
+			Service: note.Service, Fingerprints: next, FormersEnded: record.GetFormersEnded(), Salt: salt,
+		}
 		recorded = next
 	}
 	answer.Recorded = slices.DeleteFunc(offered, func(f []byte) bool { return !hasFingerprint(recorded, f) })
@@ -129,7 +134,7 @@ func (d *draft) endSecrets(name string) (*apiv1.AuditEvent, error) {
 	if record.GetFormersEnded() && len(record.Fingerprints) == 0 {
 		return nil, nil //nolint:nilnil // The change has been made.
 	}
-	d.setUpstreamSecrets(&pb.UpstreamSecrets{Service: name, FormersEnded: true})
+	d.setUpstreamSecrets(&pb.UpstreamSecrets{Service: name, FormersEnded: true, Salt: record.GetSalt()})
 	detail := fmt.Sprintf("%d were recorded", len(record.GetFingerprints()))
 	return &apiv1.AuditEvent{Action: "end-secrets", Target: name, Detail: detail}, nil
 }

@@ -133,6 +133,8 @@ type Predecessor struct {
 	// Webhooks and Providers are those that the new cluster begins with.
 	Webhooks  []*apiv1.Webhook
 	Providers []*apiv1.Provider
+	// UpstreamSecrets has the fingerprints of what upstreams may still quote. No new node has a note of those.
+	UpstreamSecrets []*pb.UpstreamSecrets
 }
 
 // withoutWithdrawn leaves out what ends permits, and may have proved untrue since the service was described.
@@ -176,6 +178,7 @@ func (old *Predecessor) passOn(p *Plan) {
 		s.Allow = old.Map.Proto.Services[at].Allow
 	}
 	p.inherited = &pb.ControlState{Webhooks: old.Webhooks, Providers: old.Providers, Settings: old.listsOfHeaders()}
+	p.inherited.UpstreamSecrets = old.UpstreamSecrets
 	for _, hook := range old.Webhooks {
 		p.inherited.WebhooksRevision = max(p.inherited.WebhooksRevision, hook.Id)
 	}

@@ -311,7 +311,9 @@ type UpstreamSecrets struct {
 	// The one that was last in use comes first.
 	Fingerprints [][]byte `protobuf:"bytes,2,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// The owner has ended the former ones, so only those in use are recorded.
-	FormersEnded  bool `protobuf:"varint,3,opt,name=formers_ended,json=formersEnded,proto3" json:"formers_ended,omitempty"`
+	FormersEnded bool `protobuf:"varint,3,opt,name=formers_ended,json=formersEnded,proto3" json:"formers_ended,omitempty"`
+	// What the fingerprints were made with. A restored cluster has another id, and keeps this.
+	Salt          []byte `protobuf:"bytes,4,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *UpstreamSecrets) GetFormersEnded() bool {
 		return x.FormersEnded
 	}
 	return false
+}
+
+func (x *UpstreamSecrets) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
 }
 
 // Reply: NoteSecretsResponse.
@@ -1835,11 +1844,12 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\vToolServers\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\tR\x04last\"t\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\"\x88\x01\n" +
 	"\x0fUpstreamSecrets\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12#\n" +
-	"\rformers_ended\x18\x03 \x01(\bR\fformersEnded\"c\n" +
+	"\rformers_ended\x18\x03 \x01(\bR\fformersEnded\x12\x12\n" +
+	"\x04salt\x18\x04 \x01(\fR\x04salt\"c\n" +
 	"\vNoteSecrets\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2 .rootfence.v1.NoteSecretsRequestR\arequest\"@\n" +

@@ -109,8 +109,10 @@ type RestorePoint struct {
 	RevokedKeys []string `protobuf:"bytes,40,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	// From version 5: the control group's audit log, as AuditPages in its packs. In an Origin, an empty one was lost.
 	ControlEvents []*Location `protobuf:"bytes,41,rep,name=control_events,json=controlEvents,proto3" json:"control_events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From version 6.
+	UpstreamSecrets []*UpstreamSecrets `protobuf:"bytes,165,rep,name=upstream_secrets,json=upstreamSecrets,proto3" json:"upstream_secrets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestorePoint) Reset() {
@@ -230,6 +232,13 @@ func (x *RestorePoint) GetRevokedKeys() []string {
 func (x *RestorePoint) GetControlEvents() []*Location {
 	if x != nil {
 		return x.ControlEvents
+	}
+	return nil
+}
+
+func (x *RestorePoint) GetUpstreamSecrets() []*UpstreamSecrets {
+	if x != nil {
+		return x.UpstreamSecrets
 	}
 	return nil
 }
@@ -687,11 +696,11 @@ var File_rootfence_internal_v1_points_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\n" +
-	"\"rootfence/internal/v1/points.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"X\n" +
+	"\"rootfence/internal/v1/points.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"X\n" +
 	"\vSignedPoint\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x85\x05\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd9\x05\n" +
 	"\fRestorePoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12*\n" +
@@ -707,7 +716,8 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	" \x03(\v2\x16.rootfence.v1.ProviderR\tproviders\x12'\n" +
 	"\x0fcontrol_version\x18\v \x01(\x04R\x0econtrolVersion\x12!\n" +
 	"\frevoked_keys\x18( \x03(\tR\vrevokedKeys\x12F\n" +
-	"\x0econtrol_events\x18) \x03(\v2\x1f.rootfence.internal.v1.LocationR\rcontrolEvents\"|\n" +
+	"\x0econtrol_events\x18) \x03(\v2\x1f.rootfence.internal.v1.LocationR\rcontrolEvents\x12R\n" +
+	"\x10upstream_secrets\x18\xa5\x01 \x03(\v2&.rootfence.internal.v1.UpstreamSecretsR\x0fupstreamSecrets\"|\n" +
 	"\tKeyChange\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +
@@ -774,8 +784,9 @@ var file_rootfence_internal_v1_points_proto_goTypes = []any{
 	(*apiv1.Webhook)(nil),       // 11: rootfence.v1.Webhook
 	(*apiv1.Provider)(nil),      // 12: rootfence.v1.Provider
 	(*Location)(nil),            // 13: rootfence.internal.v1.Location
-	(*BatchInfo)(nil),           // 14: rootfence.internal.v1.BatchInfo
-	(*apiv1.ProxySettings)(nil), // 15: rootfence.v1.ProxySettings
+	(*UpstreamSecrets)(nil),     // 14: rootfence.internal.v1.UpstreamSecrets
+	(*BatchInfo)(nil),           // 15: rootfence.internal.v1.BatchInfo
+	(*apiv1.ProxySettings)(nil), // 16: rootfence.v1.ProxySettings
 }
 var file_rootfence_internal_v1_points_proto_depIdxs = []int32{
 	10, // 0: rootfence.internal.v1.RestorePoint.map:type_name -> rootfence.v1.ClusterMap
@@ -786,16 +797,17 @@ var file_rootfence_internal_v1_points_proto_depIdxs = []int32{
 	11, // 5: rootfence.internal.v1.RestorePoint.webhooks:type_name -> rootfence.v1.Webhook
 	12, // 6: rootfence.internal.v1.RestorePoint.providers:type_name -> rootfence.v1.Provider
 	13, // 7: rootfence.internal.v1.RestorePoint.control_events:type_name -> rootfence.internal.v1.Location
-	14, // 8: rootfence.internal.v1.GroupPosition.last:type_name -> rootfence.internal.v1.BatchInfo
-	15, // 9: rootfence.internal.v1.ServiceSetup.settings:type_name -> rootfence.v1.ProxySettings
-	9,  // 10: rootfence.internal.v1.Position.keys:type_name -> rootfence.internal.v1.Position.KeysEntry
-	4,  // 11: rootfence.internal.v1.Position.setup:type_name -> rootfence.internal.v1.ServiceSetup
-	1,  // 12: rootfence.internal.v1.Origin.point:type_name -> rootfence.internal.v1.RestorePoint
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 8: rootfence.internal.v1.RestorePoint.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
+	15, // 9: rootfence.internal.v1.GroupPosition.last:type_name -> rootfence.internal.v1.BatchInfo
+	16, // 10: rootfence.internal.v1.ServiceSetup.settings:type_name -> rootfence.v1.ProxySettings
+	9,  // 11: rootfence.internal.v1.Position.keys:type_name -> rootfence.internal.v1.Position.KeysEntry
+	4,  // 12: rootfence.internal.v1.Position.setup:type_name -> rootfence.internal.v1.ServiceSetup
+	1,  // 13: rootfence.internal.v1.Origin.point:type_name -> rootfence.internal.v1.RestorePoint
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_points_proto_init() }
@@ -804,6 +816,7 @@ func file_rootfence_internal_v1_points_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_archive_proto_init()
+	file_rootfence_internal_v1_control_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
