@@ -252,7 +252,8 @@ func TestARedirectIntoAJobStartsItOnce(t *testing.T) {
 	}), false)
 	q := request{line: "POST /exports", token: r.root(t).Token, key: "k"}
 	for _, proxy := range r.proxies {
-		if got := q.send(t, proxy, ""); got.status != http.StatusAccepted || got.body != "1" || got.outcome() != "open" {
+		got := q.send(t, proxy, "")
+		if got.status != http.StatusAccepted || got.body != "1" || got.outcome() != "open" {
 			t.Errorf("got %v", got)
 		}
 	}

@@ -172,7 +172,8 @@ func TestANewProxySendsNothingUntilItHasHeardFromAnother(t *testing.T) {
 			}), false)
 			read := request{line: "GET /", token: r.root(t).Token}
 			read.send(t, r.proxies[0], "")
-			peer := must.Get(httpguard.New(httpguard.Config{Upstream: r.upstream.URL, CredentialFile: r.credentialFile}))
+			config := httpguard.Config{Upstream: r.upstream.URL, CredentialFile: r.credentialFile}
+			peer := must.Get(httpguard.New(config))
 			var linked atomic.Bool
 			peers := func(_ context.Context, note []byte) ([][]byte, bool) {
 				if !linked.Load() {
@@ -182,7 +183,7 @@ func TestANewProxySendsNothingUntilItHasHeardFromAnother(t *testing.T) {
 			}
 			file := filepath.Join(t.TempDir(), "headers")
 			must.Do(t, os.WriteFile(file, []byte("X-Key: the-next-secret"), 0o600))
-			config := httpguard.Config{Upstream: r.upstream.URL, CredentialFile: file, Store: emptyStore{}, Peers: peers}
+			config.CredentialFile, config.Store, config.Peers = file, emptyStore{}, peers
 			effects := guard.New(view(localtest.Connect(t, r.File).GuardSink(service)), nil)
 			server := httptest.NewServer(must.Get(httpguard.New(config)).Handler(effects))
 			defer server.Close()

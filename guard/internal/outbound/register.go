@@ -201,7 +201,7 @@ func (k *Keeper) ask() (missing bool) {
 	k.mu.Lock()
 	switch {
 	case err != nil:
-		k.complaints.Do(func() { k.log.Warn("the cluster did not say which secrets the upstream was sent", "err", err) })
+		k.complaints.Do(func() { k.log.Warn("the cluster did not say which secrets to mask", "err", err) })
 	case len(answer.Salt) == 0 && r.salt == nil:
 		r.standing = unkept
 	case len(answer.Salt) == 0: // This node has yet to hear of version 6.

@@ -38,7 +38,9 @@ func hasFingerprint(list [][]byte, one []byte) bool {
 
 // NoteSecrets returns the answer to a note. That holds only once the record which it returns, unless that is nil,
 // has replaced the service's.
-func NoteSecrets(state *pb.ControlState, note *pb.NoteSecrets) (*apiv1.NoteSecretsResponse, *pb.UpstreamSecrets, error) {
+func NoteSecrets(
+	state *pb.ControlState, note *pb.NoteSecrets,
+) (*apiv1.NoteSecretsResponse, *pb.UpstreamSecrets, error) {
 	if (&draft{ControlState: state}).clusterVersion() < topology.SixthVersion {
 		return &apiv1.NoteSecretsResponse{}, nil, nil
 	}
