@@ -40,8 +40,9 @@ func newArchiveSetCommand() *cobra.Command {
 It rewrites each node's node.json and keys.json in DIR. Copy those to the nodes, and do a rolling restart.
 Without --after, a cluster that has an archive keeps its time.
 
-To move an archive, copy all of it first. The nodes fetch what they have added since when they restart, so keep
-the old place until ` + "`rootfence archive check`" + ` finds the new one sound.
+To move an archive, copy all of it first. This command then leaves a note at the old place, for a restore to find.
+The nodes fetch what they have added since the copy when they restart, so keep the old place until
+` + "`rootfence archive check`" + ` finds the new one sound.
 
 If the store has lost generation.json, give the same location: the file is written again.`,
 		Example: "  rootfence archive set s3://acme-fence/production --after 24h --dir cluster",

@@ -98,8 +98,9 @@ func TestADeployedClusterGetsAnArchiveAndIsRestored(t *testing.T) {
 	d.run("restore the same services", "init", "other.json", "--out", "other", "--restore-from", "archive",
 		"--trust", "old/trust.json")
 	d.describe("new", "tickets")
-	d.run("Restored from", "init", "new.json", "--out", "new", "--restore-from", "archive",
-		"--trust", "old/trust.json")
+	restore := strings.Fields("init new.json --out new --restore-from archive --trust old/trust.json")
+	d.run("add --old-nodes-stopped", restore...)
+	d.run("Restored from", append(restore, "--old-nodes-stopped")...)
 	operator, _ = d.serve("new", true)
 	if must.Get(operator.GetCertificate(t.Context(), &apiv1.RootEpoch{Root: "ended", Epoch: 1})).Envelope != first {
 		t.Error("the certificate has changed its bytes")

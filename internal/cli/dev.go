@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/console"
+	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -22,6 +23,7 @@ const isolateUsage = "give every service three processes, and keys, of its own"
 func newDevCommand() *cobra.Command {
 	var spec local.Spec
 	var services []string
+	var restore generations.Restore
 	var proxies protectFlags
 	var declarations devDeclarationFlags
 	command := &cobra.Command{
@@ -42,6 +44,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
     --final-status crm=500 --reads-have-no-effects crm --finished-within crm=30s`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			spec.SetRestore(restore)
 			isBlank := !local.Exists(spec.Dir) && spec.RestoreFrom == "" && !command.Flags().Changed("protect")
 			if command.Flags().Changed("services") || isBlank {
 				for _, name := range services {
@@ -71,7 +74,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	flags.BoolVar(&spec.Isolate, "isolate", false, isolateUsage)
 	flags.StringVar(&spec.Archive, "archive", "", "a `DIR` or s3:// URL that history leaves the nodes for")
 	flags.DurationVar(&spec.ArchiveAfter, "archive-after", 0, archiveAfterUsage)
-	addRestoreFlags(command, &spec.RestoreFrom, &spec.RestoreTrust, &spec.RestoreFollowKeys, &spec.RestoreOlder)
+	addRestoreFlags(command, &restore)
 	flags.StringVar(&spec.Webhook, "webhook", "", "a `URL` for events, signed with cluster.json's webhookSecret")
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))

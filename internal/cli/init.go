@@ -55,7 +55,7 @@ docs/configuration.md has every field. It never overwrites a cluster.`,
 		},
 	}
 	command.Flags().StringVar(&out, "out", "", "the `DIR` to write to")
-	addRestoreFlags(command, &restore.Location, &restore.TrustFile, &restore.FollowKeys, &restore.Older)
+	addRestoreFlags(command, &restore)
 	requireFlags(command, "out")
 	cobra.CheckErr(command.MarkFlagDirname("out"))
 	return command

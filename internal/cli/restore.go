@@ -29,26 +29,40 @@ import (
 const followKeysUsage = "if the trust file is old, believe the keys that came after its own too; " +
 	"never after a key has leaked"
 
-func addRestoreFlags(command *cobra.Command, from, trustFile *string, followKeys, older *bool) {
+// stoppedUsage is of a switch that lets a restore pass over the old nodes that do not answer. It is off, since such a
+// node may only be cut off, and would go on serving. Turn it on once you know that all have stopped.
+// See journal/restore-looks-first.md.
+const stoppedUsage = "you know that every node of the lost cluster has stopped, and is not only out of reach"
+
+// addRestoreFlags leaves r.OldNodes as it is, unless the operator gives their word.
+func addRestoreFlags(command *cobra.Command, r *generations.Restore) {
 	flags := command.Flags()
-	flags.StringVar(from, "restore-from", "",
+	flags.StringVar(&r.Location, "restore-from", "",
 		"take the place of a lost cluster, whose archive is at this `DIR` or s3:// URL")
-	flags.StringVar(trustFile, "trust", "", "the lost cluster's newest trust.json `FILE`: believe only its keys")
-	flags.BoolVar(followKeys, "follow-keys", false, followKeysUsage)
+	flags.StringArrayVar(&r.Also, "also-from", nil,
+		"if the archive has been moved, its other `DIR` or s3:// URL; the place with the most history is taken")
+	flags.StringVar(&r.TrustFile, "trust", "", "the lost cluster's newest trust.json `FILE`: believe only its keys")
+	flags.BoolVar(&r.FollowKeys, "follow-keys", false, followKeysUsage)
 	unpinned := flags.Bool("without-trust", false,
 		"if no trust.json is left, believe the archive's own keys, which whoever can write to it can change")
-	flags.BoolVar(older, "older-point", false,
-		"if the newest restore point is not whole, or the archive has moved, restore an older one")
+	flags.BoolVar(&r.Older, "older-point", false,
+		"if the newest restore point is not whole, or the place that the archive moved to is lost, restore an older one")
+	stopped := flags.Bool("old-nodes-stopped", false, stoppedUsage)
 	command.PreRunE = func(*cobra.Command, []string) error {
+		if *stopped {
+			r.OldNodes = generations.SilenceVouchedFor
+		}
 		switch pinned := flags.Changed("trust"); {
-		case *from == "" && (pinned || *older || *followKeys || *unpinned):
-			return errors.New("--trust, --follow-keys, --without-trust and --older-point are for a restore; " +
-				"add --restore-from")
-		case pinned && *trustFile == "":
+		case r.Location == "" && (pinned || r.Older || r.FollowKeys || *unpinned || *stopped || len(r.Also) > 0):
+			return errors.New("--trust, --follow-keys, --without-trust, --older-point, --also-from and " +
+				"--old-nodes-stopped are for a restore; add --restore-from")
+		case slices.Contains(r.Also, ""):
+			return errors.New("--also-from is empty; give it the archive's other place")
+		case pinned && r.TrustFile == "":
 			return errors.New("--trust is empty; give it the lost cluster's trust.json")
-		case *unpinned && (pinned || *followKeys):
+		case *unpinned && (pinned || r.FollowKeys):
 			return errors.New("--without-trust goes with neither --trust nor --follow-keys; leave it out")
-		case *from != "" && !pinned && !*unpinned:
+		case r.Location != "" && !pinned && !*unpinned:
 			return errors.New("a restore needs the lost cluster's keys; give --trust its trust.json or, " +
 				"if no copy is left, add --without-trust")
 		}
@@ -70,16 +84,24 @@ func writeRestored(w io.Writer, s *generations.Source) {
 		say(w, "The archive has later history, which is not whole and was left out.")
 	}
 	if s.MovedTo != "" {
-		say(w, "The archive had been moved to %s. History there was left out, and nodes that use it run on.", s.MovedTo)
+		say(w, "The archive was being moved to %s. Any history there was left out.", s.MovedTo)
+	}
+	for _, other := range s.Others {
+		say(w, "%s was compared with %s, which was restored.", other, s.Location)
 	}
 	if s.CopiedTo != "" {
 		say(w, "The archive was copied to %s, which the new cluster uses.", s.CopiedTo)
 		say(w, "%s was NOT taken over. Old nodes stop only if the copy's place is their own archive.", s.Location)
 	} else {
-		say(w, "%s was taken over. Old nodes stop only if it is still their archive, and they reach it.", s.Location)
+		say(w, "%s was taken over. Never start the old nodes again.", s.Location)
 	}
-	say(w, "This command cannot see whether the old cluster runs. While it does, its tokens act there, so unless")
-	say(w, "this is a rehearsal, make sure that its nodes have stopped. If its archive has moved, use the new place.")
+	for _, err := range s.NotClaimed {
+		say(w, "An old node could start again with a place that was NOT taken over: %v", err)
+	}
+	if !s.OldNodesChecked {
+		say(w, "This is a rehearsal, so the old cluster may still run, and its tokens act there. Stop its nodes")
+		say(w, "before you give the new cluster real work.")
+	}
 	say(w, "In the new cluster all its roots have ended, and none of its tokens and API keys works. Roots that had no")
 	say(w, "certificate are forced, and get an incomplete one: see `rootfence root list --state forced`.")
 	say(w, "A block from after that time may be missing, so check `rootfence blocks` first.")

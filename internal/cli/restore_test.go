@@ -98,7 +98,7 @@ func (s *lostSite) lose() {
 }
 
 func (s *lostSite) restore(trust string) {
-	s.spec = local.Spec{Dir: s.d.TempDir(), RestoreFrom: s.archive, RestoreTrust: trust}
+	s.spec = local.Spec{Dir: s.d.TempDir(), RestoreFrom: s.archive, RestoreTrust: trust, RestoreStopped: true}
 	s.Fleet = fleet.Start(s.d.T, s.spec)
 }
 
@@ -144,10 +144,21 @@ func (s *lostSite) describeNext(services string) {
 		`{"version": 1, "dataDir": "data", "machines": [{"host": "127.0.0.1"}], "services": [%s]}`, services), 0o600))
 }
 
+// rehearse restores a place into a copy of it, which leaves the place and its cluster alone.
+func (s *lostSite) rehearse(services, flags string, texts ...string) (said string) {
+	s.d.Helper()
+	dir := s.d.TempDir()
+	must.Do(s.d.T, os.WriteFile(filepath.Join(dir, "next.json"), fmt.Appendf(nil,
+		`{"version": 1, "dataDir": "data", "machines": [{"host": "127.0.0.1"}], "services": [%s],
+		"archive": {"location": %q}}`, services, dir+"/archive"), 0o600))
+	return s.exits(0, fmt.Sprintf("init %s/next.json --out %[1]s/next %s", dir, flags), texts...)
+}
+
 const (
 	paymentsOnly = `{"name": "payments", "handler": "payments"}`
-	initNext     = "init next.json --restore-from archive --trust trust.json --out "
-	initFromCopy = "init next.json --restore-from copy --trust trust.json --out next"
+	initStopped  = "init next.json --old-nodes-stopped "
+	initNext     = initStopped + "--restore-from archive --trust trust.json --out "
+	initFromCopy = initStopped + "--restore-from copy --trust trust.json --out next"
 )
 
 func payments() local.Spec { return local.Spec{Colocate: true, Services: fleet.StandIns("payments")} }
@@ -355,16 +366,16 @@ func TestARestoreNeedsAWholePointOfTheRightKeysAndOnlyOneWins(t *testing.T) {
 	spec.Archive = other
 	stranger := fleet.Start(t, spec)
 	s.Must(stranger.Cluster.Stop())
-	s.exits(1, "init next.json --restore-from "+other+" --trust trust.json --out next", "the trust file has no keys")
+	s.exits(1, initStopped+"--restore-from "+other+" --trust trust.json --out next", "the trust file has no keys")
 	points := s.objects("/_points/")
 	newest := points[len(points)-1]
 	sound := must.Get(os.ReadFile(newest))
 	s.Must(os.WriteFile(newest, bytes.Replace(sound, []byte("127.0.0.1"), []byte("127.0.0.2"), 1), 0o600))
 	s.exits(3, "archive check archive --trust trust.json", "has signed it")
 	s.exits(1, initNext+"next", "is not whole", "--older-point")
-	s.exits(1, "init next.json --out next --trust trust.json", "add --restore-from")
+	s.exits(1, initStopped+"--out next --trust trust.json", "add --restore-from")
 	s.Must(os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
-	s.exits(0, "init next.json --restore-from copy --without-trust --older-point --out older", "was left out",
+	s.exits(0, initStopped+"--restore-from copy --without-trust --older-point --out older", "was left out",
 		base64.StdEncoding.EncodeToString(must.Get(certificate.ReadTrust(s.trust)).Keys[0].PublicKey))
 	s.Must(os.WriteFile(newest, sound, 0o600))
 

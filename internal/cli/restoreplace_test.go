@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
+	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -28,11 +31,11 @@ func TestARestoreSaysWhetherItTookTheArchiveOver(t *testing.T) {
 			`{"version": 1, "dataDir": "data", "colocate": true, "machines": [{"host": "127.0.0.1"}],
 			"services": [{"name": "payments", "handler": "payments"}], "archive": {"location": %q}}`,
 			s.d.dir+"/"+place), 0o600))
-		s.exits(status, "init next.json --restore-from moved --trust trust.json --older-point --out "+out, text)
+		s.exits(status, initStopped+"--restore-from moved --trust trust.json --older-point --out "+out, text)
 	}
 	restore(1, "refused", "archive", "from which the cluster has moved")
 	restore(0, "rehearsal", "copy", "moved was NOT taken over")
-	restore(0, "next", "moved/", "moved was taken over. Old nodes stop only if it is still their archive")
+	restore(0, "next", "moved/", "moved was taken over")
 }
 
 func TestARestoreDuringAMoveStopsTheNodesThatHaveMoved(t *testing.T) {
@@ -43,15 +46,20 @@ func TestARestoreDuringAMoveStopsTheNodesThatHaveMoved(t *testing.T) {
 	s.Must(os.CopyFS(filepath.Join(s.d.dir, "second"), os.DirFS(s.archive)))
 	s.exits(0, "archive set second --dir "+s.spec.Dir)
 	// One node moves, and the others are yet to be started.
+	var node *exec.Cmd
 	serve := func() (ended chan string) {
 		ended = make(chan string, 1)
 		settings := config.SettingsPath(s.spec.Dir, s.Nodes("authority")[0])
-		node := exec.CommandContext(t.Context(), s.d.binary, "serve", "--config", settings)
+		node = exec.CommandContext(t.Context(), s.d.binary, "serve", "--config", settings)
+		var said strings.Builder
+		node.Stdout, node.Stderr = &said, &said
+		s.Must(node.Start())
+		started := node
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		running.Go(func() {
-			said, _ := node.CombinedOutput()
-			ended <- string(said)
+			_ = started.Wait()
+			ended <- said.String()
 		})
 		return ended
 	}
@@ -66,56 +74,75 @@ func TestARestoreDuringAMoveStopsTheNodesThatHaveMoved(t *testing.T) {
 	s.Until("the node has moved", func() bool {
 		return len(moved) > 0 || len(must.Get(filepath.Glob(s.d.dir+"/second/generation-1/_moves/*-*.json"))) > 0
 	})
-	s.exits(0, initNext+"next")
+	s.exits(1, initNext+"refused --older-point", "still runs")
+	// The operator is wrong that it has stopped, and does not name the place that it has moved to.
+	s.Must(node.Process.Signal(syscall.SIGSTOP))
+	s.exits(0, initNext+"next --older-point")
+	s.Must(node.Process.Signal(syscall.SIGCONT))
 	isStopped(moved)
 	isStopped(serve())
 }
 
-func TestARestoreRefusesThePlaceThatTheArchiveHasLeft(t *testing.T) {
+func TestARestoreFromAFormerPlaceNeedsTheNewOneToo(t *testing.T) {
 	s := startSite(t, payments())
 	s.describeNext(paymentsOnly)
 	s.awaitPoint()
+	s.copyArchive("second")
+	s.pay("before", "payments", 2)
+	s.awaitPoint()
 	s.Must(s.Cluster.Stop())
-	copyOf := func(from, to string) {
-		s.Must(os.CopyFS(filepath.Join(s.d.dir, to), os.DirFS(filepath.Join(s.d.dir, from))))
-	}
-	// A restore takes its place over, so each is from a backup.
-	backups := 0
-	restore := func(status int, place, flags string, texts ...string) {
-		t.Helper()
-		backups++
-		name := fmt.Sprint("backup-", backups)
-		copyOf(place, name)
-		s.exits(status, "init next.json --trust trust.json --restore-from "+name+" --out out-"+name+flags, texts...)
-	}
-	set := func(place string) { s.exits(0, "archive set "+place+" --dir "+s.spec.Dir) }
-	finishMove := func(from, to string) {
-		s.spec.Archive = ""
-		s.start()
-		s.d.await("is sound", "archive", "check", to, "--trust", "trust.json")
-		s.Until("the nodes have noted the move", func() bool {
-			note, _ := os.ReadFile(filepath.Join(s.d.dir, from, "generation-1", "_moves", "left.json"))
-			return strings.Contains(string(note), filepath.Join(s.d.dir, to))
-		})
-		s.Must(s.Cluster.Stop())
-	}
-	second := filepath.Join(s.d.dir, "second")
+	second, set := filepath.Join(s.d.dir, "second"), "archive set second --dir "+s.spec.Dir
+	const both = "--trust trust.json --restore-from second --also-from archive"
 
-	copyOf("archive", "second")
-	set("second")
-	restore(0, "archive", "") // No node has moved yet, so it has all history.
-	set("archive")
-	restore(0, "archive", "")
+	s.Must(os.Rename(s.archive, s.archive+".away"))
+	s.exits(1, set, "cannot note the move", "--accept-loss")
+	s.Must(os.Rename(s.archive+".away", s.archive))
+	s.exits(0, set)
+	s.rehearse(paymentsOnly, both, "with "+s.archive+", which was restored") // No node has moved yet.
+	s.exits(0, "archive set archive --dir "+s.spec.Dir)
+	s.rehearse(paymentsOnly, "--trust trust.json --restore-from archive")
 
-	set("second")
-	finishMove("archive", "second")
-	s.exits(1, initNext+"refused", "nothing was restored", "moved to "+second, "--older-point")
-	restore(1, "archive", "", "moved to "+second)
-	restore(0, "archive", " --older-point", "had been moved to "+second)
-	restore(0, "second", "")
+	// The nodes never see the old place again.
+	s.exits(0, set)
+	s.Must(os.Rename(s.archive, s.archive+".away"))
+	s.spec.Archive = ""
+	s.start()
+	s.pay("after", "payments", 3)
+	s.d.await("with 5 rows", "archive", "check", "second", "--trust", "trust.json")
+	s.awaitPoint()
+	s.Must(s.Cluster.Stop())
+	s.Must(os.Rename(s.archive+".away", s.archive))
+	s.exits(1, initNext+"refused", "nothing was restored", "to "+second, "--also-from", "--older-point")
+	s.rehearse(paymentsOnly, "--trust trust.json --restore-from archive --older-point", "being moved to "+second)
 
-	set("archive")
-	finishMove("second", "archive")
-	restore(1, "second", "", "moved to "+s.archive)
-	restore(0, "archive", "") // It still has its note.
+	s.Fleet = fleet.Start(t, local.Spec{RestoreFrom: s.archive, RestoreAlso: []string{second}, RestoreTrust: s.trust})
+	s.exports("before", 3, 2)
+	s.exports("after", 3, 3)
+	s.exits(1, initNext+"again", "took the archive over")
+}
+
+func TestARestoreIsRefusedWhileAnOldNodeMayRun(t *testing.T) {
+	spec := payments()
+	spec.TLS = true
+	s := startSite(t, spec)
+	s.describeNext(paymentsOnly)
+	s.awaitPoint()
+	// The cluster cannot reach its store, so no claim would stop it.
+	s.Must(os.Rename(s.archive, s.d.dir+"/copy"))
+	const from = "--restore-from copy --trust trust.json"
+	nodes := s.Nodes("authority")
+	s.exits(1, initFromCopy, "nothing was restored or changed", "still runs", nodes[0])
+	s.rehearse(paymentsOnly, from, "This is a rehearsal")
+	s.pay("old", "payments", 1)
+
+	s.Each(s.Cluster.Kill, nodes[:2]...)
+	s.exits(1, initFromCopy, "still runs", nodes[2])
+	s.Must(s.Cluster.Pause(nodes[2]))
+	s.exits(1, "init next.json --out next "+from, "may only be out of reach", nodes[0], "--old-nodes-stopped")
+	s.exits(1, "dev --dir dev "+from, "may only be out of reach", "("+nodes[2])
+	if claims := must.Get(filepath.Glob(s.d.dir + "/copy/generation-*")); len(claims) != 1 {
+		t.Fatalf("a refused restore has left %v", claims)
+	}
+	s.Must(s.Cluster.Kill(nodes[2]))
+	s.exits(0, initFromCopy, "was taken over")
 }

@@ -67,12 +67,12 @@ func TestAKeyThatIsRemovedFromTheTrustFileStaysOut(t *testing.T) {
 	s.awaitPoint()
 	s.lose()
 
-	s.exits(1, "init next.json --restore-from archive --out next", "give --trust", "--without-trust")
+	s.exits(1, initStopped+"--restore-from archive --out next", "give --trust", "--without-trust")
 	for _, inUse := range []string{"authority-2", "payments-2"} {
 		s.exits(3, "archive check archive --trust "+s.without(inUse), inUse)
-		s.exits(1, "init next.json --restore-from archive --out next --trust "+s.without(inUse), inUse)
+		s.exits(1, initStopped+"--restore-from archive --out next --trust "+s.without(inUse), inUse)
 	}
-	s.exits(0, "init next.json --restore-from archive --out next --trust "+s.without("authority-3"))
+	s.exits(0, initStopped+"--restore-from archive --out next --trust "+s.without("authority-3"))
 	earlier := must.Get(certificate.ReadTrust(filepath.Join(s.d.dir, "next", "trust.json"))).Earlier
 	if slices.ContainsFunc(earlier.Keys, func(k certificate.TrustedKey) bool { return k.ID == "authority-3" }) {
 		t.Error("the new trust file has the key again")
@@ -108,7 +108,7 @@ func TestARestoreNeedsNoOldKeyAsSoonAsRetireHasPassed(t *testing.T) {
 	}
 	s.rotateSigning("retire")
 	s.lose()
-	s.exits(0, "init next.json --restore-from archive --out next --trust "+s.without("authority-1", "payments-1"))
+	s.exits(0, initStopped+"--restore-from archive --out next --trust "+s.without("authority-1", "payments-1"))
 }
 
 func TestACheckWithoutTheRetiredKeysFindsDecayAndNothingElse(t *testing.T) {
@@ -160,7 +160,9 @@ func TestAClaimThatIsLostOrDamagedIsJudgedByTheRestorePoints(t *testing.T) {
 		s.Must(s.Cluster.WaitReady(s.Ctx))
 		s.copyArchive(name)
 		s.exits(3, "archive check "+name+" --trust trust.json", "generation.json", "archive set")
-		s.exits(0, "init next.json --trust trust.json --older-point --restore-from "+name+" --out from-"+name)
+		s.Each(s.Cluster.Pause, s.Nodes("authority")...)
+		s.exits(0, initStopped+"--trust trust.json --older-point --restore-from "+name+" --out from-"+name)
+		s.Each(s.Cluster.Resume, s.Nodes("authority")...)
 		s.exits(1, "archive set "+name+" --dir "+s.spec.Dir, "has been restored as generation 2")
 		s.exits(0, "archive set archive --dir "+s.spec.Dir)
 		s.awaitPoint()
@@ -228,7 +230,7 @@ func TestAMoveThatIsCorrectedStillFetchesFromWhereTheNodesWrote(t *testing.T) {
 		}
 	}
 	s.d.await("is sound", "archive", "check", "right", "--trust", "trust.json")
-	s.Must(os.Rename(s.archive, in("away"))) // At once, since the nodes may be writing their note there.
+	s.Must(os.Rename(s.archive, in("away")))
 	s.exports("gone", 0, 2)
 }
 
@@ -297,11 +299,13 @@ func TestAnArchiveOfTheLastReleaseRestores(t *testing.T) {
 	s := newSite(t, local.Spec{})
 	must.Do(t, exec.Command("tar", "-xzf", "testdata/archive-0.4.0.tar.gz", "-C", s.d.dir).Run())
 	s.exits(0, "archive check archive --trust trust.json", "is sound", "1 with their whole ledger")
-	s.describeNext(paymentsOnly)
-	must.Do(t, os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
-	s.exits(0, initFromCopy, "calls that were open", "undelivered events")
+	s.rehearse(paymentsOnly, "--restore-from archive --trust trust.json", "calls that were open", "undelivered events")
+	// The first restore is into a copy, so nothing is asked at the old nodes' addresses, which are not this test's.
+	spec := local.Spec{RestoreFrom: s.archive, Archive: s.d.dir + "/copy"}
 	for range 2 {
-		s.restore(s.trust)
+		spec.RestoreTrust = s.trust
+		s.Fleet = fleet.Start(t, spec)
+		spec.RestoreFrom = spec.Archive
 		if s.Envelope("done") != strings.TrimSpace(string(must.Get(os.ReadFile(filepath.Join(s.d.dir, "done.json"))))) {
 			t.Error("the certificate has changed its bytes")
 		}
@@ -312,7 +316,7 @@ func TestAnArchiveOfTheLastReleaseRestores(t *testing.T) {
 		s.lose()
 		s.trust = s.Cluster.File.TrustFile
 	}
-	s.exits(0, "archive check archive --trust "+s.trust, "is sound", "generations:   3")
+	s.exits(0, "archive check copy --trust "+s.trust, "is sound", "generations:   3")
 }
 
 func TestARestoreInTheMiddleOfAMoveNamesTheOldPlace(t *testing.T) {

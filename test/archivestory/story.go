@@ -105,7 +105,7 @@ func Tell(t *testing.T, location string) *Story {
 	// The big root's first row is among the replays, and the one at billing is not.
 	s.Until("the archive has the last row", func() bool { return s.Check().Rows == bigRows+uint64(len(s.replays)) })
 	old := s.Fleet
-	old.Each(old.Cluster.Kill, old.Nodes("authority")...)
+	old.KillAll()
 	s.Spec = local.Spec{Dir: t.TempDir(), RestoreFrom: location, ArchiveAfter: Soon}
 	s.Fleet = fleet.Start(t, s.Spec)
 	s.Spec.Archive = location

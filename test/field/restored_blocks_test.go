@@ -30,7 +30,7 @@ func TestBlocksAndTimesToLiveOutlastARestore(t *testing.T) {
 	s.Must(create("mortal"))
 	s.Acknowledge("small")
 	s.Until("the archive has the shard's last change", func() bool { return s.Check().Certificates == 1 })
-	s.Each(s.Cluster.Kill, s.Nodes("authority")...)
+	s.KillAll()
 
 	s.Fleet = fleet.Start(t, local.Spec{Dir: t.TempDir(), RestoreFrom: location})
 	s.Want(create("ada"), reason.Forbidden)

@@ -60,6 +60,14 @@ func Start(t *testing.T, spec local.Spec) *Fleet {
 	return f
 }
 
+// KillAll kills every node.
+func (f *Fleet) KillAll() {
+	f.Helper()
+	for _, node := range f.Cluster.File.Processes() {
+		f.Must(f.Cluster.Kill(node.Name))
+	}
+}
+
 // Must requires that there is no error.
 func (f *Fleet) Must(err error) {
 	f.Helper()

@@ -72,7 +72,7 @@ func (s *site) checkRestore(ctx context.Context, kept []keepsake, rate int) erro
 	next := &site{findings: s.findings, binary: s.binary, seed: s.seed, dir: s.dir + "/restored"}
 	spec := s.spec(0, append(slices.Clone(services), refunds)...)
 	spec.Shards, spec.RestoreFrom, spec.RestoreTrust = 0, s.archive.link, s.firstTrust()
-	spec.RestoreFollowKeys = true
+	spec.RestoreFollowKeys, spec.RestoreStopped = true, true
 	if err = next.start(ctx, spec); err == nil {
 		next.services = services
 		err = errors.Join(

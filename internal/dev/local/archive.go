@@ -17,18 +17,31 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
+// SetRestore sets the fields that say what to restore.
+func (s *Spec) SetRestore(r generations.Restore) {
+	s.RestoreFrom, s.RestoreAlso, s.RestoreTrust = r.Location, r.Also, r.TrustFile
+	s.RestoreFollowKeys, s.RestoreOlder = r.FollowKeys, r.Older
+	s.RestoreStopped = r.OldNodes == generations.SilenceVouchedFor
+}
+
 // findSource reads the archive that a new cluster is restored from, if there is one. The spec gets the
 // services that it does not describe itself.
 func (s *Spec) findSource(ctx context.Context) (*generations.Source, error) {
 	if s.RestoreFrom == "" {
 		return nil, nil
 	}
-	source, err := generations.FindSource(ctx, generations.Restore{
-		Location: s.RestoreFrom, TrustFile: s.RestoreTrust, FollowKeys: s.RestoreFollowKeys, Older: s.RestoreOlder,
-	})
+	r := generations.Restore{
+		Location: s.RestoreFrom, Also: s.RestoreAlso, TrustFile: s.RestoreTrust, FollowKeys: s.RestoreFollowKeys,
+		Older: s.RestoreOlder, OldNodes: generations.SilenceOnThisMachine,
+	}
+	if s.RestoreStopped {
+		r.OldNodes = generations.SilenceVouchedFor
+	}
+	source, err := generations.FindSource(ctx, r)
 	if err != nil {
 		return nil, err
 	}
+	s.RestoreFrom = source.Location
 	for _, old := range source.Map.Services {
 		if s.service(old.Name).Name == "" {
 			service := serviceOf(old, source.Services)
@@ -96,11 +109,11 @@ func (c *Cluster) awaitRestorePoint(ctx context.Context) error {
 // archiveSetting returns what the spec asks for, given what the cluster has, or nil for no archive.
 func (s *Spec) archiveSetting(have *config.Archive) (*config.Archive, error) {
 	location, after := s.Archive, s.ArchiveAfter
-	if location == "" {
-		location = s.RestoreFrom
-	}
 	if have != nil && location == "" {
 		location = have.Location
+	}
+	if location == "" {
+		location = s.RestoreFrom
 	}
 	if have != nil && after == 0 && have.AfterMs != 0 {
 		after = have.After()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -70,6 +71,14 @@ func (c *Cluster) lock() error {
 	return err
 }
 
+func (c *Cluster) holdPorts(claim io.Closer) {
+	if c.spec.KeepPorts != nil {
+		c.spec.KeepPorts(claim)
+	} else {
+		c.held = append(c.held, claim)
+	}
+}
+
 // open creates the cluster, or finds the one that is there.
 func (c *Cluster) open(ctx context.Context) (*config.Plan, *record, error) {
 	r := new(record)
@@ -104,7 +113,7 @@ func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	c.held = append(c.held, claim)
+	c.holdPorts(claim)
 	description, upstreams := c.spec.describe(ports.First)
 	if description.Archive, err = c.spec.archiveSetting(nil); err != nil {
 		return nil, nil, err
@@ -187,7 +196,7 @@ func (c *Cluster) reopen(ctx context.Context, r *record) (*config.Plan, error) {
 	}
 	// The claim only steers other clusters away. Whether the ports are free is found out next.
 	claim, _ := r.Ports.claim()
-	c.held = append(c.held, claim)
+	c.holdPorts(claim)
 	for _, node := range plan.Nodes {
 		if err := awaitRelease(ctx, func() error { return checkFree(node.Listen) }); err != nil {
 			return nil, fmt.Errorf("the port of %s is taken: %w; if that node was started by hand, stop it first",

@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/url"
 	"reflect"
@@ -48,6 +49,11 @@ type Spec struct {
 	// RestoreFrom is the archive of a lost cluster, whose place a new one takes. See generations.Restore.
 	RestoreFrom, RestoreTrust       string
 	RestoreOlder, RestoreFollowKeys bool
+	RestoreAlso                     []string
+	// RestoreStopped is the operator's word that the lost cluster's nodes have stopped. Their closed ports are enough.
+	RestoreStopped bool
+	// KeepPorts, if set, is given the claim on the cluster's ports, which otherwise ends when the cluster stops.
+	KeepPorts func(io.Closer)
 	// Webhook is a URL that gets the cluster's events.
 	Webhook string
 	// TLS protects the client ports.

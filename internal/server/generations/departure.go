@@ -2,171 +2,139 @@ package generations
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
-	"log/slog"
+	"slices"
+	"strings"
 
-	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/archive"
-	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // The place that an archive has left is sound in itself, and a restore from there would lack all that came later.
-// So the nodes leave a note there, once they have seen that the move is finished and the new place has later history.
+// So a move begins with a note at the old place, before any node can have left it:
 //
-// A note names the old place's last restore point, and counts only while that is the last. Any use of that place, or
-// of a copy, therefore ends it, whenever it was written. A restore never opens the place that a note names.
+//	_moves/to-ID.json     the archive is moving from here to another place
+//	_moves/here-ID.json   this is the place that the note with that id names, or the note no longer holds
+//
+// A note only says that history may have gone on elsewhere. The restore finds out by comparing the places, which the
+// operator must name: whoever can write to the store must not choose where the operator's credentials go. No file is
+// ever changed, so the notes stay true however the places are copied over each other.
+// See journal/restore-looks-first.md.
 
 const (
-	departureFile = movesFolder + "/left.json"
-	// quickTries outlast the few restore points that finish a move. The pause doubles after each such run.
-	quickTries = 15
+	notePrefix   = "to-"
+	answerPrefix = "here-"
+	// lateNoteFile is stored data. The nodes of version 5 wrote it after a move, and it holds for one restore point.
+	lateNoteFile = movesFolder + "/left.json"
 )
 
+// departure is a note.
 type departure struct {
-	To   string    `json:"to"`
-	Last pointMark `json:"last"`
+	To string `json:"to"`
+
+	id string
 }
 
-// pointMark has the time too, since a copy counts on from the same number. It is zero for no point.
-type pointMark struct {
-	Number uint64 `json:"number"`
-	TimeMs int64  `json:"timeMs"`
+func noteFile(prefix, id string) string { return movesFolder + "/" + prefix + id + ".json" }
+
+// noteIDs returns those of the folder's notes that it has no answer to, and those of its answers.
+func (f folder) noteIDs() (open, answered []string, err error) {
+	names, err := f.store.List(f.name(movesFolder))
+	for _, name := range names {
+		name, isJSON := strings.CutSuffix(name, ".json")
+		if id, found := strings.CutPrefix(name, notePrefix); found && isJSON {
+			open = append(open, id)
+		} else if id, found := strings.CutPrefix(name, answerPrefix); found && isJSON {
+			answered = append(answered, id)
+		}
+	}
+	return slices.DeleteFunc(open, func(id string) bool { return slices.Contains(answered, id) }), answered, err
 }
 
-func (f folder) lastMark() (pointMark, error) {
-	p, err := f.newestPoint()
-	if p == nil || err != nil {
-		return pointMark{}, err
-	}
-	return pointMark{p.Number, p.TimeMs}, nil
-}
-
-// movedTo returns the place where the cluster's history went on from this one's end, or "".
-func (f folder) movedTo() (string, error) {
-	var d departure
-	if err := f.readJSON(departureFile, &d); err != nil {
-		return "", unlessLoss(err)
-	}
-	if last, err := f.lastMark(); err != nil || last != d.Last {
-		return "", err
-	}
-	return d.To, nil
-}
-
-// checkNotLeft refuses a place that the cluster has left, unless the loss of later history is accepted.
-// It then returns where the cluster went.
-func (f folder) checkNotLeft(r Restore) (string, error) {
-	to, err := f.movedTo()
-	switch {
-	case err != nil || to == "" || objectstore.Same(to, r.Location): // The old place may have been copied there again.
-		return "", err
-	case r.Older:
-		return to, nil
-	}
-	return "", fmt.Errorf("the archive was moved to %s, and got later history there; restore from there or, "+
-		"if that is lost, add --older-point to take what is here", to)
-}
-
-// leave writes the note, unless the old place no longer has the archive. It reports whether nothing is left to do.
-func (f folder) leave(old folder, setting *config.Archive) (done bool, err error) {
-	// This is read first, so the same place under another name never seems to be behind.
-	p, err := f.newestPoint()
-	if p == nil || err != nil {
-		return false, err
-	}
-	if r, err := old.recordByPoint(nil); r == nil || r.Cluster != p.Map.ClusterId {
-		return r != nil || archive.IsLoss(err), unlessLoss(err)
-	}
-	if finished := f.checkMove(p) == nil; !finished {
-		return false, nil
-	}
-	last, err := old.lastMark()
-	if err != nil || last.TimeMs >= p.KnownUntilMs() {
-		return err == nil && last.TimeMs >= p.TimeMs, err // If the old place is not behind at all, it is in use.
-	}
-	if backup, err := f.isCopiedTo(old, setting.MovedFrom); backup || err != nil {
-		return backup, err
-	}
-	err = old.writeJSON(departureFile, departure{To: setting.Location, Last: last})
-	return err == nil, err
-}
-
-// isCopiedTo reports that the old place now has a backup of this one. Only this one was given the record of the move.
-func (f folder) isCopiedTo(old folder, from string) (bool, error) {
-	own, err := f.lastMove()
-	if err != nil || own == nil || own.From != from {
-		return false, err
-	}
-	other, err := old.lastMove()
-	if err != nil || other == nil {
-		return false, unlessLoss(err)
-	}
-	return other.number == own.number && other.From == own.From && other.Point == own.Point, nil
-}
-
-// oldPlace returns the one that the archive has moved from, or nil. It is followMove that reports an error.
-func (k *Keeper) oldPlace(ctx context.Context) archive.Store {
-	if k.node.Archive.MovedFrom == "" {
-		return nil
-	}
-	store, err := objectstore.OpenForNode(ctx, k.node.Archive.MovedFrom)
+// departures returns the notes that hold, and the ids of those that the folder answers.
+func (f folder) departures() (notes []departure, answered []string, err error) {
+	open, answered, err := f.noteIDs()
 	if err != nil {
-		return nil
+		return nil, nil, err
 	}
-	return store
-}
-
-// checkOldPlace stops the node if a restore has taken the old place over during the move, as that stops the nodes which
-// are still there. Once all have arrived, the old place is only a backup, and it reports that the watch has ended.
-func (k *Keeper) checkOldPlace(old archive.Store, layout *topology.Map) (ended bool) {
-	if old == nil {
-		return true
-	}
-	from := k.node.Archive.MovedFrom
-	// A place that has been left may hang, so it is not asked for nothing.
-	if moving, err := k.folder.isMoving(from, layout); !moving {
-		return err == nil
-	}
-	replaced := k.successorIn(old)
-	if replaced == nil {
-		return false
-	}
-	// The note counts too, since the new place may have lost an arrival.
-	to, err := folder{old, k.folder.generation}.movedTo()
-	if moving, _ := k.folder.isMoving(from, layout); moving && to == "" && err == nil {
-		k.stop(replaced)
-	}
-	return false
-}
-
-// isMoving reports that a node has yet to arrive from that place.
-func (f folder) isMoving(from string, layout *topology.Map) (bool, error) {
-	m, err := f.lastMove()
-	if err != nil || m == nil || m.From != from {
-		return false, err
-	}
-	arrivals, err := f.arrivals(m)
-	return err == nil && len(m.absent(layout, arrivals)) > 0, err
-}
-
-// leaveOldPlace tries until the archive's old place has its note, or needs none.
-func (k *Keeper) leaveOldPlace(ctx context.Context, log *slog.Logger) {
-	store := k.oldPlace(ctx)
-	if store == nil {
-		return
-	}
-	for tries, warned := 0, false; ; tries++ {
-		done, err := k.folder.leave(folder{store, k.folder.generation}, k.node.Archive)
-		if done || ctx.Err() != nil {
-			return
+	for _, id := range open {
+		note := departure{id: id}
+		if err := f.readJSON(noteFile(notePrefix, id), &note); archive.IsLoss(err) {
+			note.To = "a place whose note is damaged"
+		} else if err != nil {
+			return nil, nil, err
 		}
-		if err != nil && !warned {
-			warned = true
-			log.Warn("cannot note the move at the archive's old place, so a restore from there may not be refused",
-				"error", err)
-		}
-		pause.For(ctx, min(moveRetry, watchInterval<<min(tries/quickTries, 6)))
+		notes = append(notes, note)
 	}
+	late, err := f.lateNote()
+	return append(notes, late...), answered, err
+}
+
+func (f folder) lateNote() ([]departure, error) {
+	var note struct {
+		To   string `json:"to"`
+		Last struct {
+			Number uint64 `json:"number"`
+			TimeMs int64  `json:"timeMs"`
+		} `json:"last"`
+	}
+	if err := f.readJSON(lateNoteFile, &note); err != nil {
+		return nil, unlessLoss(err)
+	}
+	p, err := f.newestPoint()
+	if err != nil || p != nil && (p.Number != note.Last.Number || p.TimeMs != note.Last.TimeMs) {
+		return nil, err
+	}
+	return []departure{{To: note.To}}, nil
+}
+
+func (f folder) answer(ids []string) error {
+	for _, id := range ids {
+		if err := f.writeJSON(noteFile(answerPrefix, id), struct{}{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// welcome makes the folder the place that the archive is going to. It answers its own open notes, and those given.
+func (f folder) welcome(ids ...string) error {
+	open, _, err := f.noteIDs()
+	if err != nil {
+		return err
+	}
+	return f.answer(append(open, ids...))
+}
+
+// depart leaves a note at the place that the nodes use, and has the folder answer it. With acceptLoss, a place that
+// cannot be written goes without.
+func (f folder) depart(ctx context.Context, cluster, from, to string, acceptLoss bool) error {
+	id := strings.ToLower(rand.Text())
+	store, err := objectstore.Open(ctx, from)
+	if err == nil {
+		err = folder{store, f.generation}.writeNote(cluster, departure{To: to, id: id})
+	}
+	if err != nil && !acceptLoss {
+		return fmt.Errorf("cannot note the move at %s (%w), so a restore from there would silently lack all later "+
+			"history; bring that place back or, if it is gone for good, add --accept-loss", from, err)
+	}
+	return f.welcome(id)
+}
+
+// writeNote also ends the earlier notes, since the nodes never left for the places that those name.
+func (f folder) writeNote(cluster string, note departure) error {
+	// A directory that is not mounted has no record, and would take the note onto this machine's own disk.
+	r, err := f.recordByPoint(nil)
+	if r == nil || r.Cluster != cluster {
+		return err
+	}
+	earlier, _, err := f.noteIDs()
+	if err == nil {
+		err = f.writeJSON(noteFile(notePrefix, note.id), note)
+	}
+	if err != nil {
+		return err
+	}
+	return f.answer(earlier)
 }

@@ -1,22 +1,20 @@
 package generations
 
 import (
-	"context"
 	"crypto/ed25519"
-	"log/slog"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"syscall"
+	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/replica/store"
-	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -34,10 +32,6 @@ func newPlace(t *testing.T) place {
 	return p
 }
 
-func (p place) after(old place) *config.Archive {
-	return &config.Archive{Location: p.dir, MovedFrom: old.dir}
-}
-
 func (p place) addPoint(timeMs int64, positions ...*pb.GroupPosition) {
 	m, key := mapWith(p.t, 1).Proto, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	m.Generation = p.generation
@@ -53,127 +47,132 @@ func (p place) addPoint(timeMs int64, positions ...*pb.GroupPosition) {
 	must.Get(p.points().Open(number, nil))
 }
 
-func (p place) names(want, when string) {
+// moveTo does what `archive set` does at both places, once the operator has copied the archive.
+func (p place) moveTo(to place) {
 	p.t.Helper()
-	if got, err := p.movedTo(); got != want || err != nil {
-		p.t.Fatalf("%s, the place names %q, and should name %q: %v", when, got, want, err)
-	}
+	must.Do(p.t, to.depart(p.t.Context(), mapWith(p.t, 1).Proto.ClusterId, p.dir, to.dir, false))
 }
 
-func TestOnlyAFinishedMoveWithLaterHistoryIsNoted(t *testing.T) {
-	from, to := newPlace(t), newPlace(t)
-	try := func(when string, old place, wantDone bool, want string) {
-		t.Helper()
-		if done, err := to.leave(old.folder, to.after(from)); done != wantDone || err != nil {
-			t.Fatalf("%s, done is %t: %v", when, done, err)
+// copyTo copies as the usual tools do: it replaces files, and deletes none.
+func (p place) copyTo(to place) place {
+	must.Do(p.t, exec.Command("cp", "-r", p.dir+"/.", to.dir).Run())
+	return to
+}
+
+func (p place) backup() place { return p.copyTo(newPlace(p.t)) }
+
+// sealed adds a point at which the shard has that many batches.
+func (p place) sealed(batches uint64, timeMs int64) {
+	p.addPoint(timeMs, &pb.GroupPosition{Group: 2, Last: &pb.BatchInfo{Number: batches}})
+}
+
+// chooses requires that a restore from these places takes the wanted one, or is refused with the text.
+func chooses(t *testing.T, when, want string, older bool, places ...place) {
+	t.Helper()
+	var candidates []*candidate
+	for _, p := range places {
+		c := &candidate{location: p.dir}
+		if c.failure = c.look(p.store); c.failure == nil {
+			c.source = &Source{Point: c.newest}
 		}
-		old.names(want, when)
+		candidates = append(candidates, c)
 	}
-	m := move{From: from.dir, Nodes: []topology.NodeID{1}, number: 1}
-	must.Do(t, to.writeJSON(moveFile(1), m))
-	from.addPoint(10)
-	try("with no point at the new place", from, false, "")
-	to.addPoint(20)
-	try("before the node has arrived", from, false, "")
-	must.Do(t, to.writeJSON(m.arrivalFile(1), arrival{Point: 1}))
-	to.addPoint(30)
-	try("before the groups have answered", from, false, "")
-	to.addPoint(40)
-	try("for the same place under another name", to, true, "")
-	try("with no archive at the old place", place{folder{from.store, 2}, t, from.dir}, true, "")
-	try("after the move", from, true, to.dir)
-
-	from.addPoint(5)
-	from.names("", "once it is used again, by any clock")
-	from.addPoint(50)
-	try("for a node that is late for a move back", from, true, "")
-	to.addPoint(60)
-	try("after the next move", from, true, to.dir)
+	source, err := choose(candidates, older)
+	if err == nil && source.Location != want || err != nil && (!strings.Contains(err.Error(), want) || want[0] == '/') {
+		t.Errorf("%s, the restore should give %q, and got %+v with the error %v", when, want, source, err)
+	}
 }
 
-// leaves has a node try once, and checks whether it is done and what the old place then names.
-func (p place) leaves(old place, wantDone bool, want, when string) {
-	p.t.Helper()
-	if done, err := p.leave(old.folder, p.after(old)); done != wantDone || err != nil {
-		p.t.Fatalf("%s, done is %t: %v", when, done, err)
-	}
-	old.names(want, when)
+const needsBoth = "add --also-from"
+
+func TestARestoreComparesBothPlacesOfAMove(t *testing.T) {
+	from := newPlace(t)
+	from.sealed(1, 10)
+	to := from.backup()
+	from.moveTo(to)
+	from.sealed(2, 20)
+	chooses(t, "with the old place alone", needsBoth, false, from)
+	chooses(t, "with its backup alone", needsBoth, false, from.backup())
+	chooses(t, "with the loss accepted", from.dir, true, from)
+	chooses(t, "before any node has moved", from.dir, false, to, from)
+
+	to.sealed(3, 5)
+	chooses(t, "after the move, by any clock", to.dir, false, from, to)
+	chooses(t, "with the new place alone", to.dir, false, to)
+	backup := to.backup()
+	chooses(t, "with a backup of the new place", backup.dir, false, from, backup)
+	chooses(t, "with an earlier copy of the old place", needsBoth, false, from, from.backup())
+
+	gone := newPlace(t)
+	must.Do(t, os.RemoveAll(gone.dir))
+	chooses(t, "with a place that is not mounted", "may have later history", false, to, gone)
+	chooses(t, "with its loss accepted", to.dir, true, to, gone)
 }
 
-func TestABackupAtTheOldPlaceGetsNoNote(t *testing.T) {
+func TestANoteEndsWhereverItsMoveDoes(t *testing.T) {
+	a := newPlace(t)
+	a.sealed(1, 10)
+	b, c := a.backup(), a.backup()
+	a.moveTo(b)
+	a.copyTo(b)
+	backup := b.backup()
+	chooses(t, "when the copy has brought the note along", backup.dir, false, backup)
+
+	a.moveTo(c)
+	c.sealed(2, 20)
+	chooses(t, "after a move that no node began", c.dir, false, a, c)
+
+	c.moveTo(a)
+	a.sealed(3, 30)
+	chooses(t, "after a move back", a.dir, false, a)
+	chooses(t, "at the place between", needsBoth, false, c)
+	chooses(t, "once that place has a backup", c.dir, false, a.copyTo(c))
+
+	a.moveTo(b)
+	must.Do(t, a.welcome())
+	chooses(t, "after a move that was taken back", a.dir, false, a)
+
+	a.moveTo(a)
+	backup = a.backup()
+	chooses(t, "after the store got a second name", backup.dir, false, backup)
+}
+
+func TestADamagedNoteStillCounts(t *testing.T) {
+	from := newPlace(t)
+	from.sealed(1, 10)
+	to := from.backup()
+	from.moveTo(to)
+	to.sealed(2, 20)
+	must.Do(t, os.Truncate(must.Get(filepath.Glob(from.dir + "/*/_moves/to-*"))[0], 3))
+	chooses(t, "alone", needsBoth, false, from)
+	chooses(t, "with the new place", to.dir, false, from, to)
+}
+
+func TestAMoveNeedsItsNoteOrAnAcceptedLoss(t *testing.T) {
+	to, unmounted, foreign := newPlace(t), t.TempDir(), t.TempDir()
+	cluster := mapWith(t, 1).Proto.ClusterId
+	if err := to.depart(t.Context(), cluster, unmounted, to.dir, false); err == nil {
+		t.Error("the move began without a note")
+	}
+	must.Do(t, to.depart(t.Context(), cluster, unmounted, to.dir, true))
+	other := folder{must.Get(objectstore.Open(t.Context(), foreign)), 1}
+	must.Do(t, other.claim(&Record{Version: recordVersion, Cluster: "another"}))
+	must.Do(t, to.depart(t.Context(), cluster, foreign, to.dir, false))
+	for _, dir := range []string{unmounted, foreign} {
+		if notes := must.Get(filepath.Glob(dir + "/*/_moves")); len(notes) > 0 {
+			t.Errorf("a place without this archive got %v", notes)
+		}
+	}
+}
+
+func TestTheNoteOfVersionFiveHoldsForItsOwnPoint(t *testing.T) {
 	from, to := newPlace(t), newPlace(t)
-	must.Do(t, from.writeJSON(moveFile(1), move{From: to.dir}))
-	must.Do(t, to.writeJSON(moveFile(1), move{From: from.dir}))
-	from.addPoint(10)
-	to.addPoint(20)
-	to.addPoint(30)
-	to.leaves(from, true, to.dir, "with the record of another move")
-
-	must.Do(t, os.RemoveAll(from.dir))
-	must.Do(t, os.CopyFS(from.dir, os.DirFS(to.dir)))
-	to.addPoint(40)
-	to.leaves(from, true, "", "with a backup")
-}
-
-func TestAnotherClustersArchiveAtTheOldPlaceGetsNoNote(t *testing.T) {
-	dir, to := t.TempDir(), newPlace(t)
-	from := place{folder{must.Get(objectstore.Open(t.Context(), dir)), 1}, t, dir}
-	must.Do(t, from.claim(&Record{Version: recordVersion, Cluster: "another"}))
-	to.addPoint(20)
-	to.leaves(from, true, "", "with another cluster's claim")
-}
-
-func TestAMoveIsNotNotedWhileAGroupHasNoLaterHistory(t *testing.T) {
-	from, to := newPlace(t), newPlace(t)
-	from.addPoint(10)
-	to.addPoint(20, &pb.GroupPosition{Group: 1, KnownUntilMs: 10})
-	to.leaves(from, false, "", "with only a later point")
-	to.addPoint(30, &pb.GroupPosition{Group: 1, KnownUntilMs: 11})
-	to.leaves(from, true, to.dir, "with later history")
-}
-
-func TestANoteCountsOnlyForItsOwnPointAndAnotherPlace(t *testing.T) {
-	from, to, copied := newPlace(t), newPlace(t), newPlace(t)
-	from.addPoint(10)
-	to.addPoint(20)
-	to.leaves(from, true, to.dir, "after the move")
-	if _, err := from.checkNotLeft(Restore{Location: from.dir}); err == nil {
-		t.Error("the old place is not refused")
-	}
-	if left, err := from.checkNotLeft(Restore{Location: to.dir}); left != "" || err != nil {
-		t.Errorf("copied to the place that its note names, it has left for %q: %v", left, err)
-	}
-
-	var note departure
-	must.Do(t, from.readJSON(departureFile, &note))
-	must.Do(t, copied.writeJSON(departureFile, note))
-	copied.addPoint(15)
-	copied.names("", "with another point of the same number")
-}
-
-// onLog runs a function for each line of a log.
-type onLog func()
-
-func (do onLog) Write(line []byte) (int, error) {
-	do()
-	return len(line), nil
-}
-
-// Neither place has the record of this move, as after an earlier release's. The old one has that of the move before.
-func TestANodeNotesAMoveAtTheOldPlaceOnceItCan(t *testing.T) {
-	from, to := newPlace(t), newPlace(t)
-	must.Do(t, from.writeJSON(moveFile(1), move{From: "the first place"}))
-	from.addPoint(10)
-	to.addPoint(20)
-	obstacle := filepath.Join(from.dir, from.name(departureFile))
-	must.Do(t, os.MkdirAll(obstacle, 0o700))
-	mend := onLog(func() { must.Do(t, syscall.Rmdir(obstacle)) })
-	ctx, cancel := context.WithTimeout(t.Context(), 5*moveRetry)
-	defer cancel()
-	node := &config.Node{Settings: config.Settings{Archive: &config.Archive{Location: to.dir, MovedFrom: from.dir}}}
-	(&Keeper{node: node, folder: to.folder}).leaveOldPlace(ctx, slog.New(slog.NewTextHandler(mend, nil)))
-	from.names(to.dir, "after a failure")
-	if ctx.Err() != nil {
-		t.Fatal("the node went on trying after it had written the note")
-	}
+	from.sealed(1, 10)
+	to.sealed(2, 20)
+	note := fmt.Appendf(nil, `{"to":%q,"last":{"number":1,"timeMs":10}}`, to.dir)
+	must.Do(t, from.store.Put(from.name(lateNoteFile), note))
+	chooses(t, "alone", needsBoth, false, from)
+	chooses(t, "with the new place", to.dir, false, from, to)
+	from.sealed(3, 30)
+	chooses(t, "once the place is used again", from.dir, false, from)
 }

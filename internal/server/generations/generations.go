@@ -156,7 +156,7 @@ func newestGeneration(store archive.Store) (newest uint32, err error) {
 }
 
 // Claim gives a cluster its folder in the archive. From is nil unless the cluster is being restored. In that
-// case, whatever nodes of the generation before still run will stop. Claiming again changes nothing.
+// case, the nodes of the generation before that reach the store will stop. Claiming again changes nothing.
 func Claim(store archive.Store, plan *config.Plan, from *Origin) error {
 	f, cluster := folder{store, plan.Map.Generation}, plan.Map.ClusterId
 	r, err := f.record()

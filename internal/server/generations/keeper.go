@@ -162,7 +162,6 @@ func (k *Keeper) Run(ctx context.Context, current func() *topology.Map, log *slo
 		}
 	})
 	k.followMove(ctx, current, log)
-	k.leaveOldPlace(ctx, log)
 }
 
 func (k *Keeper) claimed() claimed { return claimed{k.folder.store, k} }

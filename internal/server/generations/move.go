@@ -82,7 +82,7 @@ func (f folder) formerPlaces() (places []string, err error) {
 	return places, err
 }
 
-// beginMove sets the place that the nodes must fetch from, and records the move in the folder.
+// beginMove sets the place that the nodes must fetch from, and records the move there and in the folder.
 func (f folder) beginMove(
 	ctx context.Context, plan *config.Plan, setting *config.Archive, acceptLoss bool,
 ) (err error) {
@@ -97,7 +97,10 @@ func (f folder) beginMove(
 		if setting.MovedFrom = ""; last != nil {
 			setting.MovedFrom = last.From
 		}
-		return nil
+		return f.welcome()
+	}
+	if err := f.depart(ctx, plan.Map.ClusterId, setting.MovedFrom, setting.Location, acceptLoss); err != nil {
+		return err
 	}
 	m := move{From: setting.MovedFrom, number: 1}
 	if last != nil {

@@ -31,10 +31,15 @@ import (
 // Restore says what to restore.
 type Restore struct {
 	Location string
+	// Also has the other places of an archive that has been moved. The one with the most history is restored.
+	Also []string
+	// OldNodes says what shows that the lost cluster's silent nodes have stopped.
+	OldNodes Silence
 	// TrustFile, if set, has the only keys that are believed. FollowKeys adds those that they lead to.
 	TrustFile  string
 	FollowKeys bool
-	// Older lets it pass over restore points that are not whole, generations that have none, and a move.
+	// Older lets it pass over restore points that are not whole, generations that have none, and places that
+	// were not given.
 	Older bool
 }
 
@@ -50,13 +55,21 @@ type Source struct {
 	LostEvents []string
 	// MovedFrom is the archive's place before this one, if that may have what this one lacks.
 	MovedFrom string
-	// MovedTo is the place for which the cluster had left this one.
+	// MovedTo is a place for which the cluster was leaving, and which was not given.
 	MovedTo string
 	// Pinned says that its keys were checked against a trust file, and PassedOver that the archive has a newer part.
 	Pinned, PassedOver bool
 	// Location is the archive's. Begin sets CopiedTo if the new cluster gets another, and so takes nothing over.
 	Location, CopiedTo string
 
+	// OldNodesChecked says that Begin has found no old node that runs. It is false for a rehearsal.
+	OldNodesChecked bool
+	// Others has the places that were given too, and have no more history. NotClaimed has an error for each of them
+	// that could not be taken over.
+	Others     []string
+	NotClaimed []error
+
+	oldNodes       Silence
 	formerPlaces   []string
 	nextGeneration uint32
 }
@@ -74,46 +87,17 @@ const groupsAtOnce = 4
 
 const olderAdvice = "add --older-point to restore what is whole, and lose the history after it"
 
-// FindSource reads and checks the newest restore point of an archive. It changes nothing.
-func FindSource(ctx context.Context, r Restore) (*Source, error) {
-	setting, err := config.NewArchive(r.Location, 0)
-	if err != nil {
-		return nil, err
-	}
-	var pinned *certificate.Trust
-	if r.TrustFile != "" {
-		if pinned, err = certificate.ReadTrust(r.TrustFile); err != nil {
-			return nil, err
-		}
-	}
-	store, err := objectstore.Open(ctx, setting.Location)
-	if err != nil {
-		return nil, err
-	}
-	source, err := findSource(store, pinned, r)
-	if err != nil {
-		return nil, fmt.Errorf("nothing was restored or changed: %w", err)
-	}
-	source.Location = setting.Location
-	return source, nil
-}
-
+// findSource reads and checks the newest restore point of one place.
 func findSource(store archive.Store, pinned *certificate.Trust, r Restore) (*Source, error) {
 	older := r.Older
 	newest, err := newestGeneration(store)
 	if err != nil {
 		return nil, err
 	}
-	var movedTo string
 	for f := (folder{store, newest}); ; {
 		record, err := f.recordByPoint(pinned)
 		if record == nil {
 			return nil, err
-		}
-		if movedTo == "" {
-			if movedTo, err = f.checkNotLeft(r); err != nil {
-				return nil, err
-			}
 		}
 		source, err := f.source(record, pinned, r)
 		_, notWhole := errors.AsType[*archive.NotWholeError](err)
@@ -122,7 +106,6 @@ func findSource(store archive.Store, pinned *certificate.Trust, r Restore) (*Sou
 		switch {
 		case err == nil:
 			source.nextGeneration, source.PassedOver = newest+1, source.PassedOver || f.generation != newest
-			source.MovedTo = movedTo
 			return source, nil
 		case older && hasEarlier && (empty || notWhole):
 			f.generation = record.From.Generation
@@ -189,7 +172,7 @@ func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*S
 	if s.formerPlaces, err = f.formerPlaces(); err != nil {
 		return nil, err
 	}
-	return s, f.noteMove(s, r.Older)
+	return s, f.noteMove(s, r)
 }
 
 // findPoint passes over no point that is whole, and only needs keys that the trust file leads to.
@@ -222,16 +205,16 @@ func (f folder) findPoint(
 		later.Number, archive.UnlistedAdvice, f.points().Name(taken))
 }
 
-// noteMove refuses a place that the nodes had not all reached, since the old one has history that it lacks.
-func (f folder) noteMove(s *Source, older bool) error {
+// noteMove refuses a place that the nodes had not all reached, unless the old one is compared with it.
+func (f folder) noteMove(s *Source, r Restore) error {
 	m, err := f.lastMove()
 	if m == nil || err != nil {
 		return unlessLoss(err)
 	}
 	unfinished := f.checkMove(s.Point)
-	if unfinished != nil && !older {
+	if unfinished != nil && !r.Older && !r.hasOldPlace(m.From) {
 		return fmt.Errorf("the cluster was being moved here from %s, which may have history that this place lacks; "+
-			"restore from there, or add --older-point to take what is here (%w)", m.From, unfinished)
+			"add --also-from with that place, or --older-point to take what is here (%w)", m.From, unfinished)
 	}
 	if unfinished != nil || len(s.Missing) > 0 {
 		s.MovedFrom = m.From
@@ -314,6 +297,8 @@ func (s *Source) goTo(place string) error {
 	isThere := func(location string) bool { return objectstore.Same(location, place) }
 	switch {
 	case isThere(s.Location):
+	case slices.ContainsFunc(s.Others, isThere):
+		return fmt.Errorf("its archive is %s, and %s has later history; write that place there", place, s.Location)
 	case slices.ContainsFunc(s.formerPlaces, isThere):
 		return fmt.Errorf("its archive is %s, from which the cluster has moved; write %s there to take that "+
 			"cluster's place, or a new place to rehearse", place, s.Location)
@@ -336,6 +321,9 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		if err := source.goTo(d.Archive.Location); err != nil {
 			return nil, nil, err
 		}
+		if err := source.checkOldNodes(ctx); err != nil {
+			return nil, nil, fmt.Errorf("nothing was restored or changed: %w", err)
+		}
 		origin := &pb.Origin{RestoredMs: time.Now().UnixMilli(), Point: &pb.RestorePoint{
 			Number: source.Number, TimeMs: source.TimeMs, Map: source.Map, Positions: source.Positions,
 			Webhooks: source.KeptWebhooks(), ControlEvents: source.ControlEvents,
@@ -355,10 +343,13 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		if err == nil && source != nil && source.CopiedTo != "" {
 			err = copyArchive(ctx, source.Location, store)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = Claim(store, plan, from)
 		}
-		return Claim(store, plan, from)
+		if err == nil && source != nil && source.CopiedTo == "" {
+			source.claimOthers(ctx, plan, from)
+		}
+		return err
 	}
 	return plan, claim, err
 }

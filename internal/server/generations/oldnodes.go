@@ -1,0 +1,128 @@
+package generations
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+)
+
+// A claim stops only the old nodes that reach the store. The others would go on honouring tokens whose roots the new
+// cluster calls ended. So a restore first asks each of them. Once most of a group has stopped, the group does nothing
+// until it has read the store again, and it then finds the claim. See journal/restore-looks-first.md.
+
+// Silence says what makes a node that does not answer count as stopped.
+type Silence int
+
+const (
+	// SilenceProvesNothing is right for a cluster on several machines, whose nodes may only be cut off.
+	SilenceProvesNothing Silence = iota
+	// SilenceOnThisMachine is for a cluster that ran where the restore does. A closed loopback port is proof.
+	SilenceOnThisMachine
+	// SilenceVouchedFor is the operator's word that every node has stopped.
+	SilenceVouchedFor
+)
+
+const (
+	askTimeout   = 3 * time.Second
+	maxMapBytes  = 16 << 20
+	rehearseHint = "to rehearse, give the new cluster another archive"
+)
+
+type nodeState int
+
+const (
+	// silent is a node of which nothing is known.
+	silent nodeState = iota
+	running
+	// absentHere is one whose loopback port is closed, or is another cluster's.
+	absentHere
+)
+
+// checkOldNodes refuses while the lost cluster may still run. A rehearsal leaves it alone, so it is checked only if
+// the operator says that it has stopped.
+func (s *Source) checkOldNodes(ctx context.Context) error {
+	if s.CopiedTo != "" && s.oldNodes != SilenceVouchedFor {
+		return nil
+	}
+	states := make([]nodeState, len(s.Map.Nodes))
+	var asking sync.WaitGroup
+	for i, n := range s.Map.Nodes {
+		// Without a restore point the map is not signed, and anyone may have written its addresses.
+		if !n.Removed && s.Number > 0 {
+			asking.Go(func() { states[i] = ask(ctx, n.Url, s.Map.ClusterId) })
+		}
+	}
+	asking.Wait()
+	var answering, unknown []*apiv1.Node
+	for i, n := range s.Map.Nodes {
+		switch {
+		case states[i] == running:
+			answering = append(answering, n)
+		case n.Removed, s.oldNodes == SilenceVouchedFor, states[i] == absentHere && s.oldNodes == SilenceOnThisMachine:
+		default:
+			unknown = append(unknown, n)
+		}
+	}
+	spell := func(n *apiv1.Node) string { return n.Name + " at " + n.Url }
+	if len(answering) > 0 {
+		return fmt.Errorf("the cluster %s still runs, and its tokens would go on acting; stop %s; %s",
+			s.Map.ClusterId, phrase.SomeOf(answering, spell), rehearseHint)
+	}
+	if len(unknown) > 0 {
+		return fmt.Errorf("the old nodes may only be out of reach, and their tokens would then go on acting; make "+
+			"sure that all have stopped (%s), and add --old-nodes-stopped; %s",
+			phrase.SomeOf(unknown, spell), rehearseHint)
+	}
+	s.OldNodesChecked = true
+	return ctx.Err()
+}
+
+// ask sends no secret, and an answer can only refuse the restore. So it need not check the node's certificate, whose
+// CA the archive lacks.
+func ask(ctx context.Context, address, cluster string) nodeState {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost,
+		address+apiv1.Cluster_GetMap_FullMethodName, strings.NewReader("{}"))
+	if err != nil {
+		return silent
+	}
+	request.Header.Set("Content-Type", "application/json")
+	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	absent := silent
+	if limits.IsLoopback(request.URL.Hostname()) {
+		absent = absentHere
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return absent
+	} else if err != nil {
+		return silent
+	}
+	defer response.Body.Close()
+	reply := &apiv1.GetMapResponse{}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxMapBytes))
+	if err != nil || (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, reply) != nil {
+		return silent
+	}
+	switch reply.Map.GetClusterId() {
+	case cluster:
+		return running
+	case "":
+		return silent
+	}
+	return absent
+}
