@@ -79,6 +79,28 @@ groups:
         annotations:
           summary: "{{ $labels.group }} cannot archive, so its disks fill and a restore would lack its history."
 
+      - alert: RootfenceArchiveDamaged
+        expr: max without (instance) (rootfence_archive_damaged_objects) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The archive has lost or damaged objects. Put them back while a backup still has them."
+
+      - alert: RootfenceScrubLate
+        expr: min without (instance) (rootfence_archive_scrub_age_seconds) > 14 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: "The archive has not been read through for two weeks, so decay may go unseen."
+
+      - alert: RootfenceStoreDecayed
+        expr: increase(rootfence_store_decayed_total[1d]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has damaged a store within the last day."
+
       - alert: RootfencePortShort
         expr: rootfence_port_short == 1
         for: 1m

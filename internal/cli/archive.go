@@ -204,6 +204,9 @@ func writeStorage(w io.Writer, health *apiv1.Health) {
 	if p := health.RestorePoint; p.GetNumber() > 0 {
 		say(w, "The newest restore point is %s old, and has been read back.", cmp.Or(ageText(p.AgeMs), "0s"))
 	}
+	if scrub := health.Scrub; scrub.GetPasses() > 0 {
+		say(w, "The archive was last read through at %s.", timeText(scrub.EndedMs))
+	}
 	var lagMs, waiting uint64
 	for _, g := range health.Groups {
 		lagMs, waiting = max(lagMs, g.Archive.GetLagMs()), max(waiting, g.Archive.GetWaitingRoots())

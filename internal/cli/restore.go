@@ -105,7 +105,7 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	say(w, "In the new cluster all its roots have ended, and none of its tokens and API keys works. Roots that had no")
 	say(w, "certificate are forced, and get an incomplete one: see `rootfence root list --state forced`.")
 	say(w, "A block from after that time may be missing, so check `rootfence blocks` first.")
-	if s.Layout.ClusterVersion() < topology.FifthVersion {
+	if topology.Version(s.Map.ClusterVersion) < topology.FifthVersion {
 		say(w, "That cluster was below version 5, so its archive lacks the calls that were open, however old, and the")
 		say(w, "webhooks' undelivered events. Such a call may have acted, or may yet: compare with your upstreams.")
 	}

@@ -72,7 +72,7 @@ func TestARestoreDuringAMoveStopsTheNodesThatHaveMoved(t *testing.T) {
 	}
 	moved := serve()
 	s.Until("the node has moved", func() bool {
-		return len(moved) > 0 || len(must.Get(filepath.Glob(s.d.dir+"/second/generation-1/_moves/*-*.json"))) > 0
+		return len(moved) > 0 || len(must.Get(filepath.Glob(s.d.dir+"/second/generation-1/_moves/0*-*.json"))) > 0
 	})
 	s.exits(1, initNext+"refused --older-point", "still runs")
 	// The operator is wrong that it has stopped, and does not name the place that it has moved to.
@@ -108,7 +108,7 @@ func TestARestoreFromAFormerPlaceNeedsTheNewOneToo(t *testing.T) {
 	s.spec.Archive = ""
 	s.start()
 	s.pay("after", "payments", 3)
-	s.d.await("with 5 rows", "archive", "check", "second", "--trust", "trust.json")
+	s.d.await("is sound", "archive", "check", "second", "--trust", "trust.json")
 	s.awaitPoint()
 	s.Must(s.Cluster.Stop())
 	s.Must(os.Rename(s.archive+".away", s.archive))

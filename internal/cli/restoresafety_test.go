@@ -224,7 +224,7 @@ func TestAMoveThatIsCorrectedStillFetchesFromWhereTheNodesWrote(t *testing.T) {
 		s.Must(s.Cluster.WaitReady(s.Ctx))
 		if i == 0 {
 			s.Until("the node has arrived", func() bool {
-				return len(must.Get(filepath.Glob(filepath.Join(s.d.dir, "right/*/_moves/*-*.json")))) > 0
+				return len(must.Get(filepath.Glob(filepath.Join(s.d.dir, "right/*/_moves/0*-*.json")))) > 0
 			})
 			set(1, "wrong", "finish the move")
 		}

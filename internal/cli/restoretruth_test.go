@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/archivestory"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -127,4 +128,29 @@ func TestACheckTellsALaterLossFromOneThatWasAccepted(t *testing.T) {
 	edited := bytes.Replace(must.Get(os.ReadFile(record)), []byte("packs/"), []byte("pecks/"), 1)
 	s.Must(os.WriteFile(record, edited, 0o600))
 	s.exits(3, check, "accepted-loss.json", "gone/1")
+}
+
+// No restore can have what was confirmed while the store was out of reach. See journal/restore-lacks-last-seconds.md.
+func TestARestoreOwnsUpToWhatWasConfirmedAfterTheLastUpload(t *testing.T) {
+	s := startSite(t, payments())
+	carrier := s.Root("run", 1, "payments")[0]
+	s.Commit("payments", archivestory.Deposit(carrier, "archived"))
+	s.awaitPoint()
+	s.Must(os.Rename(s.archive, s.archive+".away"))
+	s.archive += ".away"
+	lastMs := time.Now().UnixMilli()
+	s.Commit("payments", archivestory.Deposit(carrier, "last"))
+	s.Acknowledge("run")
+	s.lose()
+
+	s.restore(s.trust)
+	if known := s.Cluster.Restored.KnownUntilMs(); known > lastMs {
+		t.Errorf("the restore claims the history until %d, and lacks a payment after %d", known, lastMs)
+	}
+	s.exports("run", 3, 1, "was live when its cluster was lost")
+	if c := s.Certificate("run"); c.Incomplete == nil || !c.Forced {
+		t.Errorf("the certificate passes for whole: %+v", c)
+	}
+	_, err := s.SettledAt(s.Nodes("payments")[0], "payments", archivestory.Deposit(carrier, "last"))
+	s.Want(err, reason.Unauthenticated) // The revoke still holds, and the payment is not made twice.
 }

@@ -215,3 +215,23 @@ func TestAMovedArchiveIsSoundOnlyOnceItHasWhatWasWrittenSinceTheCopy(t *testing.
 		t.Error("the root that left after the copy is not whole")
 	}
 }
+
+// The lost cluster may have amended the row in its last seconds, and two revisions of one number must never differ.
+func TestAnUnknownOutcomeFromBeforeARestoreStaysUnknown(t *testing.T) {
+	t.Parallel()
+	s := archivestory.Begin(t, t.TempDir())
+	settleBill(s, admitBill(s, s.Small, "bill"), "unknown")
+	must.Get(s.Client.Revoke(s.Ctx, fleet.Revocation("small")))
+	before := s.Envelope("small")
+	loseAndRestore(s)
+	_, err := s.Client.AmendOutcome(s.Ctx, &apiv1.AmendOutcomeRequest{
+		Service: "billing", Carrier: s.Small.Id, Key: "bill", Outcome: "failed", Note: "it is not in their log",
+	})
+	if err == nil || !strings.Contains(err.Error(), "was restored") {
+		t.Errorf("the amendment got %v", err)
+	}
+	unknown := func(row *apiv1.Receipt) bool { return row.Key == "bill" && row.Outcome == "unknown" }
+	if s.Envelope("small") != before || !slices.ContainsFunc(rowsOf(s, "small", 1), unknown) {
+		t.Error("the refused amendment has changed the certificate or the row")
+	}
+}

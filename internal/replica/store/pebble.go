@@ -23,6 +23,7 @@ type pebbleDB struct {
 	pebbleReader
 	db           *pebble.DB
 	stopPrefetch func()
+	stopScrub    func()
 	filters      *keyFilters
 	pace         *pace
 	reclaimer    *reclaimer
@@ -64,6 +65,7 @@ func openPebble(v *diskVolume, name string, create bool) (DB, error) {
 		pebbleReader: pebbleReader{db, h, &openIterators{buffers: &v.buffers}},
 		db:           db,
 		stopPrefetch: startPrefetch(v.fs, v.path(name), prefetchBytes),
+		stopScrub:    v.scrubber.watch(v, name, db, h),
 		filters:      newKeyFilters(db),
 		pace:         pace,
 		reclaimer:    newReclaimer(db),
@@ -105,6 +107,7 @@ func (p *pebbleDB) Close() error {
 	p.unwatch()
 	p.pace.lifted.Store(true)
 	p.stopPrefetch()
+	p.stopScrub()
 	if p.health.stuck.Load() {
 		return p.health.writeError()
 	}

@@ -26,6 +26,8 @@ type Options struct {
 	Failed func(error)
 	// OpenTables bounds the files that all the stores keep open for reading. It defaults to 1,000.
 	OpenTables int
+	// Scrubber, if set, is told of each store that is opened.
+	Scrubber *Scrubber
 	// Log defaults to slog's default logger.
 	Log *slog.Logger
 }
@@ -45,13 +47,14 @@ const (
 
 // diskVolume keeps one Pebble database in a directory for each name.
 type diskVolume struct {
-	dir     string
-	fs      vfs.FS
-	cache   *pebble.Cache
-	files   *pebble.FileCache
-	log     *slog.Logger
-	buffers batchBuffers
-	failed  func(error)
+	dir      string
+	fs       vfs.FS
+	cache    *pebble.Cache
+	files    *pebble.FileCache
+	log      *slog.Logger
+	buffers  batchBuffers
+	failed   func(error)
+	scrubber *Scrubber
 }
 
 // OpenVolume opens the stores under dir, and creates dir if it is missing. The
@@ -59,6 +62,7 @@ type diskVolume struct {
 func OpenVolume(dir string, options Options) (Volume, error) {
 	v := &diskVolume{dir: dir, fs: cmp.Or(options.FS, vfs.Default), log: cmp.Or(options.Log, slog.Default())}
 	v.buffers.limit, v.failed = cmp.Or(options.SpareBytes, DefaultSpareBytes), options.Failed
+	v.scrubber = options.Scrubber
 	if err := v.prepare(); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, err)
 	}

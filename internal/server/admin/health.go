@@ -39,6 +39,8 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 			gauges[i], _ = control.Ask(ctx, s.config.Host, g.ID, &pb.GetGauges{}, urgent(statusTimeout))
 		})
 	}
+	var scrub *apiv1.ScrubHealth
+	asking.Go(func() { scrub = s.ScrubRecord().Health(ctx) })
 	c := s.inspect(ctx, m)
 	asking.Wait()
 
@@ -61,8 +63,9 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 			setGauges(g, gauges[i])
 			noteOlderKey(g, gauges[i], ofControl)
 		} else if slices.ContainsFunc(health.Nodes, archives) {
-			health.RestorePoint, g.Archive = gauges[i].GetRestorePoint(), gauges[i].GetArchive()
-			health.Problems = append(health.Problems, restoreProblems(health.RestorePoint)...)
+			health.RestorePoint, g.Archive, health.Scrub = gauges[i].GetRestorePoint(), gauges[i].GetArchive(), scrub
+			health.Problems = slices.Concat(health.Problems, restoreProblems(health.RestorePoint),
+				s.ScrubRecord().problems(scrub))
 		}
 		health.Problems = slices.Concat(health.Problems, c.groupProblems(g), gaugeProblems(g))
 	}

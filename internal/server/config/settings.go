@@ -8,6 +8,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -65,8 +66,18 @@ type Settings struct {
 	Services  []Service `json:"services,omitempty"`
 	Archive   *Archive  `json:"archive,omitzero"`
 	// LedgerMemoryMiB bounds what each partition's ledger keeps in memory.
-	LedgerMemoryMiB int     `json:"ledgerMemoryMiB"`
-	Runtime         Runtime `json:"runtime"`
+	LedgerMemoryMiB int `json:"ledgerMemoryMiB"`
+	// ScrubMiBPerSecond bounds the reading that finds decay, in the node's stores and in the archive. Zero is the default.
+	ScrubMiBPerSecond int     `json:"scrubMiBPerSecond,omitzero"`
+	Runtime           Runtime `json:"runtime"`
+}
+
+// defaultScrubMiB reads a third of a terabyte a day, with under a hundredth of a core. See journal/scrubber.md.
+const defaultScrubMiB = 4
+
+// ScrubRate returns ScrubMiBPerSecond in bytes.
+func (s *Settings) ScrubRate() int64 {
+	return int64(cmp.Or(s.ScrubMiBPerSecond, defaultScrubMiB)) << 20
 }
 
 // ClientTLS names the PEM files that clients are served with. With neither, the node uses its own certificate.
@@ -220,6 +231,7 @@ func (s *Settings) check() error {
 		s.checkClientAddress("listen", s.Listen),
 		checkAddress("peerListen", s.PeerListen),
 		checkRange("ledgerMemoryMiB", s.LedgerMemoryMiB, 1, maxMiB),
+		checkRange("scrubMiBPerSecond", s.ScrubMiBPerSecond, 0, 10_000),
 		checkRange("runtime.maxProcs", s.Runtime.MaxProcs, 0, maxCores),
 		checkRange("runtime.gcPercent", s.Runtime.GCPercent, 0, 10_000),
 		checkRange("runtime.timerSlackMicros", s.Runtime.TimerSlackMicros, 0, 10_000),

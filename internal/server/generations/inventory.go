@@ -2,6 +2,7 @@ package generations
 
 import (
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -142,4 +143,18 @@ func (v *inventory) missing(p *archive.Point) (missing []string, _ error) {
 	err = looks.Wait()
 	slices.Sort(missing)
 	return missing, err
+}
+
+// keepOnly forgets the items that have no part in a pack which keep accepts. It shows keep every part.
+func (v *inventory) keepOnly(keep func(*pb.Location) bool) {
+	lacks := func(_ itemKey, at *pb.Location) bool { return !keep(at) }
+	maps.DeleteFunc(v.epochs, lacks)
+	maps.DeleteFunc(v.blocks, lacks)
+	maps.DeleteFunc(v.rows, func(_ rowsKey, rows *pb.ArchivedRows) bool {
+		kept := false
+		for _, extent := range rows.Extents {
+			kept = keep(extent.Index) || kept
+		}
+		return !kept
+	})
 }

@@ -321,9 +321,6 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		if err := source.goTo(d.Archive.Location); err != nil {
 			return nil, nil, err
 		}
-		if err := source.checkOldNodes(ctx); err != nil {
-			return nil, nil, fmt.Errorf("nothing was restored or changed: %w", err)
-		}
 		origin := &pb.Origin{RestoredMs: time.Now().UnixMilli(), Point: &pb.RestorePoint{
 			Number: source.Number, TimeMs: source.TimeMs, Map: source.Map, Positions: source.Positions,
 			Webhooks: source.KeptWebhooks(), ControlEvents: source.ControlEvents,
@@ -334,6 +331,12 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 			Changes: source.Changes, Webhooks: source.KeptWebhooks(), Providers: source.KeptProviders(),
 			Setups: source.Services, Origin: store.Encode(origin), UpstreamSecrets: source.UpstreamSecrets,
 		})
+		if err != nil {
+			return nil, nil, err
+		}
+		if err := source.checkOldNodes(ctx); err != nil {
+			return nil, nil, fmt.Errorf("nothing was restored or changed: %w", err)
+		}
 	}
 	claim := func() error {
 		if d.Archive == nil {

@@ -138,6 +138,44 @@ tests:
           - exp_labels: {severity: critical, group: mail.0}
             exp_annotations: {summary: "No leader of mail.0 answers."}
 
+  - name: damage in the archive pages, across a change of leader, until it is mended
+    interval: 1m
+    input_series:
+      - {series: 'rootfence_archive_damaged_objects{instance="a"}', values: 0 2 2 2 stale}
+      - {series: 'rootfence_archive_damaged_objects{instance="b"}', values: _ _ _ _ 2 2 2 2 0}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: RootfenceArchiveDamaged}
+      - eval_time: 7m
+        alertname: RootfenceArchiveDamaged
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The archive has lost or damaged objects. Put them back while a backup still has them."}
+      - {eval_time: 8m, alertname: RootfenceArchiveDamaged}
+
+  - name: a scrub that is two weeks old warns
+    interval: 1m
+    input_series:
+      - {series: 'rootfence_archive_scrub_age_seconds{instance="a"}', values: 1209500+60x4}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: RootfenceScrubLate}
+      - eval_time: 3m
+        alertname: RootfenceScrubLate
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The archive has not been read through for two weeks, so decay may go unseen."}
+
+  - name: a store that has decayed warns, although it is repaired
+    interval: 1m
+    input_series:
+      - {series: 'rootfence_store_decayed_total{instance="a"}', values: 0 0 1 1}
+      - {series: 'rootfence_store_decayed_total{instance="b"}', values: 0x3}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: RootfenceStoreDecayed
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The disk of a has damaged a store within the last day."}
+
   - name: a port that stays short warns; a burst does not
     interval: 15s
     input_series:

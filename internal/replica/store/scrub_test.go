@@ -1,0 +1,77 @@
+package store_test
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func scrubbedStore(t *testing.T) (dir string, db store.DB, scrubber *store.Scrubber) {
+	dir, scrubber = t.TempDir(), &store.Scrubber{}
+	options := store.Options{Scrubber: scrubber, Log: slog.New(slog.DiscardHandler)}
+	db = opened(t, must.Get(store.OpenVolume(dir, options)), "s")
+	t.Cleanup(func() { _ = db.Close() })
+	must.Do(t, put(db, version(1)))
+	return dir, db, scrubber
+}
+
+func TestAScrubFindsDamageThatTheCacheHides(t *testing.T) {
+	for _, pattern := range []string{"*.sst", "*.blob"} {
+		for name, harm := range map[string]func(*os.File) error{
+			"flipped": func(f *os.File) error {
+				_, err := f.WriteAt([]byte("decay"), 8)
+				return err
+			},
+			"cut":     func(f *os.File) error { return f.Truncate(40) },
+			"deleted": func(f *os.File) error { return os.Remove(f.Name()) },
+		} {
+			t.Run(pattern+" "+name, func(t *testing.T) {
+				dir, db, scrubber := scrubbedStore(t)
+				get := func() { db.Get([]byte("A")) }
+				get()
+				content(db)
+				path := must.Get(filepath.Glob(filepath.Join(dir, "s", pattern)))[0]
+				file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
+				defer file.Close()
+				must.Do(t, harm(file))
+				scrubber.Pass(t.Context(), func(int) {}, func(damage error, mark func()) {
+					if err := readError(get); err != nil || !strings.Contains(damage.Error(), path) {
+						t.Errorf("the scrub found %v, and before the mark a read got %v", damage, err)
+					}
+					mark()
+				})
+				if _, damaged := scrubber.Totals(); damaged != 1 || readError(get) == nil {
+					t.Errorf("the scrub found %d damaged files, and a read got %v", damaged, readError(get))
+				}
+			})
+		}
+	}
+}
+
+func TestAScrubReadsEveryByteAndTakesNoCompactionForDamage(t *testing.T) {
+	dir, db, scrubber := scrubbedStore(t)
+	found := func(damage error, _ func()) { t.Error(damage) }
+	var size, paced int
+	for _, pattern := range []string{"*.sst", "*.blob"} {
+		for _, path := range must.Get(filepath.Glob(filepath.Join(dir, "s", pattern))) {
+			size += int(must.Get(os.Stat(path)).Size())
+		}
+	}
+	if scrubber.Pass(t.Context(), func(bytes int) { paced += bytes }, found); paced < size {
+		t.Errorf("it read %d of %d bytes", paced, size)
+	}
+	commits := 0
+	for range 3 {
+		scrubber.Pass(t.Context(), func(int) {
+			if commits++; commits < 100 {
+				must.Do(t, put(db, map[string]string{"A": fmt.Sprint(commits), "z": fmt.Sprint(commits)}))
+			}
+		}, found)
+	}
+}
