@@ -15,7 +15,7 @@ type Pace struct {
 }
 
 // shortest is the least that a Pace sleeps, so that many small reads share one wake-up.
-const shortest = 10 * time.Millisecond
+const shortest = 100 * time.Millisecond
 
 // After waits for as long as that many bytes may take. Idle time earns no burst. It reports false once ctx has ended.
 func (p *Pace) After(ctx context.Context, bytes int) bool {

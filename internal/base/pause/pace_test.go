@@ -24,7 +24,7 @@ func TestAPaceHoldsAllItsUsersToOneRateAndSavesNothingUp(t *testing.T) {
 			})
 		}
 		users.Wait()
-		if took := time.Since(began); took < 3990*time.Millisecond || took > 4*time.Second {
+		if took := time.Since(began); took < 3900*time.Millisecond || took > 4*time.Second {
 			t.Errorf("4,000 bytes took %v", took)
 		}
 	})

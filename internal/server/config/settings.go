@@ -67,12 +67,12 @@ type Settings struct {
 	Archive   *Archive  `json:"archive,omitzero"`
 	// LedgerMemoryMiB bounds what each partition's ledger keeps in memory.
 	LedgerMemoryMiB int `json:"ledgerMemoryMiB"`
-	// ScrubMiBPerSecond bounds the reading that finds decay, in the node's stores and in the archive. Zero is the default.
+	// ScrubMiBPerSecond bounds the reading that finds decay, in the stores and in the archive. Zero is the default.
 	ScrubMiBPerSecond int     `json:"scrubMiBPerSecond,omitzero"`
 	Runtime           Runtime `json:"runtime"`
 }
 
-// defaultScrubMiB reads a third of a terabyte a day, with under a hundredth of a core. See journal/scrubber.md.
+// defaultScrubMiB reads a third of a terabyte a day, with about a hundredth of a core. See journal/scrubber.md.
 const defaultScrubMiB = 4
 
 // ScrubRate returns ScrubMiBPerSecond in bytes.

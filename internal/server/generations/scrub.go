@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // A root that has left the nodes has no other copy, so its decay must be seen while a backup still has it. The node
@@ -35,7 +36,7 @@ const (
 	saveInterval = 30 * time.Second
 	// rechecksPerSave is how many findings are tried again each time, so that a mended one need not wait for a pass.
 	rechecksPerSave = 4
-	// A pass follows the last after the time for which roots stay on the nodes, and after minRest if there are findings.
+	// Passes are as far apart as roots stay on the nodes, and only minRest while there are findings.
 	minRest = 2 * time.Second
 	// An object is tried this often, scrubRetry apart, before it is a finding.
 	scrubTries = 3
@@ -81,7 +82,9 @@ func (k *Keeper) scrub(ctx context.Context, store archive.Store, record ScrubRec
 			s := &scrubber{
 				ctx: ctx, record: record, state: state, savedAt: time.Now(), log: log,
 				checkClaim: own.claimed().checkClaim,
-				holdings:   holdings{folder: own.folder, trust: k.node.Keys.Trust, earlier: map[uint32]*archive.Point{}},
+				holdings: holdings{
+					folder: own.folder, trust: k.node.Keys.Trust, earlier: map[uint32]*archive.Point{},
+				},
 			}
 			err = s.finishPass()
 		}
@@ -136,7 +139,7 @@ func (s *scrubber) finishPass() error {
 		return err
 	}
 	if _, inPacks := packOf(from); from == nil || inPacks {
-		for _, group := range groupsOf(s.newest) {
+		for _, group := range append([]uint32{uint32(topology.Control)}, groupsOf(s.newest)...) {
 			if err := s.visitPacks(group, from); err != nil {
 				return err
 			}

@@ -119,6 +119,14 @@ const notesAtOnce = 4096
 // scanNotes reads what a restore would of a group. It shows keep every location, and remembers the accepted ones.
 func (h *holdings) scanNotes(group uint32, keep func(*pb.Location) bool) (*inventory, error) {
 	id, items, count := topology.GroupID(group), newInventory(), 0
+	if id == topology.Control { // It has no stream, and the point itself names its audit log's pages.
+		for i, at := range h.newest.ControlEvents {
+			if at.Length > 0 && keep(at) {
+				items.blocks[itemKey{number: fmt.Sprint(i)}] = at
+			}
+		}
+		return items, nil
+	}
 	err := h.newest.Past(id, 0).EachNote(func(note archive.Note) error {
 		if count++; count%notesAtOnce == 0 {
 			items.keepOnly(keep)

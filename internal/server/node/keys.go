@@ -46,7 +46,8 @@ func checkKeys(c *config.Node, state *pb.ControlState, log *slog.Logger) error {
 	}
 	if keys.Revision < noted.Revision {
 		return fmt.Errorf("the keys.json in %s has revision %d of the secrets, and this node has run with revision "+
-			"%d, so it would refuse live tokens or honour old ones; %s", c.Dir, keys.Revision, noted.Revision, keysAdvice)
+			"%d, so it would refuse live tokens or honour old ones; %s",
+			c.Dir, keys.Revision, noted.Revision, keysAdvice)
 	}
 	if purpose := control.Disagreement(keys, noted); purpose != "" {
 		return fmt.Errorf("the keys.json in %s has other keys for %s than this node has run with; %s",

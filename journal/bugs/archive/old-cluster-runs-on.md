@@ -1,6 +1,6 @@
 # An old cluster that cannot reach the store runs on beside its restore
 
-Status: open.
+Status: fixed: [a restore looks before it claims](../../restore-looks-first.md). The last seconds' rows are [an assumption](../../restore-lacks-last-seconds.md).
 
 This is open, and so is its twin: a restore lacks the rows that had not been uploaded. Neither has a fix while "effects and revokes go on while the store is down" is a promise.
 

@@ -1,6 +1,6 @@
 # A restore from the place that the archive had left lacked all later history
 
-Status: open.
+Status: fixed: [a restore looks before it claims](../../restore-looks-first.md).
 
 **Found by** a tester of the archive. After a finished move, a restore from the old place was accepted, and said that the nodes which reach it stop. They all ran on.
 

@@ -1,6 +1,6 @@
 # After a restore, an `unknown` row cannot be amended
 
-Status: open.
+Status: assumed, after [a second reading](../../restore-lacks-last-seconds.md).
 
 **Found by** a tester of the archive. `AmendOutcome` of a row from before the restore is refused, so its certificate stays indeterminate.
 

@@ -1,6 +1,6 @@
 # A distrusted key came back into trust.json
 
-Status: fixed in part.
+Status: fixed, by [the keys' fingerprints](../../key-fingerprints.md).
 
 **Found** by a tester of the operator's tools. `service add` wrote a leaked, retired key into the file again.
 

@@ -1,6 +1,6 @@
 # `set-address --offline` in an old copy undoes a rotation
 
-Status: open.
+Status: fixed, by [the keys' fingerprints](../../key-fingerprints.md).
 
 **Found** by a tester of the operator's tools. With all its files copied `status` is healthy, and live tokens get `UNAUTHENTICATED`.
 

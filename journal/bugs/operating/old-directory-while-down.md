@@ -1,6 +1,6 @@
 # `archive set` in an old copy undoes a rotation while the cluster is down
 
-Status: open.
+Status: fixed, by [the keys' fingerprints](../../key-fingerprints.md).
 
 **Found** by a tester of the operator's tools. After the start `status` is healthy, and live tokens get `UNAUTHENTICATED`.
 

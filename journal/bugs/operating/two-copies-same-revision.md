@@ -1,6 +1,6 @@
 # Two copies of the directory rotate to the same revision
 
-Status: open.
+Status: fixed, by [the keys' fingerprints](../../key-fingerprints.md).
 
 **Found** by a tester of the operator's tools. The nodes run one copy's keys, and `use` passes in the other. During its restarts new tokens get `UNAUTHENTICATED`.
 
