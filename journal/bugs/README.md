@@ -8,13 +8,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [Decay goes unseen, and rows of version 1 are only partly checked](archive/decay-and-first-format.md) | open |
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
-| [An old cluster that cannot reach the store runs on beside its restore](archive/old-cluster-runs-on.md) | open |
-| [A restore from the place that the archive had left lacked all later history](archive/restore-from-former-place.md) | open |
-| [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | open |
-| [A rollback of every replica that no archive has seen](archive/rollback-without-a-witness.md) | open |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
+| [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | assumed |
+| [A rollback of every replica that no archive has seen](archive/rollback-without-a-witness.md) | assumed |
 | [`archive set --accept-loss` did nothing if the new place was a backup](archive/accept-loss-ignored-for-a-backup.md) | fixed |
 | [`--accept-loss` at the same location did not say to run it again](archive/accept-loss-in-place-says-nothing.md) | fixed |
 | [After an accepted loss, lists of roots failed for good](archive/accepted-loss-breaks-lists.md) | fixed |
@@ -29,6 +26,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Without a retired key, `archive check` never found the archive sound](archive/check-never-sound-without-retired-key.md) | fixed |
 | [Commands blamed a timeout when the archive lacked a root](archive/commands-hide-missing-archive.md) | fixed |
 | [The query of a job's URL from 0.3.0 reached the archive](archive/control-log-archives-old-job-query.md) | fixed |
+| [Decay goes unseen, and rows of version 1 are only partly checked](archive/decay-and-first-format.md) | fixed |
 | [One down partition kept a whole shard out of the restore points](archive/down-partition-stops-restore-points.md) | fixed |
 | [A restore that met a full disk blocked every later one](archive/failed-claim-blocks-restore.md) | fixed |
 | [A node never stopped while the archive's directory hung](archive/hung-directory-blocks-stop.md) | fixed |
@@ -49,6 +47,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After the newest disks were put back, other nodes ignored the group's leaders](archive/newest-disks-are-ignored.md) | fixed |
 | [`status` was healthy although a node had missed `archive set`](archive/node-without-archive-is-healthy.md) | fixed |
 | [A restore from 0.4.0's archive did not say that open calls are missing](archive/old-archive-lacks-open-calls-unsaid.md) | fixed |
+| [An old cluster that cannot reach the store runs on beside its restore](archive/old-cluster-runs-on.md) | fixed |
 | [An old root was found only by the exact case of an address](archive/old-roots-by-exact-case.md) | fixed |
 | [With an old trust file, `--older-point` left out history that was whole](archive/older-point-skips-whole-history.md) | fixed |
 | [A restore had no trace of an open permit](archive/open-permit-vanishes.md) | fixed |
@@ -61,6 +60,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A restore dropped the audit log's events about the cluster's setup](archive/restore-drops-setup-events.md) | fixed |
 | [A restore dropped the audit log's reports on providers' signals](archive/restore-drops-signal-reports.md) | fixed |
 | [A restore changed upstream keys, so a repeat paid twice](archive/restore-forgets-header-lists.md) | fixed |
+| [A restore from the place that the archive had left lacked all later history](archive/restore-from-former-place.md) | fixed |
 | [A restore in the middle of a move called rows lost that the old place had](archive/restore-in-a-move-hides-old-place.md) | fixed |
 | [A restore printed the old upstream's resolver for the new one](archive/restore-prints-old-resolver.md) | fixed |
 | [After a restore, a report hid that a rebound carrier's call might still land](archive/restore-report-hides-open-call.md) | fixed |
@@ -131,17 +131,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [`make independent-check` fails at the MCP gateway](mcp/independent-check-fails-at-the-gateway.md) | open |
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
 | [A lock file on a volume proved nothing after a `chown`](mcp/mcp-lock-on-a-volume-proves-nothing.md) | open |
-| [One root's long MCP call makes another root's polls fail](mcp/mcp-long-call-refuses-other-polls.md) | open |
-| [The gateway masked no former secret](mcp/mcp-former-secret-not-masked.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
-| [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed in part |
-| [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | fixed in part |
+| [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
 | [`--finished-within` ended a running MCP task whose announcement was lost](mcp/finished-within-ends-task-with-lost-answer.md) | fixed |
 | [A gateway that was given another tool server kept the service's declarations](mcp/gateway-upstream-keeps-declarations.md) | fixed |
 | [A service stayed held after `service set` had ended](mcp/hold-outlives-its-command.md) | fixed |
+| [`make independent-check` failed at the MCP gateway](mcp/independent-check-fails-at-the-gateway.md) | fixed |
 | [A tool that had acted was certified as refused](mcp/mcp-acted-but-refused.md) | fixed |
 | [After a short suspension, a carrier's quick MCP calls waited for its longest](mcp/mcp-brief-suspension-stalls-parallel-calls.md) | fixed |
 | [A clean stop of the gateway lost the outcomes of finished tasks](mcp/mcp-clean-stop-strands-finished-task.md) | fixed |
@@ -155,9 +152,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A lock that only looked crashed hid a real crash](mcp/mcp-failed-start-hides-crashed-lock.md) | fixed |
 | [A revoke that met a starting stdio process did not wait for its helpers](mcp/mcp-fence-during-start-leaves-helper.md) | fixed |
 | [A declaration about one MCP error ended permits after every other](mcp/mcp-final-status-covers-timeouts.md) | fixed |
+| [The gateway masked no former secret](mcp/mcp-former-secret-not-masked.md) | fixed |
 | [A restart took a killed supervisor for proof that its helpers were dead](mcp/mcp-helper-outlives-killed-supervisor.md) | fixed |
 | [A hold that a person settled before its call left later helpers uncovered](mcp/mcp-hold-settled-before-its-call.md) | fixed |
 | [Resting carriers used up the gateway's CPU](mcp/mcp-idle-holds-stall-other-roots.md) | fixed |
+| [One root's long MCP call makes another root's polls fail](mcp/mcp-long-call-refuses-other-polls.md) | fixed |
 | [The gateway panicked when a task's session was lost](mcp/mcp-lost-session-panics.md) | fixed |
 | [A gateway with `--no-helpers` got an unknown row for helper processes](mcp/mcp-no-helpers-start-is-unknown.md) | fixed |
 | [A null progress token got no answer](mcp/mcp-null-progress-token-holds-revoke.md) | fixed |
@@ -171,6 +170,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A plain result with a task member was taken for a task](mcp/mcp-result-with-task-field.md) | fixed |
 | [A call that met a suspension was not answered after the resume](mcp/mcp-resumed-call-hangs-at-shared-process.md) | fixed |
 | [A resumed root lost its process as soon as it started a helper](mcp/mcp-resumed-root-loses-process.md) | fixed |
+| [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed |
 | [A revoke made a task act on a sample that the gateway had made up](mcp/mcp-revoke-feeds-task-a-sample.md) | fixed |
 | [A revoke killed the task of a rebound carrier](mcp/mcp-revoke-kills-rebound-carriers-task.md) | fixed |
 | [A task that waited for a sample held its revoke](mcp/mcp-sampling-task-holds-revoke.md) | fixed |
@@ -194,17 +194,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [`set-address --offline` in an old copy undoes a rotation](operating/old-directory-offline-address.md) | open |
-| [`archive set` in an old copy undoes a rotation while the cluster is down](operating/old-directory-while-down.md) | open |
-| [Two copies of the directory rotate to the same revision](operating/two-copies-same-revision.md) | open |
 | [A busy node was taken for stopped, and cut off from its calls](operating/busy-node-taken-for-stopped.md) | fixed in part |
-| [A distrusted key came back into trust.json](operating/distrusted-key-returns-to-trust-file.md) | fixed in part |
 | [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed in part |
 | [`status` and `safe-to-restart` took a node that answers for fit](operating/answering-is-not-fitness.md) | fixed |
 | [Four commands left something out](operating/commands-leave-things-unsaid.md) | fixed |
 | [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed |
 | [dev deleted the operator's new key](operating/dev-forgets-new-operator-key.md) | fixed |
 | [dev overwrote its only operator key](operating/dev-loses-operator-key.md) | fixed |
+| [A distrusted key came back into trust.json](operating/distrusted-key-returns-to-trust-file.md) | fixed |
 | [A distrusted key of a lost cluster came back into trust.json](operating/earlier-key-returns-to-trust-file.md) | fixed |
 | [A node died, or froze, with the reader of its log](operating/log-reader-gone.md) | fixed |
 | [A node whose log was not being read froze its replicas](operating/log-reader-stalled.md) | fixed |
@@ -212,8 +209,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Commands for nodes let mistakes through](operating/node-commands-let-mistakes-through.md) | fixed |
 | [A node that was removed elsewhere still got new keys](operating/node-removed-elsewhere-stays-in-plan.md) | fixed |
 | [`archive set` took an unknown CA for a cluster that is down](operating/old-directory-after-tls-rotation.md) | fixed |
+| [`set-address --offline` in an old copy undoes a rotation](operating/old-directory-offline-address.md) | fixed |
 | [`node replace` in an old copy removed the node, and then failed at every repeat](operating/old-directory-replace-never-ends.md) | fixed |
 | [An old copy of the directory undid a rotation](operating/old-directory-undoes-rotation.md) | fixed |
+| [`archive set` in an old copy undoes a rotation while the cluster is down](operating/old-directory-while-down.md) | fixed |
 | [`archive set` took a refused API key for a cluster that is down](operating/old-directory-with-revoked-key.md) | fixed |
 | [Pages that disagreed with each other, or with the code](operating/pages-and-code-disagreed.md) | fixed |
 | [Prune could delete a row whose permit was open](operating/prune-trusts-one-nodes-map.md) | fixed |
@@ -236,6 +235,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`safe-to-restart` said yes while a follower's disk was stalled](operating/stalled-disk-safe-to-restart.md) | fixed |
 | [With one broken link, `status` called a serving node silent](operating/status-calls-linked-node-dead.md) | fixed |
 | [Two copies of the directory each sent the operator to the other](operating/two-copies-refuse-each-other.md) | fixed |
+| [Two copies of the directory rotate to the same revision](operating/two-copies-same-revision.md) | fixed |
 | [A distrusted key that was not yet retired came back into trust.json](operating/unretired-key-returns-to-trust-file.md) | fixed |
 | [`node vouch` could not reach a node that was moved with `--offline`](operating/vouch-after-offline-move.md) | fixed |
 
@@ -259,8 +259,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
-| [A River worker's own middleware ran outside the permit](postgres-and-river/river-worker-middleware.md) | fixed in part |
-| [A running copy of PostgreSQL was taken for the original](postgres-and-river/running-copy-is-taken-for-the-original.md) | fixed in part |
 | [A COMMIT that was cancelled before its standby had it was confirmed](postgres-and-river/cancelled-commit-before-standby.md) | fixed |
 | [A guard's Close did not order its settlements before its return](postgres-and-river/close-without-ordering.md) | fixed |
 | [An old primary's permits starved the resolver](postgres-and-river/failover-starves-resolver.md) | fixed |
@@ -275,6 +273,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A River job's failed step was settled as committed](postgres-and-river/river-resumable-step.md) | fixed |
 | [A River job completed without acting, after a 429 or a 503 in a resumable step](postgres-and-river/river-step-skips-unprocessed-act.md) | fixed |
 | [A River job with unreadable arguments held its revoke](postgres-and-river/river-unreadable-arguments-hold-revoke.md) | fixed |
+| [A River worker's own middleware ran outside the permit](postgres-and-river/river-worker-middleware.md) | fixed |
+| [A running copy of PostgreSQL was taken for the original](postgres-and-river/running-copy-is-taken-for-the-original.md) | fixed |
 | [A service's other resolver voided pgguard's attempts](postgres-and-river/second-resolver-voids-transactions.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
 
@@ -282,7 +282,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A signal that was sent again after a 503 revoked later roots](providers/signal-retry-takes-later-roots.md) | fixed in part |
+| [A signal that was sent again after a 503 revoked later roots](providers/signal-retry-takes-later-roots.md) | assumed |
 | [A 204 spared a person's roots, if its token had got a 503 for someone else](providers/bearer-for-another-subject-spares.md) | fixed |
 | [An OAuth token of the type BearerToken failed every request](providers/bearertoken-type-refused.md) | fixed |
 | [A healthy node spent its allowance of unchecked events on unsigned tokens](providers/healthy-node-stores-unsigned-bounds.md) | fixed |
@@ -300,19 +300,16 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A plain 201 with a `Location` holds its revoke](proxy/location-of-no-job-holds-revoke.md) | open |
-| [Upgrading all of a service's nodes at once strands a proxy's calls](proxy/upgrade-at-once-strands-call.md) | open |
 | [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](proxy/upgraded-follower-never-voids.md) | open |
-| [A retry through a 307 with brackets got 422 from Python's clients](proxy/bracket-in-hop-gets-422.md) | fixed in part |
-| [A copy of a redirected request got `KEY_REUSED`, though its effect had happened](proxy/copy-of-redirected-request-gets-422.md) | fixed in part |
-| [A 202 with an empty body replayed as `IN_PROGRESS`](proxy/empty-202-has-no-replay.md) | fixed in part |
-| [A queued job was committed if its answer was XML, a list, or trimmed](proxy/job-in-other-format-is-committed.md) | fixed in part |
-| [A redirected request that never ran was told `committed`](proxy/other-request-told-committed.md) | fixed in part |
 | [Allowing a tenant's header made two tenants' payments one](proxy/allowed-tenant-header-merges-payments.md) | fixed |
 | [A second boundary took an override past the check](proxy/boundary-decoy-passes-override.md) | fixed |
+| [A retry through a 307 with brackets got 422 from Python's clients](proxy/bracket-in-hop-gets-422.md) | fixed |
+| [A copy of a redirected request got `KEY_REUSED`, though its effect had happened](proxy/copy-of-redirected-request-gets-422.md) | fixed |
 | [A `service set` just after a proxy's first start kept half of a list](proxy/early-set-forgets-configured-headers.md) | fixed |
 | [After an edit of the header lists, another request got the first one's receipt](proxy/edit-undone-replays-another-request.md) | fixed |
 | [A declaration about an edited upstream ended the old one's permits](proxy/edited-upstream-declaration-ends-old-permit.md) | fixed |
 | [An upstream that was edited in node.json inherited another's word](proxy/edited-upstream-keeps-resolver.md) | fixed |
+| [A 202 with an empty body replayed as `IN_PROGRESS`](proxy/empty-202-has-no-replay.md) | fixed |
 | [Two siblings that mean two equal effects get one](proxy/equal-calls-of-siblings-are-one.md) | fixed |
 | [A new `--final-status` did not end a read that had got that status](proxy/final-status-leaves-reads-open.md) | fixed |
 | [`--finished-within` ended the job of a call in `--job-never`](proxy/finished-within-ends-found-job-of-job-never.md) | fixed |
@@ -324,6 +321,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A change went through unchecked when its caller hung up](proxy/hang-up-skips-the-checks.md) | fixed |
 | [A header that was made varying during an upgrade changed keys](proxy/header-set-in-upgrade-pays-twice.md) | fixed |
 | [Changing a header's setting changed what a key stood for](proxy/header-setting-breaks-replay.md) | fixed |
+| [A queued job was committed if its answer was XML, a list, or trimmed](proxy/job-in-other-format-is-committed.md) | fixed |
 | [`service set --job-never` panicked an authority of 0.4.0, which could not restart](proxy/job-never-crashes-old-authority.md) | fixed |
 | [A job that said "Succeeded" held its revoke, since "succeeded" was set](proxy/job-status-in-another-case.md) | fixed |
 | [A job whose status was still null or absent was `committed`](proxy/job-with-no-status-yet.md) | fixed |
@@ -341,6 +339,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [In observe mode, clean answers in another charset were withheld](proxy/observe-withholds-clean-answers.md) | fixed |
 | [In a rolling upgrade, a 0.4.0 leader ended a job that was not listed yet](proxy/old-leader-ends-unlisted-job.md) | fixed |
 | [A request with one more header got another request's receipt](proxy/other-header-gets-first-receipt.md) | fixed |
+| [A redirected request that never ran was told `committed`](proxy/other-request-told-committed.md) | fixed |
 | [A decoy in Content-Type took an override past the check](proxy/override-passes-the-check.md) | fixed |
 | [A plain resource with an id such as an address held its revoke](proxy/plain-id-holds-revoke.md) | fixed |
 | [With a job path, plain writes lost their replays](proxy/plain-write-loses-replay.md) | fixed |
@@ -371,6 +370,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A trailing slash widened a scope](proxy/trailing-slash-widens-scope.md) | fixed |
 | [An answer whose charset is in no registry was withheld](proxy/unknown-charset-loses-answer.md) | fixed |
 | [An answer that the proxy had not kept hid its job](proxy/unread-answer-hides-job.md) | fixed |
+| [Upgrading all of a service's nodes at once strands a proxy's calls](proxy/upgrade-at-once-strands-call.md) | fixed |
 | [In a rolling upgrade, an old leader could not follow a newer proxy's job](proxy/upgrade-leaves-jobs-unfollowed.md) | fixed |
 | [A node voided an attempt at another upstream than it had gone to](proxy/upgraded-follower-voids-at-other-upstream.md) | fixed |
 | [A slow upload was admitted by the old settings](proxy/upload-outlasts-service-set.md) | fixed |
@@ -383,14 +383,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A replica never catches up if too much log passes during each snapshot](replication/catch-up-never-ends.md) | open |
-| [One upgraded node, and then a clean stop and start of all, needs a vouch](replication/clean-stop-after-canary-wants-vouch.md) | open |
-| [Another cluster's disk led if all the members were upgraded at once](replication/foreign-disk-leads-when-all-are-upgraded.md) | open |
-| [Another cluster's disk leads if its commands are in other terms](replication/foreign-disk-of-other-terms-leads.md) | open |
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | open |
-| [An upgraded node without room for a snapshot waits for a person](replication/upgrade-needs-room-for-snapshot.md) | open |
-| [A group stays leaderless after its last member was upgraded](replication/upgraded-group-still-wants-vouch.md) | open |
-| [An old disk spoke for a log that had lost its end](replication/old-disk-covers-short-log.md) | fixed in part |
 | [A bad sector in the log keeps a node from starting](replication/unreadable-log-stops-start.md) | fixed in part |
 | [A leader could panic when a sweep ended during its look at the store](replication/audit-after-a-sweep-panics.md) | fixed |
 | [A backup that lacked one service could replace no dead node](replication/backup-cannot-replace-dead-node.md) | fixed |
@@ -398,6 +392,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Two faults of a blob file ended the node with a panic](replication/blob-files-panic.md) | fixed |
 | [Snapshots filled a disk that was over half full, at every start](replication/catch-up-fills-disk.md) | fixed |
 | [After a node had caught up under a memory limit, the cluster refused all effects](replication/catch-up-holds-memory.md) | fixed |
+| [One upgraded node, and then a clean stop and start of all, needs a vouch](replication/clean-stop-after-canary-wants-vouch.md) | fixed |
 | [A cleanly restarted member waits for a move's target](replication/clean-stop-during-move-waits.md) | fixed |
 | [The control state could outgrow an entry](replication/control-state-outgrows-an-entry.md) | fixed |
 | [A corrupt block in a blob file made a node panic at every start](replication/corrupt-blob-rewrite-panics.md) | fixed |
@@ -414,11 +409,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A foreign disk of release 0.4.0 still joined an upgraded cluster](replication/foreign-disk-joins-upgraded.md) | fixed |
 | [A node on another cluster's data directory joined, led, and lost confirmed effects](replication/foreign-disk-joins.md) | fixed |
 | [Another cluster's log with one entry more led, if the whole group restarted in the upgrade](replication/foreign-disk-leads-after-restart.md) | fixed |
+| [Another cluster's disk led if all the members were upgraded at once](replication/foreign-disk-leads-when-all-are-upgraded.md) | fixed |
 | [Another cluster's log of equal length joined during the upgrade](replication/foreign-disk-of-equal-length.md) | fixed |
+| [Another cluster's disk leads if its commands are in other terms](replication/foreign-disk-of-other-terms-leads.md) | fixed |
 | [Another cluster's disk still passed by term and index alone](replication/foreign-disk-passes-by-position.md) | fixed |
 | [A clean stop ends calls at other nodes as unknown](replication/handover-loses-answers.md) | fixed |
 | [A small memory limit left no room for one large request](replication/large-payload-under-memory-limit.md) | fixed |
 | [A node stayed low on memory after the memory was free](replication/low-memory-outlasts-its-cause.md) | fixed |
+| [An old disk spoke for a log that had lost its end](replication/old-disk-covers-short-log.md) | fixed |
 | [A member that stayed on its backup overwrote the newest disks](replication/old-leader-overwrites-newest-disks.md) | fixed |
 | [One broken link stopped live roots](replication/one-broken-link.md) | fixed |
 | [One root's open permits stopped all other roots on a small disk](replication/one-root-hoards-the-reserve.md) | fixed |
@@ -438,6 +436,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A node deleted a segment that it could not read, before it had the entries again](replication/unread-segment-deleted-before-catching-up.md) | fixed |
 | [An old disk lowered the floor of an unread segment](replication/unread-segment-floor-falls.md) | fixed |
 | [A passing error of a store lost the last confirmed effect](replication/unread-store-loses-last-entry.md) | fixed |
+| [An upgraded node without room for a snapshot waits for a person](replication/upgrade-needs-room-for-snapshot.md) | fixed |
+| [A group stays leaderless after its last member was upgraded](replication/upgraded-group-still-wants-vouch.md) | fixed |
 
 ## sdks
 
@@ -468,14 +468,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A URL in a body can lead a client to send its token elsewhere](secrets/body-url-leads-token-away.md) | open |
-| [A key that was rotated under an earlier release is not masked after the upgrade](secrets/upgrade-forgets-former-secret.md) | open |
-| [A restart unmasked the former secrets](secrets/former-secret-after-restart.md) | fixed in part |
-| [A proxy did not mask secrets that its peers knew](secrets/proxy-misses-peers-secrets.md) | fixed in part |
+| [A key that was rotated under an earlier release is not masked after the upgrade](secrets/upgrade-forgets-former-secret.md) | assumed |
 | [A node that was added showed former secrets and other nodes' tokens](secrets/added-node-shows-former-secret.md) | fixed |
 | [A key that is the user of Basic authentication was shown](secrets/basic-user-key-not-masked.md) | fixed |
 | [A Host line in the credential file was never sent](secrets/credential-host-not-sent.md) | fixed |
 | [An answer in an EBCDIC charset showed the credential](secrets/ebcdic-answer-shows-credential.md) | fixed |
+| [A restart unmasked the former secrets](secrets/former-secret-after-restart.md) | fixed |
 | [A key in the upstream's path was shown once it had been rotated](secrets/former-url-key-not-masked.md) | fixed |
 | [Going back to an upstream lost its credential file and its jobs](secrets/going-back-loses-credential-file.md) | fixed |
 | [The query of a job's URL reached the export and the archive](secrets/job-query-in-export.md) | fixed |
@@ -487,6 +485,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A key in the upstream's path was shown to agents](secrets/path-key-not-masked.md) | fixed |
 | [The private part of a reference got into the ledger](secrets/private-reference-in-row.md) | fixed |
 | [An agent could push a valid OAuth token out of the mask](secrets/provoked-401s-unmask-a-token.md) | fixed |
+| [A proxy did not mask secrets that its peers knew](secrets/proxy-misses-peers-secrets.md) | fixed |
 | [A 307's location was written to the archive](secrets/redirect-query-in-archive.md) | fixed |
 | [The resolver did not get the user of the upstream's URL](secrets/resolver-lacks-url-credential.md) | fixed |
 | [A node could not start without a credential file that was replaced](secrets/restart-needs-replaced-credential-file.md) | fixed |
@@ -500,20 +499,20 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | open |
-| [A revoked Temporal parent's `defer cancel()` cancels its rebound child](temporal/temporal-deferred-cancel-ends-rebound-child.md) | open |
-| [The sweeper cancels a rebound Temporal activity, through its workflow](temporal/temporal-rebound-activity-is-cancelled.md) | open |
-| [A rebound workflow's running activity stopped with the first root](temporal/temporal-rebound-workflows-running-activity.md) | fixed in part |
 | [After a suspension, activities started again with other arguments](temporal/temporal-arguments-change-under-suspension.md) | fixed |
 | [A closing workflow lost signals while the authority was out of reach](temporal/temporal-closing-run-drops-signals.md) | fixed |
 | [A revoked parent that continued as new ended its rebound child](temporal/temporal-continuing-parent-ends-rebound-child.md) | fixed |
 | [A header that was copied from a history worked for any workflow](temporal/temporal-copied-header.md) | fixed |
+| [A revoked Temporal parent's `defer cancel()` cancels its rebound child](temporal/temporal-deferred-cancel-ends-rebound-child.md) | fixed |
 | [Workflows retried a token that would never work again](temporal/temporal-ended-token-retries-for-ever.md) | fixed |
 | [A Go workflow that started children from coroutines was stuck](temporal/temporal-go-child-start-panics.md) | fixed |
 | [In Go, a codec that is keyed by the activity could not read its result](temporal/temporal-keyed-codec.md) | fixed |
 | [A local activity took another's carrier after a crash](temporal/temporal-local-activity-repeats-after-kill.md) | fixed |
 | [A Go workflow whose converter takes no text was stuck](temporal/temporal-mark-needs-a-string-converter.md) | fixed |
 | [An application's own failure of the type SUSPENDED was run again for ever](temporal/temporal-own-suspended-error-loops.md) | fixed |
+| [The sweeper cancels a rebound Temporal activity, through its workflow](temporal/temporal-rebound-activity-is-cancelled.md) | fixed |
 | [The sweeper cancelled a rebound child, through its parent](temporal/temporal-rebound-child-is-cancelled.md) | fixed |
+| [A rebound workflow's running activity stopped with the first root](temporal/temporal-rebound-workflows-running-activity.md) | fixed |
 | [A new workflow got the carrier of a finished one with the same id](temporal/temporal-reused-id-gets-old-carrier.md) | fixed |
 | [A rolling deployment of Go workers left a run that could not be replayed](temporal/temporal-rolling-workers-wedge-run.md) | fixed |
 | [One silent shard delayed the cancellation of every workflow](temporal/temporal-silent-shard-stalls-sweeper.md) | fixed |
