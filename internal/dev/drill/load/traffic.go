@@ -12,12 +12,16 @@ import (
 )
 
 // ratePerSender is what one goroutine sends with time to spare. The number of senders
-// follows from the rate alone, so a seed means the same due times on any machine.
-const ratePerSender = 25_000
+// follows from the workload alone, so a seed means the same due times on any machine.
+// A sender makes a thin caller's system call itself, and that can take 60 µs where it has to wake a core.
+const ratePerSender, thinRatePerSender = 25_000, 2_000
 
 // poisson starts goroutines that call send for each arrival between from and until.
 func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time, send func(*lookahead, record.Time)) {
 	senders := int(math.Ceil(rate / ratePerSender))
+	if g.w.Connections > 0 && stream != streamOverloadEffects && stream != streamOverloadSpawns {
+		senders = int(math.Ceil(rate / thinRatePerSender))
+	}
 	for index := range senders {
 		// Arrivals have their own stream, since what send draws depends on which roots are live.
 		ahead := &lookahead{g: g, rng: g.random(stream, n<<24|index), noTokens: stream == streamOverloadEffects}
