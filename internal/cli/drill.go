@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -66,7 +64,7 @@ only if every promise and each of the file's limits holds.`,
 			if info, err := os.Stat(flags.report); err == nil && info.IsDir() {
 				return fmt.Errorf("--report %s is a directory; name a file", flags.report)
 			}
-			defer paceCollector()()
+			defer drill.PaceCollector()()
 			options.Log = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{
 				ReplaceAttr: briefLog(time.Now()),
 			}))
@@ -115,19 +113,6 @@ only if every promise and each of the file's limits holds.`,
 	command.AddCommand(newDrillMergeCommand(), newDrillDrawCommand(), newDrillHostileCommand(),
 		newDrillOperatorCommand())
 	return command
-}
-
-// paceCollector keeps garbage small beside a record of gigabytes, and collections
-// rare while the record is still small. It returns the function that undoes that.
-func paceCollector() (undo func()) {
-	const percent, floorPerCore = 25, 256 << 20
-	before := debug.SetGCPercent(percent)
-	// The floor is never touched, so it counts towards the heap without using memory.
-	floor := make([]byte, floorPerCore*runtime.GOMAXPROCS(0))
-	return func() {
-		runtime.KeepAlive(floor)
-		debug.SetGCPercent(before)
-	}
 }
 
 const (
@@ -284,7 +269,7 @@ func newDrillOperatorCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			defer paceCollector()()
+			defer drill.PaceCollector()()
 			return operator.Serve(command.Context(), command.InOrStdin(), command.OutOrStdout())
 		},
 	}

@@ -270,7 +270,9 @@ func TestThinCallersThroughALostHostAndAReconnection(t *testing.T) {
 		"storms": [{"at_s": 1, "roots": 12, "over_s": 8, "pick": "random", "replace_after_s": 0.1},
 			{"at_s": 1, "roots": 4, "over_s": 8, "pick": "busiest", "replace_after_s": 0.1}],
 		"faults": [{"at_s": 7, "for_s": 2, "kind": "kill", "target": "host"}]`)
-	report, err := drill.Run(t.Context(), w, drill.Options{Binary: localtest.Binary(t), Dir: t.TempDir(), Log: logTo(t)})
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Log: logTo(t),
+	})
 	requireClean(t, report, err, map[string]int64{
 		"ledger_rows": 1000, "timed_spawns_confirmed": 300, "finishes": 5, "revokes": 16,
 	})

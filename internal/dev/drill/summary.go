@@ -62,7 +62,8 @@ func (s *summary) writeTraffic() {
 	}
 	for i, storm := range s.Storms {
 		if len(s.Storms) > 1 {
-			s.line(fmt.Sprint("storm ", i+1), "%v revokes; acknowledged in p99 %v ms; certified in p50 %v ms, p99 %v ms",
+			s.line(fmt.Sprint("storm ", i+1),
+				"%v revokes; acknowledged in p99 %v ms; certified in p50 %v ms, p99 %v ms",
 				storm["revokes"], storm["ack_p99_ms"], storm["certificate_p50_ms"], storm["certificate_p99_ms"])
 		}
 	}

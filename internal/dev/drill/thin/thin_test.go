@@ -60,7 +60,9 @@ func (s *sink) Stream(stream apiv1.Sink_StreamServer) error {
 		}
 		s.note(from.Addr.String())
 		call := batch.Calls[0]
-		answer := &apiv1.SinkAnswer{Id: call.Id, Receipt: &apiv1.Receipt{Id: call.Commit.Key, Result: call.Commit.Payload}}
+		answer := &apiv1.SinkAnswer{
+			Id: call.Id, Receipt: &apiv1.Receipt{Id: call.Commit.Key, Result: call.Commit.Payload},
+		}
 		if call.Commit.Key == "no" {
 			answer.Error = &apiv1.Error{Reason: string(reason.Revoked)}
 		}
@@ -91,7 +93,7 @@ func (s *sink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(reason.Header, string(reason.Revoked))
 		w.WriteHeader(http.StatusForbidden)
 	default:
-		w.Write(must.Get(protojson.Marshal(&apiv1.CommitResponse{Receipt: &apiv1.Receipt{Id: request.Key}})))
+		_, _ = w.Write(must.Get(protojson.Marshal(&apiv1.CommitResponse{Receipt: &apiv1.Receipt{Id: request.Key}})))
 	}
 }
 
@@ -105,7 +107,7 @@ func startSink(t *testing.T, protocol Protocol) *sink {
 		server := grpc.NewServer(
 			grpc.StaticStreamWindowSize(rpc.StreamWindow), grpc.StaticConnWindowSize(rpc.ConnectionWindow))
 		apiv1.RegisterSinkServer(server, s)
-		go server.Serve(listener)
+		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		s.URL = "http://" + listener.Addr().String()
 	}
@@ -169,7 +171,8 @@ func TestCallsAreSpreadOverTheConnectionsAndGetTheirOwnAnswers(t *testing.T) {
 func TestLargeCallsPassTheFirstWindows(t *testing.T) {
 	p, payload := open(t, SinkStream, 1, startSink(t, SinkStream)), bytes.Repeat([]byte("payload!"), 1<<17)
 	for range 40 {
-		if answer, err := commit(p, "k", payload, time.Minute); err != nil || !bytes.Equal(answer.Receipt.Result, payload) {
+		answer, err := commit(p, "k", payload, time.Minute)
+		if err != nil || !bytes.Equal(answer.Receipt.Result, payload) {
 			t.Fatalf("a large call got %d bytes, and %v", len(answer.Receipt.GetResult()), err)
 		}
 	}

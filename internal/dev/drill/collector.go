@@ -1,0 +1,38 @@
+package drill
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/base/pause"
+)
+
+// PaceCollector keeps this process's collections out of the figures, until the returned function is called.
+//
+// Go starts a collection just before the heap reaches its goal, and then makes every goroutine that allocates
+// help. With thousands of connections that stopped the generator for most of a second. So the goal is set far
+// off, and each collection is started from here, once the heap has grown by a quarter.
+// journal/a-drill-of-a-real-fleet.md has the figures.
+func PaceCollector() (undo func()) {
+	const farOffPercent, floorPerCore = 400, 256 << 20
+	before := debug.SetGCPercent(farOffPercent)
+	// The floor keeps collections rare while the record is small. It is never touched, so it uses no memory.
+	floor := make([]byte, floorPerCore*runtime.GOMAXPROCS(0))
+	stop := inBackground(context.Background(), func(ctx context.Context) {
+		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+		for pause.For(ctx, 100*time.Millisecond) {
+			metrics.Read(heap)
+			if live, now := heap[0].Value.Uint64(), heap[1].Value.Uint64(); now > live+live/4 {
+				runtime.GC()
+			}
+		}
+	})
+	return func() {
+		stop()
+		runtime.KeepAlive(floor)
+		debug.SetGCPercent(before)
+	}
+}
