@@ -1,11 +1,6 @@
 package authority
 
 import (
-	"bytes"
-	"slices"
-
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/manifest"
@@ -103,11 +98,11 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 			missing, weight = missing+1, weight+e.Weight(root)
 		}
 	}
-	switch {
+	switch preferred := preferredHolders(record, holding); {
 	case missing == 0:
 		return out, false
-	case len(holding.GetHolders()) > 0 && !b.LastResort:
-		out.elsewhere, out.newest = slices.Clone(holding.Holders), holding.Holders[len(holding.Holders)-1]
+	case len(preferred) > 0 && (!b.LastResort || missedRebind(b.NewestHolder, holding)):
+		out.elsewhere, out.newest = preferred, preferred[len(preferred)-1]
 		return out, false
 	case record.Cut != nil:
 		return born{err: cannotSpawn(root, record, holding)}, false
@@ -138,7 +133,9 @@ func (m *machine) existingChild(
 	root ident.Root, record *pb.RootRecord, parentIsShared bool, e manifest.Entry,
 ) ([]byte, error) {
 	if ordinal := m.manifests.Find(root, record, e.Identity); ordinal != 0 {
-		if !bytes.Equal(m.manifests.Get(root, record).At(ordinal).Encoded, e.Encoded) {
+		found := m.manifests.Get(root, record).At(ordinal)
+		// Under another root than its parent's, a step that is asked for as a job would be named as one.
+		if !found.Satisfies(e) || found.Kind != e.Kind && e.Parent(root).Birth != root {
 			return nil, nameTaken(string(e.Name))
 		}
 		return ident.Carrier{Birth: root, Ordinal: ordinal}.Key(), nil
@@ -147,7 +144,7 @@ func (m *machine) existingChild(
 		return nil, nil
 	}
 	child := m.children.Get(childKey(e.Parent(root), string(e.Name)))
-	if child != nil && !proto.Equal(child.Spec, e.Spec(record.Services)) {
+	if child != nil && !homeEntry(e.Parent(root), record, child.Spec).Satisfies(e) {
 		return nil, nameTaken(string(e.Name))
 	}
 	return child.GetCarrier(), nil
@@ -177,7 +174,7 @@ func (m *machine) name(n *pb.Naming) born {
 		if key == nil && !holds(holding, n.Root) {
 			return born{err: cannotSpawn(parent.Birth, record, holding)}
 		}
-		if key == nil && missedRebind(n, holding) {
+		if key == nil && missedRebind(n.NewestHolder, holding) {
 			return born{err: reason.Unavailable.Errorf("the parent was rebound meanwhile")}
 		}
 		out.carriers = append(out.carriers, key)

@@ -132,7 +132,7 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 	if d.Cut.Packed {
 		in.Services = d.Root.Services
 	}
-	for entry := range entriesOfDetail(d) {
+	for entry := range certified(entriesOfDetail(d)) {
 		in.Manifest = append(in.Manifest, *entry)
 	}
 	*room = in.Manifest

@@ -242,6 +242,7 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 		grant := &pb.Grant{Carrier: key, Root: command.Root, Shard: command.Shard}
 		m.feeds.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
 		if command.Tie == pb.Tie_TIE_OLDER_ROOT {
+			h.OlderRoots = append(h.OlderRoots, command.Root)
 			m.preferBirthRoot(carrier, birth)
 		}
 		if isNamed := command.Tie == pb.Tie_TIE_UNSPECIFIED || command.Tie == pb.Tie_TIE_FAMILY && i == 0; isNamed {

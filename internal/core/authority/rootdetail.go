@@ -53,6 +53,20 @@ func entries(
 	}
 }
 
+// certified yields the entries as a certificate has them, where a step is a job.
+func certified(entries iter.Seq[*certificate.Entry]) iter.Seq[*certificate.Entry] {
+	return func(yield func(*certificate.Entry) bool) {
+		for e := range entries {
+			if e.Kind == limits.StepKind {
+				e.Kind = limits.JobKind
+			}
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
 func rootOfDetail(d *pb.RootDetail) ident.Root { return ident.NewRoot(d.Root.Root, d.Root.Epoch) }
 
 func entriesOfDetail(d *pb.RootDetail) iter.Seq[*certificate.Entry] {

@@ -212,11 +212,11 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 }
 
 func (m *machine) manifestDigest(root ident.Root, record *pb.RootRecord) [32]byte {
-	born, shared := m.manifests.Get(root, record).Data(), sharedOrdinals(record)
+	born, shared := m.manifests.Get(root, record).CertifiedData(), sharedOrdinals(record)
 	if m.version == topology.FirstVersion {
 		return certificate.ManifestDigest(root, entries(root, record.Services, born, shared, record.Adopted))
 	}
-	adopted := entries(root, nil, nil, nil, record.Adopted)
+	adopted := certified(entries(root, nil, nil, nil, record.Adopted))
 	packed := certificate.PackedManifest{
 		Root: root, Services: record.Services, Born: born, Shared: shared, Adopted: adopted,
 	}

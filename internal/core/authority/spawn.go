@@ -105,22 +105,23 @@ func (q *spawnRequest) endOne() {
 }
 
 func (s *spawning) take(b born) {
-	if b.elsewhere != nil {
+	switch {
+	case b.elsewhere != nil:
 		s.request.spawnElsewhere(s.parent, s.children, b, s.conclude)
-	} else {
+	case b.err == nil && slices.ContainsFunc(s.children, isStepSpec) && s.request.isRebound(s.parent):
+		// A repeat gives the steps the roots that were suspended before.
+		s.request.shareRoots(s.parent, s.children, b.carriers, func(err error) {
+			if reason.Of(err).Uncertain() {
+				b = born{err: err}
+			}
+			s.conclude(b)
+		})
+	default:
 		s.conclude(b)
 	}
 }
 
 func (s *spawning) conclude(b born) {
-	if b.err == nil && slices.ContainsFunc(s.children, isStepSpec) && s.request.isRebound(s.parent) {
-		s.request.shareRoots(s.parent, s.children, b, s.check)
-	} else {
-		s.check(b)
-	}
-}
-
-func (s *spawning) check(b born) {
 	r, enrolled := s.request, b.enrolled
 	if b.err != nil || !r.restsOnHolders(s.parent) {
 		s.answer(r.withholdSpared(s.parent, b).qualified(enrolled))
@@ -213,12 +214,7 @@ func (b born) fill(out *pb.SpawnReply, layouts []*pb.RootLayouts, scopedKeys []b
 // that was last added to it, and tries the one before if that is cut or suspended.
 func (r *spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
 	if len(found.elsewhere) == 0 {
-		r.enter(&pb.Birth{LastResort: true}, parent.Birth, parent, children, takeFunc(func(b born) {
-			if found.suspended != nil && errors.Is(b.err, reason.Unavailable) {
-				b.err = found.suspended
-			}
-			done(b)
-		}))
+		r.spawnAtHome(parent, children, found, done)
 		return
 	}
 	holder := found.elsewhere[len(found.elsewhere)-1]
@@ -229,29 +225,54 @@ func (r *spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.Carrier
 		}
 	}
 	shard := r.leader.Map().Shard(ident.Root(holder).Slot())
+	var enrolled *pb.SpawnReply
+	next := func(err error) {
+		switch {
+		case errors.Is(err, reason.Suspended):
+			found.suspended = err
+			fallthrough
+		case errors.Is(err, reason.Revoked):
+			found.elsewhere = found.elsewhere[:len(found.elsewhere)-1]
+			r.spawnElsewhere(parent, children, found, done)
+		case err != nil:
+			done(born{err: err})
+		default:
+			r.proposeNaming(enroll, enrolled, found, func(named born) {
+				named.enrolled = true
+				done(named)
+			})
+		}
+	}
 	replica.Call(r.leader, shard.ID, enroll, replica.CallOptions{Timeout: callTimeout},
 		func(reply *pb.SpawnReplies, err error) {
-			var enrolled *pb.SpawnReply
 			if err == nil {
 				enrolled = reply.Replies[0]
 				err = reason.FromProto(enrolled.Error)
 			}
-			switch {
-			case errors.Is(err, reason.Suspended):
-				found.suspended = err
-				fallthrough
-			case errors.Is(err, reason.Revoked):
-				found.elsewhere = found.elsewhere[:len(found.elsewhere)-1]
-				r.spawnElsewhere(parent, children, found, done)
-			case err != nil:
-				done(born{err: err})
-			default:
-				r.proposeNaming(enroll, enrolled, found, func(named born) {
-					named.enrolled = true
-					done(named)
-				})
+			if err != nil {
+				next(err)
+			} else {
+				r.prepareSteps(enroll, enrolled.Carriers, next)
 			}
 		})
+}
+
+// spawnAtHome enters the children under the parent's birth root, since no other of its roots takes them.
+func (r *spawner) spawnAtHome(parent ident.Carrier, children []*apiv1.CarrierSpec, found born, done func(born)) {
+	birth := &pb.Birth{LastResort: true}
+	if slices.ContainsFunc(children, isStepSpec) {
+		birth.NewestHolder = found.newest
+	}
+	r.enter(birth, parent.Birth, parent, children, takeFunc(func(b born) {
+		if b.elsewhere != nil { // The parent was rebound meanwhile.
+			r.spawnElsewhere(parent, children, b, done)
+			return
+		}
+		if found.suspended != nil && errors.Is(b.err, reason.Unavailable) {
+			b.err = found.suspended
+		}
+		done(b)
+	}))
 }
 
 // proposeNaming fills the gaps in found with the children that win their names.

@@ -21,7 +21,7 @@ import (
 //
 //   - A rebind adopts the parent and its steps together, and one entry holds those whose home is the parent's.
 //   - The rebind then lists the steps again, and is answered once the others have followed.
-//   - A step of a rebound parent gets the parent's other roots before its spawn is answered.
+//   - A step of a rebound parent gets the parent's other roots before it takes its name.
 //
 // The parent's home shard orders its rebinds and its steps' births. Each looks for the other after its own entry, so
 // the later one always sees the earlier. See journal/steps-move-with-their-parent.md.
@@ -183,8 +183,22 @@ func (m *machine) checkFamilyHold(command *pb.Hold) (err error) {
 
 // missedRebind reports that the parent has a newer root than when its steps' spawn began. That rebind could not list
 // them, so the root that they were entered under may be cut already, and they must not take their names.
-func missedRebind(n *pb.Naming, parent *pb.Holding) bool {
-	return n.NewestHolder != nil && !bytes.Equal(n.NewestHolder, parent.Holders[len(parent.Holders)-1])
+func missedRebind(newestHolder []byte, parent *pb.Holding) bool {
+	return newestHolder != nil && !bytes.Equal(newestHolder, parent.Holders[len(parent.Holders)-1])
+}
+
+// preferredHolders returns the roots to try for a carrier's new children before its birth root, the first choice last.
+// A step's older roots are among them only while its birth root takes no children.
+func preferredHolders(birth *pb.RootRecord, h *pb.Holding) [][]byte {
+	var older, newer [][]byte
+	for _, root := range h.GetHolders() {
+		if !names(h.OlderRoots, root) {
+			newer = append(newer, root)
+		} else if birth.Cut != nil || isSuspended(birth) {
+			older = append(older, root)
+		}
+	}
+	return append(older, newer...)
 }
 
 // preferBirthRoot follows the grant of an older root. A sink tries the last grant first, and a step must act under the
@@ -237,19 +251,19 @@ func (r *loop) sendSteps(steps [][]byte, root []byte, tie pb.Tie, all *waitGroup
 	}
 }
 
-// shareRoots gives the steps among a rebound parent's children its other roots, and then passes the children on.
-// A root that is cut, suspended or full takes no more carriers, and the step goes without that one.
-func (r *spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec, b born, done func(born)) {
+// shareRoots gives the steps among a rebound parent's children its other roots. A root that is suspended or full takes
+// no more carriers, and the step goes without that one. The error is REVOKED if a root or a step has ended.
+func (r *spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec, keys [][]byte, done func(error)) {
 	birth := r.root(parent.Birth)
 	roots := holdingOf(birth, parent.Ordinal).GetHolders()
 	if birth.Cut == nil {
 		roots = slices.Concat([][]byte{[]byte(parent.Birth)}, roots)
 	}
 	var all waitGroup
-	var unsure error
+	var unsure, revoked error
 	for place, root := range roots {
 		var older, newer [][]byte
-		for i, key := range b.carriers {
+		for i, key := range keys {
 			step := ident.CarrierFromKey(key)
 			isBirth := func(other []byte) bool { return bytes.Equal(other, []byte(step.Birth)) }
 			switch {
@@ -261,20 +275,50 @@ func (r *spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec
 			}
 		}
 		failed := func(_ []byte, err error) {
-			if why := reason.Of(err); why != reason.Suspended && (why.Temporary() || why.Uncertain()) {
-				unsure = cmp.Or(unsure, err)
+			switch why := reason.Of(err); {
+			case why == reason.Revoked:
+				revoked = err
+			case why != reason.Suspended && (why.Temporary() || why.Uncertain()):
+				unsure = mayLackRoot(reason.ToProto(err).Message)
 			}
 		}
 		r.sendSteps(older, root, pb.Tie_TIE_OLDER_ROOT, &all, failed)
 		r.sendSteps(newer, root, pb.Tie_TIE_NEWER_ROOT, &all, failed)
 	}
-	all.then(func() {
-		if unsure != nil {
-			b.err = reason.OutcomeUnknown.Errorf("the steps may lack a root of their parent (%s); "+
-				"try again with the same names", reason.ToProto(unsure).Message)
-			b.carriers = nil
+	all.then(func() { done(cmp.Or(unsure, revoked)) })
+}
+
+func mayLackRoot(why string) error {
+	return reason.OutcomeUnknown.Errorf(
+		"the steps may lack a root of their parent (%s); try again with the same names", why)
+}
+
+// prepareSteps runs before children that another root has entered take their names. Its error is REVOKED if that
+// root's cut has ended a step first. The name is then still free for a step under a root that lives.
+func (r *spawner) prepareSteps(enroll *pb.Enroll, keys [][]byte, done func(error)) {
+	if !slices.ContainsFunc(enroll.Children, isStepSpec) {
+		done(nil)
+		return
+	}
+	r.shareRoots(ident.CarrierFromKey(enroll.Parent), enroll.Children, keys, func(err error) {
+		if !errors.Is(err, reason.Revoked) {
+			done(err)
+			return
 		}
-		done(b)
+		var children []ident.Carrier
+		for _, key := range keys {
+			children = append(children, ident.CarrierFromKey(key))
+		}
+		r.askStates(children, func(states []liveness) {
+			switch {
+			case slices.Contains(states, hasEnded):
+				done(err)
+			case slices.Contains(states, notKnown):
+				done(mayLackRoot("their shard did not answer"))
+			default:
+				done(nil)
+			}
+		})
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/coretest"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -36,6 +37,23 @@ func wantActsUnder(w *coretest.World, carrier ident.Carrier, key string, root id
 	w.T.Helper()
 	got := w.Expect(coretest.Commit(carrier, key), sink.Recorded).Root
 	w.Check(got == root, "%s has acted under %s, want %s", carrier, got, root)
+}
+
+// holdAnswer runs the world until a request of that type has been answered, and returns what delivers the answer.
+func holdAnswer[R proto.Message](w *coretest.World) (answer func()) {
+	w.T.Helper()
+	w.Intercept = func(request proto.Message, deliver func()) bool {
+		_, wanted := request.(R)
+		if wanted {
+			answer = deliver
+		}
+		return wanted
+	}
+	for start := w.Now; answer == nil; w.Run(coretest.Tick) {
+		w.Check(w.Now-start < coretest.Lease, "no such request was answered")
+	}
+	w.Intercept = nil
+	return answer
 }
 
 func TestARebindTakesStepsAlongWithTheirKeys(t *testing.T) {
@@ -202,25 +220,198 @@ func TestASpawnThatARebindOvertakesGivesNoStepOfTheFormerRoot(t *testing.T) {
 	w.Must(w.Rebind(c, q))
 	w.Acknowledge(r)
 	third := w.Root("third", 0, coretest.Both...)
-	var answer func()
-	w.Intercept = func(request proto.Message, deliver func()) bool {
-		_, enrolls := request.(*pb.Enroll)
-		if enrolls {
-			answer = deliver
-		}
-		return enrolls
-	}
 	spawn := startSteps(w, c, "step")
-	w.Run(2 * coretest.Tick)
-	w.Intercept = nil
+	answer := holdAnswer[*pb.Enroll](w)
 	w.Must(w.Rebind(c, third))
 	// The former root is cut, and has yet to let the parent go.
 	coretest.HoldAll[*pb.Releases](w, "")
 	w.Ask(w.Shard(q), &pb.Cut{Roots: [][]byte{[]byte(q)}, Actor: "operator"})
 	answer()
-	_, err := spawn.Spawned()
-	w.Want(err, reason.OutcomeUnknown)
+	steps, err := spawn.Spawned()
+	w.Must(err)
 	w.Hold = nil
 	w.Acknowledge(q)
+	wantActsUnder(w, steps[0], "k", third)
+}
+
+func TestAStepThatARebindHasMissedTakesNoName(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	third := w.Root("third", 0, coretest.Both...)
+	spawn := startSteps(w, c, "step")
+	answer := holdAnswer[*pb.Rebinds](w)
+	w.Must(w.Rebind(c, third))
+	answer()
+	_, err := spawn.Spawned()
+	w.Want(err, reason.OutcomeUnknown)
+	w.Acknowledge(r)
+	w.Acknowledge(q)
 	wantActsUnder(w, stepOf(w, c, "step"), "k", third)
+}
+
+func TestASpawnThatARevokeOvertakesGivesAStepOfTheRootThatIsLeft(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	spawn := startSteps(w, c, "step")
+	answer := holdAnswer[*pb.Enroll](w)
+	// The newer root is cut, and has yet to let the parent go.
+	coretest.HoldAll[*pb.Releases](w, "")
+	w.Ask(w.Shard(q), &pb.Cut{Roots: [][]byte{[]byte(q)}, Actor: "operator"})
+	answer()
+	steps, err := spawn.Spawned()
+	w.Must(err)
+	w.Hold = nil
+	w.Acknowledge(q)
+	wantActsUnder(w, steps[0], "k", r)
+}
+
+func TestAStepWhoseSpawnFailedHalfwayIsNotLostWithTheNewerRoot(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	coretest.HoldAll[*pb.Rebinds](w, "")
+	_, err := startSteps(w, c, "step").Spawned()
+	w.Want(err, reason.OutcomeUnknown)
+	w.Calls, w.Hold = nil, nil
+	w.Acknowledge(q)
+	wantActsUnder(w, stepOf(w, c, "step"), "k", r)
+}
+
+func TestAStepsChildIsBornUnderTheRootThatTheStepActsUnder(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	step, third := stepOf(w, c, "step"), w.Root("third", 0, coretest.Both...)
+	wantBorn := func(name string, root ident.Root) {
+		t.Helper()
+		child := w.Child(step, name, "pay")
+		w.Check(child.Birth == root, "the child %q was born under %s, want %s", name, child.Birth, root)
+	}
+	wantBorn("first", q)
+	w.Must(w.Rebind(c, third))
+	wantBorn("second", third)
+	w.Acknowledge(third)
+	wantBorn("third", q)
+	w.Acknowledge(q)
+	wantBorn("last", r)
+}
+
+// Two rebinds race for the parent's last grant. The step is younger, and has grants to spare.
+func TestNoStepIsReboundWhenItsParentIsRefusedAfterTheAdoption(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	for i := range limits.RebindsPerCarrier - 1 {
+		earlier := w.Root(fmt.Sprint("earlier", i), 1, coretest.Both...)
+		w.Must(w.Rebind(c, earlier))
+		w.Acknowledge(earlier)
+	}
+	step, winner := stepOf(w, c, "step"), w.Root("winner", 1, coretest.Both...)
+	loser := w.StartRebind(c, q)
+	answer := holdAnswer[*pb.Adopts](w)
+	w.Must(w.Rebind(c, winner))
+	answer()
+	w.Want(loser.Rebound(), reason.TooLarge)
+	w.Acknowledge(r)
+	w.Acknowledge(winner)
+	w.Want(w.Do(coretest.Commit(step, "k")).Err(), reason.Revoked)
+}
+
+func TestASpawnThatFallsBackToTheBirthRootSeesARebindMeanwhile(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	third := w.Root("third", 0, coretest.Both...)
+	suspend(w, q)
+	spawn := startSteps(w, c, "step")
+	answer := holdAnswer[*pb.Enroll](w)
+	w.Must(w.Rebind(c, third))
+	coretest.HoldAll[*pb.Rebinds](w, "")
+	answer()
+	w.Run(coretest.Tick)
+	w.Acknowledge(r)
+	w.Hold = nil
+	steps, err := spawn.Spawned()
+	w.Must(err)
+	wantActsUnder(w, steps[0], "k", third)
+}
+
+// suspend returns the function that resumes the root.
+func suspend(w *coretest.World, root ident.Root) (resume func()) {
+	roots := [][]byte{[]byte(root)}
+	states := w.Ask(w.Shard(root), &pb.Suspend{Roots: roots, Actor: "operator", RequestId: "first"})
+	number := states.(*pb.SuspensionStates).States[0].Revocation.Suspension.Number
+	return func() { w.Ask(w.Shard(root), &pb.Resume{Roots: roots, Actor: "operator", Numbers: []uint32{number}}) }
+}
+
+// This is a known issue: a suspended root takes no carriers, so a step that is born meanwhile goes without it.
+func TestARepeatedRebindGivesAStepTheRootThatWasSuspended(t *testing.T) {
+	for _, suspendsOlder := range []bool{false, true} {
+		for _, repeats := range []bool{false, true} {
+			w, r, q, c := rebindWorld(t)
+			w.Must(w.Rebind(c, q))
+			stays, goes := q, r
+			if suspendsOlder {
+				stays, goes = r, q
+			}
+			resume := suspend(w, stays)
+			step := stepOf(w, c, "step")
+			resume()
+			if repeats {
+				w.Must(w.Rebind(c, stays))
+			}
+			w.Acknowledge(goes)
+			wantActsUnder(w, c, "k", stays)
+			if repeats {
+				wantActsUnder(w, step, "k", stays)
+			} else {
+				w.Want(w.Do(coretest.Commit(step, "k")).Err(), reason.Revoked)
+			}
+		}
+	}
+}
+
+// A Temporal worker of release 0.5.0 spawns each activity as a job, also one that a newer worker has begun.
+func TestASpawnOfAJobFindsTheStepOfThatName(t *testing.T) {
+	w, _, q, c := rebindWorld(t)
+	spawnAs := func(kind, name string, services ...string) ([]ident.Carrier, error) {
+		spawn := &pb.Spawn{Parent: c.Key(), Children: []*apiv1.CarrierSpec{{Name: name, Kind: kind, Services: services}}}
+		return w.Send(w.Shard(c.Birth), &pb.Spawns{Spawns: []*pb.Spawn{spawn}}).Spawned()
+	}
+	steps := map[string]ident.Carrier{"at home": stepOf(w, c, "at home")}
+	w.Must(w.Rebind(c, q))
+	steps["elsewhere"] = stepOf(w, c, "elsewhere")
+	for name, step := range steps {
+		found, err := spawnAs("job", name, coretest.Both...)
+		w.Must(err)
+		w.Check(found[0] == step, "the job %q is %s, and the step is %s", name, found[0], step)
+		_, err = spawnAs("job", name, "pay")
+		w.Want(err, reason.KeyReused)
+		_, err = spawnAs("task", name, coretest.Both...)
+		w.Want(err, reason.KeyReused)
+	}
+	_, err := spawnAs("job", "untied", coretest.Both...)
+	w.Must(err)
+	_, err = spawnAs(limits.StepKind, "untied", coretest.Both...)
+	w.Want(err, reason.KeyReused)
+}
+
+// A verifier of release 0.5.0 refuses a kind that it does not know.
+func TestACertificateListsAStepAsAJob(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	atHome := stepOf(w, c, "at home")
+	w.Must(w.Rebind(c, q))
+	elsewhere := stepOf(w, c, "elsewhere")
+	w.Restart()
+	for _, root := range []ident.Root{r, q} {
+		w.Acknowledge(root)
+		verified, err := certificate.Verify([]byte(w.Envelope(root)), w.Trust)
+		w.Must(err)
+		certified, listed := map[string]string{}, map[string]string{}
+		for _, entry := range verified.Carriers {
+			certified[entry.ID] = entry.Kind
+		}
+		for _, carrier := range authority.Carriers(w.RootDetail(root)) {
+			listed[carrier.Id] = carrier.Kind
+		}
+		for _, step := range []string{atHome.String(), elsewhere.String()} {
+			w.Check(certified[step] == "job" && listed[step] == limits.StepKind,
+				"%s has %s as a %q, and certifies it as a %q", root, step, listed[step], certified[step])
+		}
+	}
 }

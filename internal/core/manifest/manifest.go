@@ -38,6 +38,8 @@ type Manifest struct {
 	AdoptedReach []uint32
 	// steps has the ordinals of the steps, by their parent's. It is nil while there are none.
 	steps map[uint32][]uint32
+	// hasSteps also covers those whose parents were born under other roots.
+	hasSteps bool
 	// frozen is how much of data has been given to a checkpoint.
 	frozen int
 }

@@ -6,16 +6,41 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
-var stepKind = uint8(slices.Index(limits.Kinds, limits.StepKind))
+var (
+	jobKind  = uint8(slices.Index(limits.Kinds, limits.JobKind))
+	stepKind = uint8(slices.Index(limits.Kinds, limits.StepKind))
+)
 
 // IsStep reports that the carrier is rebound with its parent.
 func (e Entry) IsStep() bool { return e.Kind == stepKind }
+
+// Satisfies reports that a spawn which asks for the other entry, by this one's name, is to get this one.
+// A step is a job too.
+func (e Entry) Satisfies(asked Entry) bool {
+	return e.Scope == asked.Scope && (e.Kind == asked.Kind || e.IsStep() && asked.Kind == jobKind)
+}
+
+// CertifiedData is Data with each step as a job.
+func (f *Manifest) CertifiedData() []byte {
+	if !f.hasSteps {
+		return f.Data()
+	}
+	data := slices.Clone(f.Data())
+	for rest := data; len(rest) > 0; {
+		var e Entry
+		if e, rest = NextEntry(rest); e.IsStep() {
+			e.Encoded[len(e.Identity)] = jobKind
+		}
+	}
+	return data
+}
 
 // Steps returns the ordinals of the steps that a carrier has in its own manifest.
 func (f *Manifest) Steps(parent uint32) []uint32 { return slices.Clip(f.steps[parent]) }
 
 // noteStep takes the entry that was last added.
 func (f *Manifest) noteStep(e Entry) {
+	f.hasSteps = f.hasSteps || e.IsStep()
 	if !e.IsStep() || len(e.parentBirth) > 0 {
 		return
 	}

@@ -57,10 +57,14 @@ const (
 )
 
 // Kinds lists the kinds of carrier. Manifests store the position, so only append.
-var Kinds = []string{"task", "job", "callback", "reservation", "call", StepKind}
+var Kinds = []string{"task", JobKind, "callback", "reservation", "call", StepKind}
 
-// StepKind is the kind of a carrier that is part of its parent's work. It has its parent's roots.
-const StepKind = "step"
+// A step is a job that is part of its parent's work, and has its parent's roots.
+// Certificates list it as a job, so that every verifier knows its kind.
+const (
+	JobKind  = "job"
+	StepKind = "step"
+)
 
 // Text checks a required field: valid UTF-8 of at most limit bytes, with no control characters.
 func Text(field, value string, limit int) error {

@@ -749,7 +749,9 @@ type Birth struct {
 	// Manifest entries, as they will be stored.
 	Entries []byte `protobuf:"bytes,2,opt,name=entries,proto3" json:"entries,omitempty"`
 	// The roots that the parent was rebound to have been tried, and are cut.
-	LastResort    bool `protobuf:"varint,3,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	LastResort bool `protobuf:"varint,3,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	// If a child is a step: the last of those roots. Since version 6.
+	NewestHolder  []byte `protobuf:"bytes,4,opt,name=newest_holder,json=newestHolder,proto3" json:"newest_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +805,13 @@ func (x *Birth) GetLastResort() bool {
 		return x.LastResort
 	}
 	return false
+}
+
+func (x *Birth) GetNewestHolder() []byte {
+	if x != nil {
+		return x.NewestHolder
+	}
+	return nil
 }
 
 // Records the children that a rebound parent got under another root.
@@ -1632,6 +1641,8 @@ type Holding struct {
 	// The roots that a rebind gave it to, and that are not among the holders: those that have
 	// released it, and its birth root. They give no authority, and only answer a repeated rebind.
 	ReboundTo [][]byte `protobuf:"bytes,6,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
+	// Of a step: the roots that its parent had before the step's birth root. Since version 6.
+	OlderRoots [][]byte `protobuf:"bytes,7,rep,name=older_roots,json=olderRoots,proto3" json:"older_roots,omitempty"`
 	// The answer that its birth root will get when it lets go.
 	Named         *Release `protobuf:"bytes,85,opt,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1706,6 +1717,13 @@ func (x *Holding) GetAbandoned() bool {
 func (x *Holding) GetReboundTo() [][]byte {
 	if x != nil {
 		return x.ReboundTo
+	}
+	return nil
+}
+
+func (x *Holding) GetOlderRoots() [][]byte {
+	if x != nil {
+		return x.OlderRoots
 	}
 	return nil
 }
@@ -2417,12 +2435,13 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\">\n" +
 	"\x06Births\x124\n" +
-	"\x06births\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.BirthR\x06births\"V\n" +
+	"\x06births\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.BirthR\x06births\"{\n" +
 	"\x05Birth\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\fR\aentries\x12\x1f\n" +
 	"\vlast_resort\x18\x03 \x01(\bR\n" +
-	"lastResort\"\x93\x01\n" +
+	"lastResort\x12#\n" +
+	"\rnewest_holder\x18\x04 \x01(\fR\fnewestHolder\"\x93\x01\n" +
 	"\x06Naming\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x128\n" +
@@ -2514,7 +2533,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\tSurvivors\x12\x18\n" +
 	"\arebound\x18\x01 \x01(\rR\arebound\x12$\n" +
 	"\rindeterminate\x18\x02 \x01(\rR\rindeterminate\x12,\n" +
-	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\x88\x02\n" +
+	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xa9\x02\n" +
 	"\aHolding\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\fR\aholders\x12\x16\n" +
@@ -2522,7 +2541,9 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\breleased\x18\x04 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleased\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1d\n" +
 	"\n" +
-	"rebound_to\x18\x06 \x03(\fR\treboundTo\x124\n" +
+	"rebound_to\x18\x06 \x03(\fR\treboundTo\x12\x1f\n" +
+	"\volder_roots\x18\a \x03(\fR\n" +
+	"olderRoots\x124\n" +
 	"\x05named\x18U \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\x05named\"U\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x125\n" +
