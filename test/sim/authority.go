@@ -6,6 +6,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -38,7 +39,7 @@ func (w *world) createRoot(name string, afterEpoch uint32, services []string) (r
 func (w *world) spawnChildren(parent *history.Carrier, names ...string) ([]*history.Carrier, error) {
 	spawn := &pb.Spawn{Parent: parent.ID.Key()}
 	for _, name := range names {
-		spec := &apiv1.CarrierSpec{Name: name, Kind: "task", Services: parent.Services}
+		spec := &apiv1.CarrierSpec{Name: name, Kind: kindOf(name), Services: parent.Services}
 		if name == "child0" {
 			spec.Services = parent.Services[:1]
 		}
@@ -50,16 +51,25 @@ func (w *world) spawnChildren(parent *history.Carrier, names ...string) ([]*hist
 	if err == nil {
 		err = reason.FromProto(replies.Replies[0].Error)
 		w.keepLayouts(replies.Replies[0])
-		for _, key := range replies.Replies[0].Carriers {
+		for i, key := range replies.Replies[0].Carriers {
 			ids = append(ids, ident.CarrierFromKey(key))
-			if ids[len(ids)-1].Birth != parent.ID.Birth {
-				w.note("spawned under another root")
-			}
+			w.noteBirth(parent, spawn.Children[i], ids[i])
 		}
 	}
 	expect(err, spawn, reason.Revoked, reason.TooLarge)
 	w.note("spawn: " + verdict(err))
 	return answered(ids, err), err
+}
+
+func (w *world) noteBirth(parent *history.Carrier, spec *apiv1.CarrierSpec, child ident.Carrier) {
+	what := "spawned"
+	if spec.Kind == limits.StepKind {
+		what = "spawned a step"
+		w.note(what)
+	}
+	if child.Birth != parent.ID.Birth {
+		w.note(what + " under another root")
+	}
 }
 
 func (w *world) child(parent *history.Carrier, name string) *history.Carrier {
@@ -75,9 +85,11 @@ func (w *world) child(parent *history.Carrier, name string) *history.Carrier {
 func (w *world) rebind(to *history.Root, carriers ...*history.Carrier) (errs []error) {
 	home, request := w.shard(carriers[0].ID.Birth), &pb.Rebind{To: []byte(to.ID), Actor: "issuer"}
 	var answers []func(error)
+	var sent []*history.Carrier
 	for _, c := range carriers {
 		if w.shard(c.ID.Birth) == home {
 			request.Carriers, answers = append(request.Carriers, c.ID.Key()), append(answers, w.history.Rebind(c, to))
+			sent = append(sent, c)
 		}
 	}
 	results, callErr := call(w, home, &pb.Rebinds{Rebinds: []*pb.Rebind{request}})
@@ -86,7 +98,9 @@ func (w *world) rebind(to *history.Root, carriers ...*history.Carrier) (errs []e
 		if err == nil {
 			err = reason.FromProto(results.Results[0].Errors[i])
 		}
-		expect(err, request, reason.Revoked, reason.Forbidden, reason.TooLarge)
+		if !sent[i].IsStep() || !errors.Is(err, reason.Invalid) {
+			expect(err, request, reason.Revoked, reason.Forbidden, reason.TooLarge)
+		}
 		w.note("rebind: " + verdict(err))
 		answered(err)
 		errs = append(errs, err)

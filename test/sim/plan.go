@@ -54,6 +54,8 @@ type plan struct {
 	ambush float64
 	// grows has services get more partitions during the storm.
 	grows bool
+	// steps has carriers spawn steps.
+	steps bool
 	// addedService joins the services during the storm.
 	addedService string
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/service"
@@ -53,12 +54,16 @@ type Report struct {
 func Run(seed uint64, log io.Writer) Report {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(random)
-	p.grows = seed >= FirstGrowingSeed
-	if seed >= FirstArchivingSeed {
+	switch {
+	case seed >= FirstSteppingSeed:
+		drawSteps(&p, random)
+	case seed >= FirstArchivingSeed:
 		p.archive, p.grows = drawArchivePlan(random), seed%4 == 0
-	}
-	if seed >= FirstChangingSeed {
-		drawChanges(&p, random)
+		if seed >= FirstChangingSeed {
+			drawChanges(&p, random)
+		}
+	default:
+		p.grows = seed >= FirstGrowingSeed
 	}
 	report := play(p, random, log, (*world).storm)
 	if report.Failure != nil {
@@ -147,6 +152,7 @@ func (w *world) build() {
 	}
 	w.history = history.New(trust, w.longestLease(), func() time.Duration { return w.now })
 	w.trust, w.history.AnswersExpire = trust, w.archives()
+	w.history.ManifestsHaveRoom = w.plan.manifestLimit == limits.Manifest
 	w.objects = &objects{w: w, data: map[string][]byte{}}
 	w.garbled, w.refusals = map[string]bool{}, map[topology.NodeID]bool{}
 	for i := range w.plan.nodes {

@@ -112,22 +112,24 @@ func TestSuspensionScripts(t *testing.T) {
 	runScripts(t, scripts)
 }
 
+func (w *world) stormWithSuspensions() {
+	w.spawn(func() {
+		for w.await(10*ms, timeout, func() bool { return w.stormy }); w.stormy; {
+			w.launch(w.pauseSome)
+			w.sleep(w.between(20*ms, 400*ms))
+		}
+	})
+	w.storm()
+	w.unpauseAll()
+}
+
 // Each run is a random storm in which roots are also suspended, resumed and finished.
 func TestSuspensionStormScripts(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 2))
-			report := play(drawPlan(random), random, nil, func(w *world) {
-				w.spawn(func() {
-					for w.await(10*ms, timeout, func() bool { return w.stormy }); w.stormy; {
-						w.launch(w.pauseSome)
-						w.sleep(w.between(20*ms, 400*ms))
-					}
-				})
-				w.storm()
-				w.unpauseAll()
-			})
+			report := play(drawPlan(random), random, nil, (*world).stormWithSuspensions)
 			if report.Failure != nil {
 				t.Fatal(report.Failure)
 			}

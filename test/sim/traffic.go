@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
 
@@ -58,6 +59,9 @@ func (w *world) sendTraffic() {
 		{"certificate", 2, func() { w.certify(recent(w, w.history.Roots)) }},
 		{"race", 2, w.race},
 	}.vary(w.random, 1, 1, 3)
+	if w.plan.steps {
+		actions = append(actions, weighted{"steps", 6, w.raceSteps})
+	}
 	for w.stormy {
 		if w.busy < maxBusy {
 			w.launch(actions.draw(w.random).run)
@@ -83,7 +87,11 @@ func (w *world) startRun() {
 func (w *world) spawnSome(parent *history.Carrier) {
 	var names []string
 	for _, i := range w.random.Perm(4)[:1+w.random.IntN(2)] {
-		names = append(names, fmt.Sprint("child", i))
+		prefix := "child"
+		if w.mayHaveSteps(parent) && i >= 2 {
+			prefix = limits.StepKind
+		}
+		names = append(names, fmt.Sprint(prefix, i))
 	}
 	w.retry(func() bool {
 		_, err := w.spawnChildren(parent, names...)
@@ -134,6 +142,10 @@ func (w *world) race() {
 		{"rebind elsewhere", 1, func() { w.rebindSome(carrier, w.someRoot()) }},
 		{"revoke", 2, func() { w.revokeSome(holder()) }},
 	}
+	w.inQuickSuccession(moves)
+}
+
+func (w *world) inQuickSuccession(moves mix) {
 	spread := oneOf[time.Duration](w.random, 1, 4, 30) * (w.plan.latency + w.plan.syncTime)
 	for range 4 + w.random.IntN(8) {
 		w.launch(moves.draw(w.random).run)

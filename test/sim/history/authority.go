@@ -53,6 +53,11 @@ type Carrier struct {
 	// children and refused have the names that it spawned, and those that were REVOKED.
 	children map[string]*Carrier
 	refused  map[string]bool
+	// askedFor has when the spawn of each name was first sent.
+	askedFor map[string]moment
+	steps    []*Carrier
+	// tie is nil unless it is a step.
+	tie *tie
 	// settledBy is the first root whose certificate said that it can never act again.
 	settledBy *Root
 	settledAt time.Duration
@@ -108,6 +113,9 @@ func (c *Carrier) actUnder(root *Root) bool {
 	if root.ID == c.ID.Birth {
 		return true
 	}
+	if c.IsStep() {
+		return c.tie.parent.actUnder(root)
+	}
 	b := c.bondTo(root)
 	b.happened = true
 	return b.possible > 0 && !b.revoked.seen
@@ -117,6 +125,7 @@ func newCarrier(id ident.Carrier, services []string, birth *Root) *Carrier {
 	return &Carrier{
 		ID: id, Services: services, bonds: []*bond{{root: birth, possible: 1, confirmed: moment{seen: true}}},
 		children: map[string]*Carrier{}, refused: map[string]bool{}, revokedAt: map[string]moment{},
+		askedFor: map[string]moment{},
 	}
 }
 
@@ -151,6 +160,11 @@ func (h *History) Authorize(id ident.Root, services []string) func(error) *Root 
 // Spawn records a request for children. Its answer returns them, or nil if it was refused.
 func (h *History) Spawn(parent *Carrier, specs []*apiv1.CarrierSpec) func([]ident.Carrier, error) []*Carrier {
 	sent := h.now()
+	for _, spec := range specs {
+		asked := parent.askedFor[spec.Name]
+		asked.mark(sent)
+		parent.askedFor[spec.Name] = asked
+	}
 	return func(ids []ident.Carrier, err error) (children []*Carrier) {
 		if errors.Is(err, reason.Revoked) {
 			parent.refuseFinally(h.now())
@@ -189,12 +203,24 @@ func (h *History) born(parent *Carrier, spec *apiv1.CarrierSpec, id ident.Carrie
 	case child == nil:
 		child = newCarrier(id, spec.Services, birth)
 		parent.children[spec.Name], h.carriers[id.String()], h.Carriers = child, child, append(h.Carriers, child)
+		if spec.Kind == stepKind {
+			parent.addStep(child, spec.Name)
+		}
+	}
+	if child.IsStep() {
+		h.expectRoots(child)
 	}
 	return child
 }
 
 // Rebind records a request to add a root to a carrier. A late one may succeed only as the repeat of a timely one.
 func (h *History) Rebind(c *Carrier, to *Root) func(error) {
+	if c.IsStep() {
+		return h.rebindStep(c, to)
+	}
+	for _, step := range c.steps {
+		step.bondTo(to)
+	}
 	b, timely := c.bondTo(to), 0
 	if c.settledBy == nil && !to.Ended() {
 		timely = 1
@@ -211,6 +237,9 @@ func (h *History) Rebind(c *Carrier, to *Root) func(error) {
 		case err == nil:
 			b.confirmed.mark(h.now())
 			b.happened = true
+			for _, step := range c.steps {
+				h.expectRoots(step)
+			}
 			// A carrier is settled only once every root that got it has been cut.
 			if c.settledBy != nil {
 				to.cut.mark(h.now())

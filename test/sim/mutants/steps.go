@@ -1,0 +1,12 @@
+package main
+
+// stepMutants has the rules of steps, which no model covers.
+var stepMutants = []mutant{
+	{"steps-stay-behind", []edit{{shard + "steps.go", "	steps, elsewhere := r.stepsLacking(parent, root)\n",
+		"	steps, elsewhere := r.stepsLacking(parent, root)\n	steps, elsewhere = nil, nil\n"}}},
+	{"step-is-named-without-its-roots", []edit{
+		{shard + "spawn.go", "r.prepareSteps(enroll, enrolled.Carriers, next)", "next(nil)"},
+	}},
+	{"ended-step-is-named", []edit{{shard + "steps.go", "case slices.Contains(states, hasEnded):", "case false:"}}},
+	{"step-is-rebound-alone", []edit{{shard + "steps.go", "!m.isLiveStep(carrier) || ", "true || "}}},
+}

@@ -1,0 +1,43 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+func TestSeedsWithSteps(t *testing.T) {
+	runSeeds(t, FirstSteppingSeed, fixedSeeds/4, map[string]int{
+		"spawned a step": 1000, "spawned a step under another root": 250, "rebind: ok": 250, "rebind: INVALID": 25,
+		"rebind: TOO_LARGE": 10, "revoke: acknowledged": 250, "certificate from the archive": 100, "growing": 25,
+	})
+}
+
+// In these storms roots are also suspended, and half of them begin at the version before steps.
+func TestSeedsWithStepsAndSuspensions(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 3))
+			plan := drawPlan(random)
+			drawSteps(&plan, random)
+			if seed%2 == 0 {
+				plan.version = topology.LowestVersion
+			}
+			report := play(plan, random, nil, func(w *world) {
+				w.launch(func() {
+					w.sleep(w.between(100*ms, 3000*ms))
+					w.raiseVersion()
+				})
+				w.stormWithSuspensions()
+			})
+			if report.Failure != nil {
+				t.Fatal(report.Failure)
+			}
+		})
+	}
+}
