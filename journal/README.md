@@ -22,6 +22,12 @@ One entry for each design decision: the problem, the options with their figures,
 - [The control group, and how a revoked API key stays revoked](control-group.md)
 - [A revoke is one state machine](revoke-states.md)
 - [Growing a service without moving anything](growing.md)
+- [While the authority may be on old disks, it answers nothing that newer disks could belie](keys-on-old-disks.md)
+- [The authority is split into parts that name what they need](parts-of-the-authority.md)
+- [Permits have typed traits](permit-traits.md)
+- [Steps move with their parent](steps-move-with-their-parent.md)
+- [Rows that version 1 did not sign](unsigned-fields.md)
+- [Whole bundles](whole-bundles.md)
 
 ## Replication and storage
 
@@ -42,6 +48,15 @@ One entry for each design decision: the problem, the options with their figures,
 - [History leaves by the root, and a group's leader moves it](archive.md)
 - [A restore is a new cluster, from a stream that the group itself has sealed](restore.md)
 - [A restore uses only a restore point](restore-points.md)
+- [Older data is adopted offline, and nobody guesses whose it is](adopt-older-data.md)
+- [A root waits to leave by a clock that nobody can set](clock-of-the-archive.md)
+- [A rollback of every disk cannot be seen from inside](every-disk-rolled-back.md)
+- [The cluster keeps each key's fingerprint](key-fingerprints.md)
+- [One rule for a damaged log](one-rule-for-a-damaged-log.md)
+- [Recovery is one table of named states](recovery-states.md)
+- [What a restore cannot have](restore-lacks-last-seconds.md)
+- [A restore looks before it claims](restore-looks-first.md)
+- [The scrubber](scrubber.md)
 
 ## Speed
 
@@ -111,6 +126,24 @@ One entry for each design decision: the problem, the options with their figures,
 - [A checkpoint gets only bytes](checkpoints-get-bytes.md)
 - [Installing from a git URL](installing.md)
 - [Observe mode, without a certificate that lies](observe-mode.md)
+- [Telling a restarted PostgreSQL from a copy](a-restart-or-a-copy.md)
+- [Which answers prove that nothing happened](answers-that-prove-nothing.md)
+- [pgguard leaves deferred triggers to COMMIT](deferred-triggers-run-at-commit.md)
+- [The cluster keeps an event that it could not check](events-signed-anew.md)
+- [SIGHUP](hangup.md)
+- [A Resume that ends nothing](idle-resumes.md)
+- [One spare covers a call until its permit ends](mcp-one-spare-for-each-call.md)
+- [Whose task an MCP server is speaking of](mcp-task-ids.md)
+- [A relay that the gateway does not know cannot be found](mcp-unknown-relay.md)
+- [Tool servers and logs that misbehave in ordinary ways](mcp-untidy-servers.md)
+- [Input that nearly means something](near-misses.md)
+- [Console pages that stay open](open-pages.md)
+- [The proxy follows a 307 itself, with a permit for each hop](proxy-follows-307.md)
+- [Five small faults of the proxy](proxy-small-stalls.md)
+- [riverguard makes River's client](river-client-wraps-every-worker.md)
+- [A token arrives wherever an API's client puts its key](token-in-place-of-key.md)
+- [The cluster records a fingerprint of each upstream secret](upstream-secret-fingerprints.md)
+- [Whoever may write to a Temporal namespace has its workflows' authority](who-may-write-to-a-temporal-namespace.md)
 
 ## Checking it
 
@@ -120,6 +153,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A drill of what users run, from a punctual generator](a-punctual-generator.md)
 - [One table for all adapters](one-table-for-all-adapters.md)
 - [The independent check, and what it found](independent-check.md)
+- [A drill of a real fleet](a-drill-of-a-real-fleet.md)
 
 ## Bugs
 

@@ -468,6 +468,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A URL in a body can lead a client to send its token elsewhere](secrets/body-url-leads-token-away.md) | assumed |
 | [A key that was rotated under an earlier release is not masked after the upgrade](secrets/upgrade-forgets-former-secret.md) | assumed |
 | [A node that was added showed former secrets and other nodes' tokens](secrets/added-node-shows-former-secret.md) | fixed |
 | [A key that is the user of Basic authentication was shown](secrets/basic-user-key-not-masked.md) | fixed |

@@ -1,6 +1,6 @@
 # A URL in a body can lead a client to send its token elsewhere
 
-Status: no fix can exist. A second reading is below.
+Status: assumed. A second reading is below.
 
 Found by a tester of the proxy. A client with its token as a default header follows a `next` link in a body, and so sends the token past the proxy.
 

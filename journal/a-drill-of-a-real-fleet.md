@@ -1,0 +1,51 @@
+# A drill of a real fleet
+
+## The problem
+
+The published storm had one Go client that batched for the whole fleet, no TLS for that client, and carriers that were made beforehand.
+A real fleet is thousands of processes. With 2,000 Go clients the drill could not say what it measured: its own operator saw a p99 of 1,380 ms
+in runs where an operator in another process saw 88, because the first shared a scheduler and a collector with the clients.
+One p99 over all revokes also let 5,000 idle roots hide 50 busy ones, and roots that had merely ended their runs counted as revokes.
+
+## What was chosen
+
+| question | choice | why not the other way |
+|---|---|---|
+| Who revokes? | A child process, which gets each order at least 100 ms early and stamps answers by the machine's monotonic clock | An operator that revokes idle roots of its own misses the races, rebinds and open permits of working ones. Orders that are sent when they are due carry the generator's pauses |
+| How does a thin caller speak gRPC? | One stream over the HTTP/2 framer of `x/net`, with one goroutine that reads | grpc-go takes three goroutines for each connection. We did not measure it here |
+| Which caller gets a call? | The one that has been free longest, among about 256 | An HTTP/1.1 caller has one call at a time. If a call is tied to one caller, it queues behind that caller although others are free |
+| What if no caller is free? | The call waits, the wait counts, and the report counts such calls | Opening more connections would change the workload just when the product is slow |
+| When is a finished root's certificate fetched? | In the audit, twice | Nobody fetches one at once for a run that ended well. This takes load off workloads with one-shot carriers, so their figures do not compare with earlier ones |
+| What does a full root do once a storm has picked it? | It goes on with the carriers that it has | The busiest root fills up in about 150 ms, so it would often be idle by its revoke |
+| How do permits end with no resolver? | By a declared time of 5 s | A drill that settled them by hand would need the upstream's word, which is a resolver |
+
+HTTP/1.1 callers also have a ceiling of their own: connections divided by the wait. 10,000 of them cannot offer 150,000 calls a second once a call takes 67 ms.
+That may be why an earlier prototype's JSON callers kept up in only one run of three, at medians of 49, 159 and 587 ms. It is arithmetic, and was not tested on that prototype.
+
+The fault target `edge` is not there, because there is no edge yet. Thin callers take a list of addresses, so edges need only be put in it.
+
+## Two ways in which the first generator was late
+
+All runs are of d3020d9e's nodes on a quiet 32-core virtual machine, with `real-fleet` cut to 22 to 35 s.
+
+**Writes on the senders' goroutines.** We kept one sender for each 25,000 effects a second, expecting 5 µs for a write.
+A sender managed 10,000 to 17,000 effects a second, so a call cost it 60 µs or more. At 20,000 offered, the generator was 5.7 s late.
+A sender for each 2,000 a second ended that. A writer for each group of callers would have done too, but its queue would have hidden lateness from the measure.
+
+**The collector.** The p99 of lateness was still 30 to 500 ms at any rate. It was 1 to 3 ms in every second but one or two, and the collector's trace showed a cycle in just those.
+A cycle took 150 to 860 ms, with 2.5 to 18 s in assists, against 30 to 90 ms before the callers had connected. Go starts a cycle so near its goal that every goroutine which allocates must help.
+Now the goal is far off, the drill starts each cycle itself, and one runs after the handshakes.
+
+| 25,000 effects a second for 30 s, three alternating runs | generator's lateness, p99 ms | live p99 | certificate p99 |
+|---|--:|--:|--:|
+| Go's own pacing | 280, 6.0, 6.9 | 1,360, 203, 302 | 49, 45, 48 |
+| started by the drill | 2.0, 1.7, 1.8 | 40, 35, 43 | 32, 28, 37 |
+
+In the second row no cycle fell into the 30 s at all, so that row shows the gain of the cycle after the handshakes. The full runs below have cycles.
+
+**A wrong guess of another kind.** The drill starts its own program as the operator. In a test that called the command in its own process, that program was the test, which ran its tests again, without end.
+That test now runs the real program.
+
+## Release 0.5.0 on this drill
+
+BASELINE
