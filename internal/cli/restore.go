@@ -46,7 +46,7 @@ func addRestoreFlags(command *cobra.Command, r *generations.Restore) {
 	unpinned := flags.Bool("without-trust", false,
 		"if no trust.json is left, believe the archive's own keys, which whoever can write to it can change")
 	flags.BoolVar(&r.Older, "older-point", false,
-		"if the newest restore point is not whole, or the place that the archive moved to is lost, restore an older one")
+		"if the newest restore point is not whole, or the archive moved to a place that is lost, restore an older one")
 	stopped := flags.Bool("old-nodes-stopped", false, stoppedUsage)
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if *stopped {
