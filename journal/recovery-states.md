@@ -28,3 +28,8 @@ The simulator has no unreadable segments, so those states rest on the scripted t
 
 Every scripted simulation dropped the frames that go around a broken link, though production uses them. With them on, an answer took a detour in 21 scripts, and two failed their own check that the scene had been set.
 Now only the stories about a fence or a grant that one link holds up call `dropDetours`.
+
+## A mutant that only version 4 had caught
+
+`CHANGED_IS_IDLE` removed the rule that any change of a group has a batch sealed, and only a script at version 4 caught it. From version 5 an open permit counts as news by itself.
+I tried a fence as a change without a note, and that is noted too. So the mutant now removes both rules, and `Stream.Touch` may have no use left.

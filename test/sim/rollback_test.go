@@ -425,7 +425,7 @@ func idleGroupOnOldDisksFindsALoss(w *world) {
 	w.sleep(3 * time.Second)
 }
 
-// Below version 5 an open permit is in no batch, so only an empty one shows that a backup lacks it.
+// An open permit is noted only when a batch is sealed, so a group that waits for the others must still seal one.
 func changesWhileAnotherIsDown(w *world) {
 	_, carrier := w.agent()
 	w.sleep(time.Second)
