@@ -70,6 +70,7 @@ const (
 	noAnswer     = "no answer"
 	unprovedEnd  = "a body that ends with its connection"
 	keyInUse     = "409 for a key in use"
+	redirected   = "307 with a location"
 	lostSession  = "a lost session"
 	endless      = "a model's endless answer"
 	startsTask   = "a task"
@@ -95,6 +96,7 @@ var (
 		{name: "409", status: 409, outcome: refused},
 		{name: keyInUse, status: 409, outcome: notProcessed},
 		{name: "307", status: 307, outcome: notProcessed},
+		{name: redirected, status: 307, outcome: notProcessed},
 		{name: "308", status: 308, outcome: notProcessed},
 		{name: "421", status: 421, outcome: notProcessed},
 		{name: "425", status: 425, outcome: notProcessed},

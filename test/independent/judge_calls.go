@@ -13,6 +13,11 @@ func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
 	if c.broken {
 		return
 	}
+	if first := r.findVisit(func(v *visit) bool { return v.call == position }); first != own {
+		j.count(followedCount, 1)
+	} else if own != nil && own.behaviour.name == redirected && !r.keyless && c.answer != own.text {
+		own = nil // The next hop did not reach the upstream, so the agent has a refusal or a replay.
+	}
 	if c.receipt != "" && !slices.ContainsFunc(j.rowsOf[r], func(found row) bool {
 		return found.Id == c.receipt && found.Outcome == c.outcome
 	}) && c.outcome != failed && (!r.keyless || own != nil) {
@@ -41,8 +46,14 @@ func (j *adapterJudgement) judgeCall(r *request, c *agentCall, position int) {
 	}
 }
 
-func (r *request) visitFrom(call int) *visit {
-	return r.findVisit(func(v *visit) bool { return v.call == call })
+// visitFrom returns a call's visit. If a proxy has followed its redirect, that is the one at the location.
+func (r *request) visitFrom(call int) (found *visit) {
+	for _, v := range r.visits {
+		if v.call == call && (found == nil || found.behaviour.name == redirected && !r.keyless) {
+			found = v
+		}
+	}
+	return found
 }
 
 // judgePassage finds a call that was served when nothing should have been.

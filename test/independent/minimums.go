@@ -37,6 +37,7 @@ const (
 	formerCount           = "permits that a former upstream's resolver ended"
 	backlogCount          = "webhooks that waited through a restart of an authority node"
 	survivedCount         = "rows of a cluster that was lost under load, which its restore had"
+	followedCount         = "redirects that a proxy followed"
 	newSignerCount        = "certificates by new keys"
 )
 
@@ -54,7 +55,7 @@ func (f *findings) requireTraffic() {
 		"permits that a resolver ended at " + depot, "permits that a resolver ended at " + files,
 		"rows that a person settled as " + committed, "rows that a person settled as " + unknown,
 		"calls that got FORBIDDEN for their key", "calls that got UNAUTHENTICATED for their key",
-		"rows that stand on " + declaredTime, forbiddenCount, cancelledCount, freedCount,
+		"rows that stand on " + declaredTime, forbiddenCount, cancelledCount, freedCount, followedCount,
 	}
 	for _, outcome := range []string{committed, refused, unknown, open} {
 		required = append(required, "replays of an answer that is "+outcome)

@@ -155,6 +155,8 @@ func (u *upstream) serveAPI(w http.ResponseWriter, r *http.Request) {
 		return
 	case keyInUse:
 		w.Header().Set("Retry-After", "1")
+	case redirected:
+		w.Header().Set("Location", r.URL.Path+"?v=2")
 	}
 	w.WriteHeader(v.behaviour.status)
 	fmt.Fprint(w, v.text)
