@@ -164,6 +164,9 @@ func (s *site) inject(ctx context.Context, t *tier, kind faultKind, random *dice
 	if kind.name == everyNodeLosesPower {
 		struck = s.allNodes()
 	}
+	if err := b.emptyIfAdvised(); err != nil {
+		return err
+	}
 	s.awaitReady(ctx, struck)
 	log("%s  %s: %s was undone at %s, and its tier is ready %.1f s later",
 		clock(now()), b.victim.name, kind.name, clock(undone), float64(now()-undone)/1e9)
