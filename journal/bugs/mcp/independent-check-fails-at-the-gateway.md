@@ -23,3 +23,8 @@ So the person lists the server's permits before each hold, and again after a ref
 **In CI** one cluster with adapters now runs with six stories. It takes about two minutes.
 The first try had ten stories and the race detector, on a machine with 100 to 150 runnable threads on 32 cores. Its nodes fell behind for good, and check 27 broke 440 times, for calls that never finished.
 The agents do not wait for answers, so that run measured overload. It was not traced further, and CI runs the race detector only on the cluster without adapters.
+
+A later run, on a machine that was more crowded still, broke check 27 too, and that looked like overload again. It was not. One shard had no leader for five minutes.
+Its leader's store had been damaged as all three members lost power, and the other two lacked an entry that the leader had. [A group now waits for a person](../../../docs/faults.md) then, and the checker had no such person.
+Now, if a member has waited 10 s for the damaged one and `status` names that, the checker empties its data directory as the advice says. Every confirmed effect is still required afterwards.
+Corrupting the leader's store 28 times did not bring the stall back. Pausing its peers for 100 ms before each kill did, and the checker then ended it.
