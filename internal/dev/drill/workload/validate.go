@@ -103,10 +103,30 @@ func (w *Workload) Validate() error {
 		within(p, key+"partitions", g.Partitions, 2, limits.PartitionsPerService)
 		p.require(i == 0 || g.At >= w.Growths[i-1].At, "%sat_s is before the last growth's; list them in order", key)
 	}
+	w.validateLimits(p)
+	return errors.Join(*p...)
+}
+
+// stormMeasures are taken from the storms' roots alone.
+var stormMeasures = []string{
+	"ack_p99_ms", "ack_net_p99_ms", "ack_max_ms", "certificate_p99_ms", "certificate_net_p99_ms", "certificate_max_ms",
+	"first_report_p99_ms", "storm_drain_ms", "recovery_ms", "flooder_ack_max_ms",
+}
+
+// validateLimits refuses a limit on a wait that the workload never has, since every run would meet it.
+func (w *Workload) validateLimits(p *problems) {
+	const idle = "limits.%s has nothing to measure; leave it out, or %s"
 	for _, name := range slices.Sorted(maps.Keys(w.Limits)) {
 		p.require(w.Limits[name] >= 0, "limits.%s is negative, which no run can meet; use 0 or more", name)
+		switch {
+		case slices.Contains(stormMeasures, name):
+			p.require(len(w.Storms) > 0, idle, name, "add a storm; finish_p99_ms is for roots that end by themselves")
+		case name == "finish_p99_ms":
+			p.require(w.OneShotFraction > 0, idle, name, "set one_shot_fraction")
+		case name == "reconnect_ms":
+			p.require(len(w.Reconnections) > 0, idle, name, "add reconnections")
+		}
 	}
-	return errors.Join(*p...)
 }
 
 func (w *Workload) validateFleet(p *problems) {
