@@ -1,13 +1,17 @@
 package drill_test
 
 import (
+	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +22,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 const fleet = `"seed": 7, "roots": 60, "carriers_per_root": 24, "start_carriers": [4, 12],
@@ -299,4 +304,37 @@ func TestRootsWithSomeOfTheServicesAndNoResolver(t *testing.T) {
 		Binary: localtest.Binary(t), Dir: t.TempDir(), Partitions: 1, Log: logTo(t),
 	})
 	requireClean(t, report, err, map[string]int64{"ledger_rows": 500, "revokes": 20, "rebinds_confirmed": 1})
+}
+
+// logWatcher calls heard for each line of a log that has the text.
+type logWatcher struct {
+	text  string
+	heard func()
+}
+
+func (w logWatcher) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), w.text) {
+		w.heard()
+	}
+	return len(line), nil
+}
+
+func TestARunEndsWithAnErrorWhenItsOperatorIsStopped(t *testing.T) {
+	w := parse(t, `"duration_s": 3600, "storms": [{"at_s": 1, "roots": 50, "over_s": 50, "pick": "random"}]`)
+	program := filepath.Join(t.TempDir(), "rootfence")
+	must.Do(t, os.WriteFile(program, fmt.Appendf(nil,
+		"#!/bin/sh\n[ \"$2\" = operator ] && echo $$ >\"$0.pid\"\nexec '%s' \"$@\"\n", localtest.Binary(t)), 0o700))
+	stop := logWatcher{"timed traffic begins", func() {
+		pid := must.Get(strconv.Atoi(strings.TrimSpace(string(must.Get(os.ReadFile(program + ".pid"))))))
+		must.Do(t, syscall.Kill(pid, syscall.SIGTERM))
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	_, err := drill.Run(ctx, w, drill.Options{
+		Binary: program, Dir: t.TempDir(), Colocate: true, Shards: 1, Partitions: 1,
+		Log: slog.New(slog.NewTextHandler(stop, nil)),
+	})
+	if err == nil || !strings.Contains(err.Error(), "the operator's process has ended") || ctx.Err() != nil {
+		t.Errorf("the run ended with %v, and its context with %v", err, ctx.Err())
+	}
 }

@@ -36,8 +36,20 @@ type (
 	}
 )
 
-// Serve carries out the orders that it reads, until the input ends, as it does when the drill dies.
+// Serve carries out the orders that it reads, until ctx or the input ends, as the input does when the drill dies.
+// A read cannot be interrupted, so one may outlast the call.
 func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
+	ended := make(chan error, 1)
+	go func() { ended <- serve(ctx, input, output) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	orders := gob.NewDecoder(input)
 	var s setup
 	if err := orders.Decode(&s); err != nil {
