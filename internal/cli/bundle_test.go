@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func aPartOfAnIncident(s *shift) {
 	s.run("bundle", "c", "a", "b", "--out", "named.zip").ends(0)
 	s.verify("named.zip").ends(0, whole, "3 of 3 quiescent")
 	s.run("bundle", "--incident-id", s.incidentID("INC-7"), "--incident", "INC-8", "--out", "whole.zip").ends(0)
-	s.verify("whole.zip").ends(0, whole, "3 of 3 quiescent")
+	s.verify("whole.zip").ends(0, whole, "3 of 3 quiescent", `title +"INC-8", in the words of operator`)
 
 	made := must.Get(s.api.GetBundle(s.Context(), &apiv1.SignIndexRequest{IncidentId: s.incidentID("INC-7")})).Bundle
 	bundle := must.Get(certificate.VerifyBundle(
@@ -76,7 +77,13 @@ func aPeriod(s *shift) {
 	until := nextMillisecond()
 	revoke("2")
 	s.run("bundle", "--since", since, "--until", until, "--out", "period.zip").ends(0)
-	s.verify("period.zip", "--tree").ends(0, "every epoch that was revoked from", "2 of 2 quiescent", "p/2", "other/1")
+	// The period has a part of the incident "same", and must not pass for it.
+	s.run("bundle", "--since", since, "--until", until, "--incident", "same", "--out", "titled.zip").ends(0)
+	if said := s.verify("titled.zip").ends(0, `title +"same", in the words of`); strings.Contains(said, "incident") {
+		s.Errorf("a period is shown as an incident: %s", said)
+	}
+	s.verify("period.zip", "--tree").
+		ends(0, "every epoch that a key or a provider revoked from", "2 of 2 quiescent", "p/2", "other/1")
 }
 
 func aPendingEpoch(s *shift) {
@@ -119,7 +126,7 @@ func TestABundleNamesWhatARestoreMayHaveLost(t *testing.T) {
 	s.archive = filepath.Join(s.d.dir, "backup")
 	s.restore(s.trust)
 
-	s.exits(3, "bundle --since 1h --out b.zip", "1 of 1 quiescent", "which a restore has lost")
+	s.exits(3, "bundle --since 1h --out b.zip", "1 of 1 quiescent", "which a restore may have lost")
 	s.exits(0, "bundle --since 48h --until 24h --out before.zip", "0 of 0 quiescent")
 	s.exits(0, "bundle --out after.zip --since "+nextMillisecond(), "0 of 0 quiescent")
 }

@@ -122,6 +122,8 @@ func TestTheAuditLogGoesOnAfterALossThatWasAccepted(t *testing.T) {
 	again := must.Get(s.Client.ListIncidents(s.Ctx, &apiv1.ListIncidentsRequest{Contains: "again"})).Incidents[0]
 	s.exits(1, "incident show "+again.Id, "the archive has lost a part of the audit log")
 	s.exits(0, "incident list", "afterwards")
+	s.exits(1, "bundle --since 1h --out b.zip", "the archive has lost a part of the audit log")
+	s.exits(0, "bundle busy --out b.zip", `every epoch that operator revoked for "afterwards"`)
 }
 
 func TestIncidentsOutlastALossThatWasAccepted(t *testing.T) {

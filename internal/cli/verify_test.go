@@ -136,6 +136,16 @@ func TestNoEditOfAFirstFormatRowPasses(t *testing.T) {
 	}
 }
 
+func TestAnAmendedCertificatePassesWithItsStrippedRows(t *testing.T) {
+	const v = certificateVectors
+	export, stripped := v+"amended.jsonl", filepath.Join(t.TempDir(), "signed.jsonl")
+	runVerify(v+"amended.dsse.json", "--trust", v+"trust.json", "--ledger", export, "--strip", stripped)
+	status, output := runVerify(v+"amended.dsse.json", "--trust", v+"trust.json", "--ledger", stripped)
+	if status != 0 || !strings.Contains(output, "on the word of ann") {
+		t.Errorf("status %d:\n%s", status, output)
+	}
+}
+
 func TestVerifyFilesSavedOnWindows(t *testing.T) {
 	_, want := runVerify(certificateVectors+"forced.dsse.json", "--trust", certificateVectors+"trust.json", "--ledger",
 		certificateVectors+"forced.jsonl")

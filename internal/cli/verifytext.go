@@ -51,9 +51,7 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 		}
 	}
 	writeVerifyLine(out, "valid", "the bundle holds exactly the certificates of its signed index, and each is valid")
-	if bundle.Index.Incident != "" {
-		writeVerifyLine(out, "incident", "%s", bundle.Index.Incident)
-	}
+	writeTitle(out, &bundle.Index)
 	writeCompleteness(out, bundle)
 	writeVerifyLine(out, "indexed", "%s for %s", bundle.Index.IssuedAt, bundle.Index.RequestedBy)
 	writeVerifyLine(out, "verdict", "%d of %d quiescent", quiescent, len(bundle.Summaries)+len(bundle.Index.Pending))
@@ -76,6 +74,17 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 	}
 }
 
+// writeTitle keeps a caller's title from lending an incident's name to a whole bundle of something else.
+func writeTitle(out io.Writer, index *certificate.Index) {
+	switch s := index.Selection; {
+	case index.Incident == "":
+	case s == nil || s.Kind == certificate.SelectionChosen || index.Incident == s.Reason:
+		writeVerifyLine(out, "incident", "%s", index.Incident)
+	default:
+		writeVerifyLine(out, "title", "%q, in the words of %s", index.Incident, index.RequestedBy)
+	}
+}
+
 // writeCompleteness says what the bundle stands for, and what it lacks of that.
 func writeCompleteness(out io.Writer, bundle *certificate.Bundle) {
 	index, s := &bundle.Index, bundle.Index.Selection
@@ -90,11 +99,12 @@ func writeCompleteness(out io.Writer, bundle *certificate.Bundle) {
 		writeVerifyLine(out, "covers", "every epoch that %s revoked for %q (incident %s), as of %s",
 			s.RevokedBy, s.Reason, s.IncidentID, index.IssuedAt)
 	default:
-		writeVerifyLine(out, "covers", "every epoch that was revoked from %s until %s, as of %s",
+		writeVerifyLine(out, "covers", "every epoch that a key or a provider revoked from %s until %s, as of %s",
 			s.Period.Since, s.Period.Until, index.IssuedAt)
 	}
 	for _, gap := range s.Gaps {
-		writeVerifyLine(out, "except", "any revoke from %s until %s, which a restore has lost", gap.Since, gap.Until)
+		writeVerifyLine(out, "except", "any revoke from %s until %s, which a restore may have lost",
+			gap.Since, gap.Until)
 	}
 	for i, e := range index.Pending {
 		if i == verifyListed {
