@@ -43,7 +43,7 @@ func (c *workflowCalls) watchCancellations(ctx workflow.Context) {
 	ctx, _ = workflow.NewDisconnectedContext(ctx)
 	workflow.Go(ctx, func(ctx workflow.Context) {
 		for workflow.Await(ctx, func() bool { return len(*held) > 0 }) == nil {
-			if !c.isRevoked(ctx, c.metRevoked) {
+			if !c.isRevoked(ctx, func() bool { return c.metRevoked }) {
 				for _, send := range *held {
 					send()
 				}
@@ -65,19 +65,23 @@ func (c *workflowCalls) spareChildren(ctx workflow.Context, end error) {
 		return
 	}
 	env, _ := environmentOf(ctx)
-	if env.GetCancellationReason() == cancelReason || c.keepsOrder(ctx) && c.isRevoked(ctx, saysRevoked(end)) {
+	guess := func() bool {
+		return saysRevoked(end) ||
+			c.metRevoked && workflow.GetVersion(ctx, asksFirstChange, workflow.DefaultVersion, 1) == 1
+	}
+	if env.GetCancellationReason() == cancelReason || c.keepsOrder(ctx) && c.isRevoked(ctx, guess) {
 		_ = workflow.Await(ctx, func() bool { return c.boundChildren == 0 })
 	}
 }
 
 // isRevoked asks the cluster once, within this workflow task. With no answer it returns the guess.
-func (c *workflowCalls) isRevoked(ctx workflow.Context, guess bool) (revoked bool) {
+func (c *workflowCalls) isRevoked(ctx workflow.Context, guess func() bool) (revoked bool) {
 	ctx = workflow.WithLocalActivityOptions(forOwnActivity(ctx), workflow.LocalActivityOptions{
 		ScheduleToCloseTimeout: workflow.GetInfo(ctx).WorkflowTaskTimeout / 4,
 		RetryPolicy:            &temporal.RetryPolicy{MaximumAttempts: 1},
 	})
 	if workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceIsRevoked, *c.lineage).Get(ctx, &revoked) != nil {
-		return guess
+		return guess()
 	}
 	return revoked
 }

@@ -29,6 +29,9 @@ interface Start {
   ready?: { own?: Lineage };
 }
 
+/** Marks the runs that ask the cluster before they cancel a child. Release 0.6.0 began that. */
+const asksFirst = "rootfence-asks-before-cancel";
+
 /** A child's cancellation that waits to hear whether this workflow is revoked. */
 interface Cancellation {
   command?: Command;
@@ -45,7 +48,7 @@ export class ChildRelay {
   /** The question that decides the cancellations, while it is open. */
   #asking: Promise<void> | undefined;
   #swept = false;
-  /** Set once an activity or a child has failed with REVOKED. */
+  /** Set once an activity has failed with REVOKED. A child's failure shows nothing, since it may have other roots. */
   #metRevoked = false;
   #closed = false;
 
@@ -69,10 +72,10 @@ export class ChildRelay {
     if (!scope.cancellable) return;
     // This runs before the SDK's own handler, which makes the command.
     scope.cancelRequested.catch(() => {
-      if (this.#swept || this.#closed || !this.#running.has(seq) || !patched("rootfence-asks-before-cancel")) return;
+      if (this.#swept || this.#closed || !this.#running.has(seq) || !patched(asksFirst)) return;
       this.#cancellations.set(seq, { fate: "undecided" });
       this.#asking ??= CancellationScope.nonCancellable(async () => {
-        const fate = (await isRevoked(own, this.#metRevoked)) ? "drop" : "send";
+        const fate = (await isRevoked(own, () => this.#metRevoked)) ? "drop" : "send";
         for (const one of this.#cancellations.values()) if (one.fate === "undecided") one.fate = fate;
         this.#asking = undefined;
       });
@@ -127,7 +130,7 @@ export class ChildRelay {
   note(job: Job): void {
     const { resolveChildWorkflowExecution: ended, resolveChildWorkflowExecutionStart: began } = job;
     this.#swept ||= job.cancelWorkflow?.reason === cancelReason;
-    let failure = (job.resolveActivity ?? ended)?.result?.failed?.failure;
+    let failure = job.resolveActivity?.result?.failed?.failure;
     while (failure && !failure.applicationFailureInfo) failure = failure.cause;
     this.#metRevoked ||= failure?.applicationFailureInfo?.type === "REVOKED";
     const seq = ended?.seq ?? (began?.succeeded ? 0 : began?.seq) ?? 0;
@@ -140,9 +143,10 @@ export class ChildRelay {
    * A live one must close in this workflow task, or it would accept signals after its code has returned.
    */
   async spare(own: Lineage, end: unknown, mayAsk: () => boolean): Promise<void> {
+    const guess = () => saysRevoked(end) || (this.#metRevoked && patched(asksFirst));
     if (this.#bound.size > 0) {
       await CancellationScope.nonCancellable(async () => {
-        if (this.#swept || (mayAsk() && (await isRevoked(own, saysRevoked(end))))) {
+        if (this.#swept || (mayAsk() && (await isRevoked(own, guess)))) {
           await condition(() => this.#bound.size === 0);
         }
       });
@@ -153,12 +157,12 @@ export class ChildRelay {
 }
 
 /** Asks the cluster once, within this workflow task. With no answer it returns the guess. */
-function isRevoked(own: Lineage, guess: boolean): Promise<unknown> {
+function isRevoked(own: Lineage, guess: () => boolean): Promise<unknown> {
   const options = {
     scheduleToCloseTimeout: Math.ceil(workflowInfo().taskTimeoutMs / 4),
     retry: { maximumAttempts: 1 },
   };
-  return scheduleLocalActivity(isRevokedType, [own], options).catch(() => guess);
+  return scheduleLocalActivity(isRevokedType, [own], options).catch(guess);
 }
 
 function saysRevoked(error: unknown): boolean {

@@ -81,6 +81,8 @@ async function take(step: Step): Promise<string[]> {
       const scope = new workflow.CancellationScope();
       return scope.run(() => agent(step.steps ?? [])).finally(() => scope.cancel());
     }
+    case "ignore":
+      return agent(step.steps ?? []).catch(() => []);
     case "say":
       return [step.id ?? ""];
     case "race":

@@ -248,6 +248,11 @@ func untiedActivity(r *rig) {
 	r.wantResults(run, replayed)
 }
 
+func (r *rig) cancelsChild(id string) bool {
+	return slices.ContainsFunc(r.history(id, "").Events,
+		is(enumspb.EVENT_TYPE_REQUEST_CANCEL_EXTERNAL_WORKFLOW_EXECUTION_INITIATED))
+}
+
 // deferredCancel has parents cancel their children's context as they end. They were cancelled before, so that they do
 // not hear from the sweeper. One learns of its revoke from an activity, one from another child, and one not at all.
 func deferredCancel(r *rig) {
@@ -258,13 +263,9 @@ func deferredCancel(r *rig) {
 		r.Must(r.temporal.CancelWorkflow(r.Ctx, id, ""))
 		return run
 	}
-	cancelsChild := func(id string) bool {
-		return slices.ContainsFunc(r.history(id, "").Events,
-			is(enumspb.EVENT_TYPE_REQUEST_CANCEL_EXTERNAL_WORKFLOW_EXECUTION_INITIATED))
-	}
 	live := start("not deferred", "lives")
 	r.signal("lives")
-	if r.wantResults(live); !cancelsChild("lives") {
+	if r.wantResults(live); !r.cancelsChild("lives") {
 		r.Errorf("a live workflow has not cancelled its child")
 	}
 
@@ -280,7 +281,7 @@ func deferredCancel(r *rig) {
 	for id := range parents {
 		r.signal(id)
 		r.Until(id+" has come to its end", func() bool {
-			if cancelsChild(id) {
+			if r.cancelsChild(id) {
 				r.Fatalf("%s has cancelled its rebound child", id)
 			}
 			return strings.Contains(r.history(id, "").String(), "rootfenceIsRevoked")

@@ -47,7 +47,7 @@ type step struct {
 	// key, and "undo" is exempt. "fail once" fails the workflow's first attempt. "frozen" fails as SUSPENDED.
 	// "late" files a ticket once the root "sinking" is revoked, and the local "gated" once the root "gate" exists.
 	// "start" starts a child and does not wait, and "say" returns the ID. "scoped" takes its steps in a context
-	// that it then cancels. The rest are in unchanged_test.go.
+	// that it then cancels, and "ignore" goes on after their failure. The rest are in unchanged_test.go.
 	Do string `json:"do"`
 	// ID and Steps are a child's.
 	ID    string `json:"id,omitempty"`
@@ -70,7 +70,9 @@ type rig struct {
 	failures *sync.Map
 }
 
-func start(t *testing.T, program ...string) *rig {
+func start(t *testing.T, program ...string) *rig { return startOn(t, local.Spec{}, program...) }
+
+func startOn(t *testing.T, spec local.Spec, program ...string) *rig {
 	r := &rig{program: program, queue: "main", failures: new(sync.Map)}
 	// This comes after the processes' long logs, so that the end of the output names the scenarios.
 	t.Cleanup(func() {
@@ -78,7 +80,8 @@ func start(t *testing.T, program ...string) *rig {
 			t.Logf("the scenario %q %s", name, how)
 		}
 	})
-	r.Fleet = fleet.Start(t, local.Spec{Services: fleet.StandIns("tickets")})
+	spec.Services = fleet.StandIns("tickets")
+	r.Fleet = fleet.Start(t, spec)
 	address := r.startServer()
 	key, err := r.Client.Cluster(client.Options{}).CreateKey(r.Ctx,
 		&apiv1.CreateKeyRequest{Name: "workers", Roles: []string{"auditor"}})

@@ -57,6 +57,7 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 	}
 	running.Wait()
 	r.runScenario("outage", closeInAnOutage)
+	r.runScenario("revoked in an outage", revokedInAnOutage)
 	r.runScenario("slow spawn", slowSpawn)
 	r.runScenario("load", load)
 	r.runScenario("replay", func(r *rig) { r.replayAll(language) })

@@ -184,6 +184,66 @@ func closeInAnOutage(r *rig) {
 	}
 }
 
+// revokedInAnOutage ends revoked parents of rebound children, while the authority is silent. They were cancelled
+// before, so that they do not hear from the sweeper. One has met REVOKED. The other cannot be told from a live parent,
+// which must close at once, so its child ends with it. That is a known issue.
+func revokedInAnOutage(r *rig) {
+	r.createRoot("silent heirs")
+	nextSignal := step{Do: "ignore", Steps: []step{signal}} // In TypeScript a script hears only one signal.
+	start := func(id string, last ...step) temporalclient.WorkflowRun {
+		steps := append([]step{{Do: "start", ID: id + " heir", Steps: []step{signal, once}}, signal}, last...)
+		run := r.run("silent", id, step{Do: "scoped", Shielded: true, Steps: steps})
+		r.untilEvent(id, enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED)
+		r.Must(r.temporal.CancelWorkflow(r.Ctx, id, ""))
+		r.Must(r.Rebind(r.untilCarrier("silent", id+" heir"), "silent heirs"))
+		return run
+	}
+	unaware := start("unaware")
+	// A live parent's cancellation must reach its child, although another child has failed with REVOKED.
+	live := r.run("silent", "live", step{Do: "scoped", Steps: []step{
+		{Do: "start", ID: "live heir", Steps: []step{sleep}},
+		{Do: "ignore", Steps: []step{{Do: "child", ID: "left", Steps: []step{signal, {Do: "once", Shielded: true}}}}},
+		nextSignal,
+	}})
+	r.untilCarrier("silent", "left")
+	r.Until("the child has started", func() bool {
+		_, err := r.temporal.DescribeWorkflow(r.Ctx, "left", "")
+		return err == nil
+	})
+	for _, id := range []string{"live", "live heir"} {
+		r.Must(r.Rebind(r.untilCarrier("silent", id), "silent heirs"))
+	}
+	start("aware", step{Do: "ignore", Steps: []step{once}}, nextSignal)
+	r.Acknowledge("silent")
+	r.signal("aware")
+	r.signal("left")
+	for id, event := range map[string]enumspb.EventType{
+		"aware": enumspb.EVENT_TYPE_ACTIVITY_TASK_FAILED, "live": enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_FAILED,
+	} {
+		r.untilEvent(id, event)
+		r.Until(id+" has taken in the failure", func() bool { return r.describe(id).PendingWorkflowTask == nil })
+	}
+	r.Each(r.Cluster.Pause, r.Nodes("authority")...)
+	resume := sync.OnceFunc(func() { r.Each(r.Cluster.Resume, r.Nodes("authority")...) })
+	defer resume()
+	for _, id := range []string{"unaware", "aware", "live"} {
+		r.signal(id)
+	}
+	if r.wantResults(live); !r.cancelsChild("live") {
+		r.Errorf("a live workflow has not cancelled its child")
+	}
+	r.wantResults(unaware)
+	if err := r.temporal.GetWorkflow(r.Ctx, "unaware heir", "").Get(r.Ctx, nil); err == nil {
+		r.Errorf("the child of the parent that knew nothing has completed")
+	}
+	r.Until("the other parent has come to its end", func() bool {
+		return strings.Contains(r.history("aware", "").String(), "rootfenceIsRevoked")
+	})
+	resume()
+	r.signal("aware heir")
+	r.wantResults(r.temporal.GetWorkflow(r.Ctx, "aware heir", ""), fresh)
+}
+
 // slowSpawn has the authority silent for longer than the heartbeat timeout of an activity's only attempt.
 func slowSpawn(r *rig) {
 	run := r.run("slow", "slow", signal, step{Do: "once", Attempts: 1})

@@ -64,6 +64,8 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 			scope, cancel := workflow.WithCancel(ctx)
 			more, err = agent(scope, s.Steps)
 			cancel()
+		case "ignore":
+			more, _ = agent(ctx, s.Steps)
 		case "say":
 			more = []string{s.ID}
 		case "race", "batch", "brood", "two locals":
