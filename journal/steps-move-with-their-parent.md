@@ -19,7 +19,9 @@ and [once paid twice](bugs/temporal/temporal-successor-pays-twice.md). [Five oth
 | A flag beside the kind | An old node drops unknown fields of a spawn, so it would make an untied carrier without a word. It also needs a new format for manifests |
 | The activity uses its workflow's token, with a prefix on its keys | Nothing would have to move, and manifests would not fill. But certificates would lose activities, and an activity under way at the upgrade would repeat its effects |
 
-The cost of a new kind is that a verifier of release 0.5.0 refuses a certificate that has a step.
+At first the new kind broke two programs of release 0.5.0. Its verifier refused a certificate that had a step, and its Temporal worker got `KEY_REUSED` for an activity that a newer worker had begun.
+Neither needs to know of the tie, so a step now counts as a job for both. Certificates and their digests list it as one, which costs a copy of the manifest at the cut of a root that has steps.
+A spawn that asks for a job of its name gets the step.
 
 ## The order of a rebind
 
@@ -49,12 +51,27 @@ We found it only because a test still passed with the second grant taken out, an
 A spawn under Q takes two entries, one in Q's manifest and one that names the child at the parent's home. A whole rebind to a third root, and Q's cut, fit between them. The step then took its name and was dead.
 The naming now carries the parent's newest root, and is refused if that has changed. The spawn is repeated, under the third root.
 
+## What the simulator found
+
+Steps came without a model, so a second reader gave them to the simulator. Its rule is that a step has its parent's live roots, and acts under no other.
+23 of the first 100 seeds failed. We traced none of them to its end, since reading the code had shown these three false stops, and with them mended no seed broke that rule:
+
+| the false stop | the fix |
+|---|---|
+| A step under Q took its name, and only then got R. If Q was cut in between, the name belonged to a dead step for good. This was no narrow race, since any spawn that failed halfway left the step so until its retry | The step gets its roots first. If it has ended by then, the spawn goes on to the parent's next root, and the name is still free |
+| A spawn that fell back to the parent's birth root missed a rebind that was answered meanwhile | That entry carries the parent's newest root too |
+| A step's own children were born under its last holder, which is the *older* root R. So a helper that an activity spawned after the rebind died with R, as it had not in 0.5.0 | A holding marks its older roots, and children go there only while the birth root is cut or suspended. The simulator has no rule for this, and a unit test has |
+
+One of the next 200 runs failed for another reason. These seeds have far more carriers, and a shard's snapshot took 1.2 s in pieces of 1 KiB. The leader wrote more in that time than the 4 KiB that the seed let it hold,
+so three followers installed snapshots for ever. That is the designed bound, which is 2 GiB in production. These seeds now have pieces eight times as large.
+
 ## A revoked parent and its children
 
 The tried patch marked the failure of an activity that found its workflow ended, and held back cancellations after that. It passed the script. But a parent can also return because another child failed,
 or because it has finished, and then no activity tells it. The scenario `deferred cancel` has all three.
 
-A workflow now asks the cluster before it cancels a child, in a local activity within the same workflow task. If the cluster is silent for a quarter of that task's timeout, it goes by whether an activity or child has failed with `REVOKED`.
+A workflow now asks the cluster before it cancels a child, in a local activity within the same workflow task. If the cluster is silent for a quarter of that task's timeout, it goes by whether an activity has failed with `REVOKED`.
+At first a child's failure counted too, but a rebound parent may have a revoked child, and then lost its cancellations of the others. And at first the close ignored that guess, and ended the child that had just been spared.
 This adds a version marker and one local activity to a run that cancels a child. Histories without the marker replay as they ran.
 
 ## Heartbeats
@@ -65,9 +82,12 @@ The test workers also send heartbeats each second, where the SDKs hold them back
 
 ## What is left
 
-- A cut that overtakes a rebind before its answer can stop a step that was born during that rebind, or under another root. So can a cut of the parent's *newest* root during a step's spawn, before the step has the older ones.
-  Its activity then fails with `REVOKED`, and nothing acts under a root that has ended.
-- Steps whose work is over move too, since the cluster cannot know that. A rebind therefore no longer gives a long workflow an empty manifest.
+- A cut that overtakes a rebind before its answer can stop a step that was born during that rebind, or under another root. Its activity then fails with `REVOKED`, and nothing acts under a root that has ended.
+- A step goes without a root that is suspended or full when it is spawned. Refusing the spawn would be worse: an operator suspends a root and rebinds its workflows so that they go on, and none could start an activity.
+  Nor can a suspended root simply adopt the step, whose partitions may not have heard of the suspension. A repeat of the rebind gives the step a root that has been resumed.
+- A revoked parent that has met no `REVOKED`, and gets no answer from the authority, ends its rebound child. It cannot be told from a live one. If it waited, every live parent would accept signals that it never reads.
+  If it failed its task instead, a worker that is set to fail workflows on a panic would lose them in an outage.
+- Steps whose work is over move too, since the cluster cannot know that. A rebind therefore no longer gives a long workflow an empty manifest, and such a workflow must run its activities in children.
 - An activity that an earlier worker spawned is a `job`, and stays one.
 
-**Tests.** `internal/core/authority/steps_test.go`; `TestStepsFollowTheirParentFromRootToRoot` in test/field; the scenarios `running activity`, `rebound while suspended`, `untied activity`, `deferred cancel` and `slow spawn` in test/integration/temporal, for both languages.
+**Tests.** `internal/core/authority/steps_test.go`; `TestSeedsWithSteps` and four mutants in test/sim; `TestStepsFollowTheirParentFromRootToRoot` in test/field; `TestTheUpgradeToSteps`, and the scenarios `running activity`, `rebound while suspended`, `untied activity`, `deferred cancel`, `revoked in an outage` and `slow spawn` in test/integration/temporal, for both languages.

@@ -415,3 +415,17 @@ func TestACertificateListsAStepAsAJob(t *testing.T) {
 		}
 	}
 }
+
+// This is a known issue. A spawn that waited for room in the older root would never end.
+func TestAStepGoesWithoutARootThatIsFull(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	for i := range coretest.ManifestLimit - 1 {
+		w.Carrier(r, fmt.Sprint(i), "pay")
+	}
+	w.Must(w.Rebind(c, q))
+	step := stepOf(w, c, "step")
+	wantActsUnder(w, step, "before", q)
+	w.Acknowledge(q)
+	wantActsUnder(w, c, "after", r)
+	w.Want(w.Do(coretest.Commit(step, "after")).Err(), reason.Revoked)
+}
