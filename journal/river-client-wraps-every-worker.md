@@ -35,4 +35,6 @@ An earlier fix marked a worker that *failed* after `Act`, but a dead process wri
 The mark is now the other way round. A job records that its worker *finished*, where that alone has not committed the permit, as after a 202. A receipt that a person has settled completes the job only with that mark, and otherwise cancels it with an error that says what is left to do.
 A lost mark therefore cancels a job that was whole, and never completes one that was not. A twin of such a job has no mark, and is cancelled too. Kinds in `OnlyAct` complete, since their `Act` is all that they do.
 
+A second reader feared that a settlement with no person's name would now complete such a job. The sink refuses one for a guard's permit, and no resolver takes a whole worker's, so none was found.
+
 **Tests.** `client_test.go`, `TestAJobDoesNotCompleteWithoutTheRestOfItsWorker` and `TestAKilledWholeWorkersJobIsCancelledIfAPersonFindsItsEffect`, in test/integration/river.

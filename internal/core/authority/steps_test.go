@@ -370,7 +370,8 @@ func TestARepeatedRebindGivesAStepTheRootThatWasSuspended(t *testing.T) {
 func TestASpawnOfAJobFindsTheStepOfThatName(t *testing.T) {
 	w, _, q, c := rebindWorld(t)
 	spawnAs := func(kind, name string, services ...string) ([]ident.Carrier, error) {
-		spawn := &pb.Spawn{Parent: c.Key(), Children: []*apiv1.CarrierSpec{{Name: name, Kind: kind, Services: services}}}
+		spec := &apiv1.CarrierSpec{Name: name, Kind: kind, Services: services}
+		spawn := &pb.Spawn{Parent: c.Key(), Children: []*apiv1.CarrierSpec{spec}}
 		return w.Send(w.Shard(c.Birth), &pb.Spawns{Spawns: []*pb.Spawn{spawn}}).Spawned()
 	}
 	steps := map[string]ident.Carrier{"at home": stepOf(w, c, "at home")}
