@@ -28,11 +28,14 @@ func signingKey(seed byte) ed25519.PrivateKey {
 var corpKey, strangersKey = signingKey(1), signingKey(2)
 
 // disabled returns an event that is signed now, and expires in a minute.
-func disabled(key ed25519.PrivateKey, id, who string) delivery {
+func disabled(key ed25519.PrivateKey, id, who string) delivery { return padded(key, id, who, 0) }
+
+// padded is disabled with that many spaces after the claims.
+func padded(key ed25519.PrivateKey, id, who string, spaces int) delivery {
 	encode, now := base64.RawURLEncoding.EncodeToString, time.Now().Unix()
 	text := encode([]byte(`{"alg":"EdDSA","typ":"secevent+jwt"}`)) + "." + encode(fmt.Appendf(nil,
 		`{"iss":"issuer","aud":"fence","jti":%q,"iat":%d,"exp":%d,"sub_id":{"format":"email","email":%q},
-		"events":{"%saccount-disabled":{}}}`, id, now, now+60, who, risc))
+		"events":{"%saccount-disabled":{}}}%s`, id, now, now+60, who, risc, strings.Repeat(" ", spaces)))
 	return delivery{token: text + "." + encode(ed25519.Sign(key, []byte(text)))}
 }
 
@@ -82,6 +85,43 @@ func TestAnEventThatIsSignedAnewTakesOnlyAGenuineEarlierBound(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The first token proves nothing if it was not kept, or its key is gone. The retry must still succeed.
+func TestARetryThatIsSignedAnewRevokesEveryLiveRootIfTheFirstTokenIsOfNoUse(t *testing.T) {
+	const ada = "ada@example.com"
+	p := proto.CloneOf(corp)
+	p.EmailLabel = "owner"
+	formerKey := signingKey(3)
+	for name, c := range map[string]struct {
+		key ed25519.PrivateKey
+		// padding and flood are the bytes added to the first token, and the number of others that came before it.
+		padding, flood int
+		want           int64
+	}{
+		"it is of use":           {corpKey, maxUnchecked / 2, 1, 101},
+		"it is too large":        {corpKey, maxUnchecked, 0, 201},
+		"its key is unpublished": {formerKey, 0, 0, 201},
+		"it comes in a flood":    {corpKey, 0, uncheckedAtOnce, 201},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, stale, other := twoNodes(t)
+				for i := range c.flood {
+					stale.leaveUnchecked(t.Context(), p, disabled(strangersKey, fmt.Sprint("flood-", i), ada))
+				}
+				stale.leaveUnchecked(t.Context(), p, padded(c.key, "1", ada, c.padding))
+				s.newest = 200
+				time.Sleep(time.Minute) // The clock is synctest's.
+				keysAt(other, p)
+				anew := disabled(corpKey, "1", ada)
+				must.Do(t, other.takeFrom(t.Context(), p, anew, func(p *apiv1.Provider) (*signal, error) {
+					return other.readEvent(t.Context(), p, anew.token)
+				}))
+				s.wantReached(t, c.want)
+			})
+		})
 	}
 }
 
