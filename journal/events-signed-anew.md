@@ -22,6 +22,8 @@ Anyone can send such tokens while a node cannot check them. So a shard keeps fou
 A bearer token of Global Token Revocation is not kept. It does not cover its subject, so whoever read it in the archive could revoke anybody's roots.
 
 **Tests.** `TestAnEventThatIsSignedAnewTakesOnlyAGenuineEarlierBound`, `TestAShardKeepsTheFirstFewUncheckedEventsOfAnID` and `TestNoShardIsGivenABearerToken`.
+`TestARetryThatIsSignedAnewRevokesEveryLiveRootIfTheFirstTokenIsOfNoUse` has the cases that remain: the first token was too large, came in a flood, or has a key that is no longer published.
+To believe a token without its key, or to store all that strangers send, would be worse than to revoke too much.
 
 ## An event whose node died has no fix
 

@@ -44,6 +44,20 @@ No key can cut during the wait, so a root that should be revoked can act between
 The way out of the wait is a vouch, which takes an operator's key. A revoked operator's key that old disks bring back can therefore vouch for them, and can read `status`.
 A restart on current disks with a valid key shows the nodes the same bytes.
 
+## A second reading
+
+It asked whether an ordinary fault now stops a cluster that release 0.5.0 kept running. Three shapes ran once each on real processes, with a root whose time to live was 12 s.
+
+| shape | result |
+|---|---|
+| Every node killed, and restarted without the store for 25 s | The root acted 0.3 s after the store was back, and expired 11.9 s after that |
+| Every node killed, and every restore point overwritten | The root acted 0.5 s after the restart, and expired in time |
+| Each node killed and restarted in turn, with the store down | Effects went on after each, the root expired, and another's revoke was acknowledged |
+
+One shape does stop more than before, on purpose: most of the control group restarts while the store is down, and the shards are on other nodes. Their roots used to act on.
+A point that the store refuses to read counts as such an outage. Nobody can revoke an API key during the wait either.
+By the code, and not by a run: if the wait falls in an upgrade, a shard's leader of release 0.5.0 keeps its clock running, while the upgraded nodes refuse renewals. Roots may then expire.
+
 ## Tests
 
 `TestASuspectGroupNeitherAcceptsAKeyNorDeniesOne`, `TestASuspectShardGivesNoAnswerThatNewerDisksCouldBelie`, `TestNothingActsOrExpiresWhileNobodyCanRenew`,

@@ -30,6 +30,11 @@ A listing of every selector that each job reached through the embedded struct ga
 
 A spawn makes a few calls through an interface. `BenchmarkSpawn` has 6 allocations and 1,080 bytes for each spawn, before and after. Its times were 2.56 and 2.62 µs, in one run each on a crowded machine, which shows no difference.
 
+## A second reading
+
+It took the lines that each move removed and added, dropped those that differ only in a receiver or a package, and read the rest. None changes behaviour.
+It also read the deletion of the code for versions 3 and 4. Each deleted branch ran in a leader, an API or a restore, at the cluster's present version. None ran in `Apply`.
+
 ## What is left
 
 The machine itself is no smaller, since rebinds gained steps at the same time: it has 126 methods. The reporter still embeds the revoker, and reads ten tables.
