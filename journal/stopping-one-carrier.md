@@ -1,0 +1,51 @@
+# Stopping and finishing one carrier
+
+**Neither design is built.** This entry records what three Spin models say of them, for whoever builds them.
+
+## The problem
+
+An operator cannot stop one sub-agent without ending its whole root. And a carrier never leaves its root's manifest, so a long-lived root fills up.
+
+## A stop is a fence with a set
+
+A *stop* withdraws one root's authority from a carrier and its descendants. The shard lists them as it applies the entry, and sends the list in the fence. The partitions refuse those carriers, drain their permits and sign a leaf.
+A root's revoke is the stop whose set is everyone.
+
+**Verdict: safe under these rules.** [model/stop.pml](../model/stop.pml) has no violation in 7,015,049 states, and each of its 14 mutants has one.
+
+- A racing spawn is in the list, or is refused. A stopped parent that spawns an old name does not get a rebound child's token.
+- The fence goes to the partitions of the whole set, in the feed's order. It holds for that set under that root only, and erases no grant.
+- A wider stop still waits for the carriers that an earlier stop has.
+- A stopped carrier that no other root holds cannot be rebound. A shared one is released only once it has drained, and is never called rebound to a root that has stopped it.
+
+## Finished carriers are sealed by one stop
+
+To finish a carrier only sets a bit. Later the shard *seals* many with one stop, and they leave memory and the limit.
+
+**Verdict: safe under these rules.** [model/seal.pml](../model/seal.pml) has no violation in 130,880 states, and each of its 8 mutants has one.
+
+- A seal takes only finished or stopped carriers, and leaves no descendant behind. A sealed parent cannot spawn.
+- Carriers leave memory only once their seal has drained, and never after the root's cut.
+- The shard keeps a sealed carrier's name, or a redelivered job would get a new carrier and pay twice. The partition keeps its fence, and looks at a key's past before it looks at that fence.
+
+## What steps change
+
+Both models are older than [steps](steps-move-with-their-parent.md), and have none. The first design listed the descendants that were *born* under the stop's root. **For steps that is wrong.**
+A step has all its parent's roots. So it may be born under R and adopted by Q, or the reverse, and it would act on under the root that had acknowledged its parent's stop.
+
+[model/stopstep.pml](../model/stopstep.pml) has no violation in 5,980 states with these rules, and each of its 4 mutants has one. `BORN_HERE_ONLY` is the first design.
+
+- A stop also lists the steps that its root has adopted. An adoption already names its parent.
+- A root neither bears nor adopts a step whose parent it has stopped. The root's own shard must check that, since the adoption may arrive after the stop.
+- The step runs on under its parent's other roots.
+
+The following is reasoned, and is in no model.
+
+- To stop a step by itself, under one of two roots, would part it from its parent. The command should stop it under all its roots, or refuse as `rebind` does.
+- A finished step may still act, so it must still move with its parent. A sealed step has ended, and stays behind. Sealing would therefore give a long workflow a small rebind again.
+- A seal takes only carriers that were never shared. The steps of a rebound workflow are shared, so they would never be sealed, and its manifest would still fill.
+  Sealing needs a rule for shared carriers before it serves Temporal's workflows through a rebind.
+
+## What the models leave out
+
+They have no change of leader, amendments, archive or third root. The model of steps has no releases.
