@@ -20,7 +20,8 @@ The fix also made those rows rare, since only a start still leaves one: 1 in the
 So the person lists the server's permits before each hold, and again after a refusal. The refusal is accepted only if a list had a call of that carrier, or if its agent had a call under way in between.
 `test/independent/holds_test.go` plants eleven wrong rows and refusals, and each is found.
 
-**In CI** one cluster with adapters now runs with six stories. It takes about two minutes.
+**In CI** one cluster with adapters now runs with six stories. It takes about three minutes.
+With `-duration 30s`, the rarest result that it requires came 29, 9 and 3 times as the machine grew more crowded, and 3 is the least allowed. So CI gives it 120 s.
 The first try had ten stories and the race detector, on a machine with 100 to 150 runnable threads on 32 cores. Its nodes fell behind for good, and check 27 broke 440 times, for calls that never finished.
 The agents do not wait for answers, so that run measured overload. It was not traced further, and CI runs the race detector only on the cluster without adapters.
 
