@@ -28,6 +28,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Steps move with their parent](steps-move-with-their-parent.md)
 - [Rows that version 1 did not sign](unsigned-fields.md)
 - [Whole bundles](whole-bundles.md)
+- [Stopping and finishing one carrier](stopping-one-carrier.md)
 
 ## Replication and storage
 
@@ -144,6 +145,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A token arrives wherever an API's client puts its key](token-in-place-of-key.md)
 - [The cluster records a fingerprint of each upstream secret](upstream-secret-fingerprints.md)
 - [Whoever may write to a Temporal namespace has its workflows' authority](who-may-write-to-a-temporal-namespace.md)
+- [Two commits can leave a revoke's path, each under a rule](a-shorter-revoke.md)
 
 ## Checking it
 
