@@ -158,7 +158,7 @@ func (g *Guard) ResolveNow(ctx context.Context, resolver Resolver, attempt Attem
 	}
 	switch found.Outcome {
 	case ident.Committed, ident.Refused:
-	case ident.Failed, ident.Unknown:
+	case ident.Failed, ident.NotProcessed, ident.Unknown:
 		if !g.canVoid(resolver, attempt) {
 			return errMayBeAnothers
 		}

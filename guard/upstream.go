@@ -132,6 +132,7 @@ type Resolution struct {
 	// Outcome is ident.Committed if the effect was found, ident.Failed if the attempt
 	// is void, and ident.Unknown if it can no longer land and the upstream cannot tell.
 	// It is ident.Refused if the upstream finished by saying no, and ident.Open if it is still at work.
+	// ident.NotProcessed says that it found the attempt finished with an answer such as 429, which frees the key.
 	Outcome ident.Outcome
 	Result  Result
 }

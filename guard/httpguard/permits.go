@@ -188,7 +188,8 @@ func (r *rules) decide(
 		return guard.Resolution{}, err
 	}
 	resolution := r.resolver.resolution(found, attempt, !keepsAnswer)
-	if answered != ident.Open && (resolution.Outcome == ident.Failed || resolution.Outcome == ident.Refused) {
+	didNothing := slices.Contains([]ident.Outcome{ident.Failed, ident.Refused, ident.NotProcessed}, resolution.Outcome)
+	if answered != ident.Open && didNothing {
 		return guard.Resolution{}, errDenied
 	}
 	if resolution.Outcome == ident.Committed && r.jobs != nil {

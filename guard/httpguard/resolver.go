@@ -48,6 +48,10 @@ func (r *resolver) resolution(found finding, attempt guard.Attempt, needsAnswer 
 	if !needsAnswer {
 		return resolution
 	}
+	if resolution.Outcome == ident.Refused && guard.KindOfStatus(found.Status) == guard.SendAgain {
+		// Had this answer arrived, it would have freed the key. A replay of a 307 would not even have its location.
+		return guard.Resolution{Outcome: ident.NotProcessed}
+	}
 	if resolution.Outcome == ident.Committed || resolution.Outcome == ident.Refused && found.Status != 0 {
 		lost := answer{
 			status: cmp.Or(found.Status, http.StatusOK), header: http.Header{}, body: spool.Of([]byte(found.Body)),
@@ -86,7 +90,9 @@ func (r *resolver) ask(ctx context.Context, attempt guard.Attempt, tenant http.H
 	}
 	defer response.Body.Close()
 	body, _, err := outbound.ReadAnswer(response.Body)
-	if err == nil && (response.StatusCode != http.StatusOK || json.Unmarshal(body, &found) != nil) {
+	// An endpoint could mean by "not_processed" that the request has not arrived yet.
+	if err == nil && (response.StatusCode != http.StatusOK || json.Unmarshal(body, &found) != nil ||
+		ident.ParseOutcome(found.Outcome) == ident.NotProcessed) {
 		err = fmt.Errorf(`the resolver's answer, with status %d, decides nothing; it must be 200 with {"outcome": …}`,
 			response.StatusCode)
 	}
