@@ -28,6 +28,9 @@ var (
 	tokenStart = regexp.MustCompile(token.Prefix + `[\w-]{20,}\.`)
 	// escapedASCII is a character in a URL, or in a string of JSON.
 	escapedASCII = regexp.MustCompile(`(?:%|\\u00)[2-7][[:xdigit:]]`)
+	// base64Run is long enough to have a tokenStart. urlAlphabet turns base64 for URLs into the standard kind.
+	base64Run   = regexp.MustCompile(`[[:alnum:]+/]{32,}`)
+	urlAlphabet = strings.NewReplacer("-", "+", "_", "/")
 
 	// prefixSpellings has the prefix itself, and how base64 writes it after any number of bytes.
 	prefixSpellings = func() []string {
@@ -65,7 +68,7 @@ func TakeToken(r *http.Request, takesKey func(name string) bool) {
 			r.Header.Set(TokenHeader, text)
 		}
 	}
-	if r.Header[TokenHeader] == nil && HoldsToken(r.RequestURI) {
+	if r.Header[TokenHeader] == nil && URLHoldsToken(r.RequestURI) {
 		r.Header.Set(TokenHeader, "")
 	}
 	for name, text := range found {
@@ -103,11 +106,29 @@ func LacksToken(header http.Header) bool {
 	return true
 }
 
-// HoldsToken reports whether a short text, such as a header or a URL, has any part that begins as a token does.
+// HoldsToken reports whether a short text, such as a header, has any part that begins as a token does.
 // The part may be escaped, or in base64.
 func HoldsToken(text string) bool {
 	text = unescape(text)
 	return slices.ContainsFunc(prefixSpellings, func(prefix string) bool { return strings.Contains(text, prefix) })
+}
+
+// URLHoldsToken wants a token's claims and their dot too. An agent cannot choose the name of a file or the cursor of
+// a page, and one in some millions has the prefix by chance.
+func URLHoldsToken(target string) bool {
+	if !HoldsToken(target) {
+		return false
+	}
+	target = unescape(target)
+	for _, run := range base64Run.FindAllString(urlAlphabet.Replace(target), -1) {
+		for skipped := range 4 {
+			// What comes before an error is returned with it.
+			if decoded, _ := base64.RawStdEncoding.DecodeString(run[skipped:]); tokenStart.Match(decoded) {
+				return true
+			}
+		}
+	}
+	return tokenStart.MatchString(target)
 }
 
 func unescape(text string) string {

@@ -44,6 +44,13 @@ func TestATokenIsTakenOrRefusesItsRequest(t *testing.T) {
 		{"/", `X-Args: {"key": "` + strings.Replace(own, "_", `\u005f`, 1) + `"}`, refused},
 		{"/?key=" + own, "", refused},
 		{"/bot" + strings.Replace(escaped, "%", "%25", 1) + "/send", "", refused},
+		{"/?state=" + inBase64("a"+own), "", refused},
+		{"/v1/" + base64.RawURLEncoding.EncodeToString([]byte("??>~"+own)) + "/send", "", refused},
+		{"/files/" + strings.ReplaceAll(own, ".", "%2E") + ".json", "", refused},
+		{"/search?q=" + token.Prefix, "", unfenced},
+		{"/files/" + token.Prefix + "notes.txt", "", unfenced},
+		{"/orders?cursor=Zk3" + token.Prefix + "x8QmT0aLw-5yHcVd2NpRs7uJ", "", unfenced},
+		{"/orders?cursor=" + inBase64(token.Prefix+" is how a token begins, and this is none"), "", unfenced},
 		{"/?key=its-own", "Authorization: Basic " + inBase64("ada:its-own"), unfenced},
 	} {
 		r := httptest.NewRequestWithContext(t.Context(), http.MethodGet, c.target, nil)
