@@ -84,21 +84,33 @@ func (q request) settled(t *testing.T, proxy string) (got reply) {
 
 func TestARedirectedRequestHasOneAnswer(t *testing.T) {
 	t.Parallel()
+	t.Run("its root stays", func(t *testing.T) { checkOneAnswer(t, local.Spec{}, "") })
+	t.Run("its root is archived", func(t *testing.T) {
+		// The archive has the receipt, and not the answer.
+		spec := local.Spec{Archive: t.TempDir(), ArchiveAfter: 100 * time.Millisecond}
+		checkOneAnswer(t, spec, reason.AnswerUnavailable)
+	})
+}
+
+// checkOneAnswer expects the reason, or "" for the answer, of the retries that come well after the revoke.
+func checkOneAnswer(t *testing.T, spec local.Spec, atLast reason.Reason) {
+	t.Parallel()
 	api := &mover{locations: map[string]string{
 		"/orders": "307 /v1/zones?n=#N&odd=é [%|;#part", "/zones": "308 new/slots?n=#N",
 	}}
-	r := newRigOn(t, local.Spec{Archive: t.TempDir(), ArchiveAfter: 100 * time.Millisecond}, api, false)
+	r := newRigOn(t, spec, api, false)
 	root := r.root(t)
 	first := request{line: "POST /orders", token: root.Token, key: "k", body: strings.Repeat("x", 9<<20)}
 	made := first.settled(t, r.proxies[0])
 	if made.status != http.StatusCreated || made.body != "at /new/slots" || made.outcome() != "committed" {
 		t.Fatalf("got %v", made)
 	}
-	check := func() {
+	check := func(want reason.Reason) {
 		t.Helper()
 		for _, proxy := range r.proxies {
-			got := first.send(t, proxy, "")
-			if !got.replayed() || got.header.Get("Rootfence-Receipt") != made.header.Get("Rootfence-Receipt") {
+			got := first.send(t, proxy, want)
+			if !got.replayed() || got.header.Get("Rootfence-Receipt") != made.header.Get("Rootfence-Receipt") ||
+				got.outcome() != "committed" || want == "" && got.body != made.body {
 				t.Errorf("the retry got %v", got)
 			}
 			for _, line := range []string{"POST /orders", "POST /zones", "POST /new/slots"} {
@@ -106,10 +118,18 @@ func TestARedirectedRequestHasOneAnswer(t *testing.T) {
 			}
 		}
 	}
-	check()
+	check("")
 	r.restartProxies(t)
 	root.Revoke()
-	check()
+	if atLast != "" {
+		localtest.Eventually(t, func() error {
+			if got := first.sendOnce(t.Context(), r.proxies[0]); got.reason() != atLast {
+				return fmt.Errorf("the retry got %v", got)
+			}
+			return nil
+		})
+	}
+	check(atLast)
 	api.checkMade(t, fmt.Sprint("POST /new/slots ", 9<<20))
 	if len(api.keys) != 1 {
 		t.Errorf("the hops had the keys %v", api.keys)
