@@ -41,6 +41,23 @@ Keeping the old guess for those keys would have kept all of its code.
 
 A request without a key still gets its 307. It has no retry to confuse, and some clients take their base URL from a redirect.
 
+## A second reading
+
+**A lost 307 used its key for good.** The proxy was killed, or paused, after the API had answered a hop. The resolver of `examples/http` calls every status from 304 to 499 `refused`,
+so the key was settled. Each retry then got a 307 with no `Location`, and the request could never be made. A lost 429 or 401 did the same.
+Now a `refused` finding whose status would have freed the key settles as `not_processed`. Changing the example would not have helped the APIs that have copied it.
+An endpoint's own `not_processed` still decides nothing, since it might mean that the request has not arrived yet. `hopfaults_test.go` has these tests.
+
+**`TestARedirectedRequestHasOneAnswer` raced the archive.** Its root left the nodes 100 ms after its certificate, and from then on a replay has the receipt without the answer, which is 424.
+The test passed only if its last retries came first. Pausing single nodes for up to 2 s never showed that in 60 runs. Retrying for 4 s more, with longer pauses in most runs, failed 35 of 40, all with that 424.
+The first failure's output was not kept, so this is the only cause that was found, and not a proof. The test now checks a root that stays, and one that has left.
+
+These found nothing:
+
+- Six copies of each of eight requests ran through four hops on three proxies, and each request acted once.
+- A proxy that was paused in its first hop woke after the revoke, and sent no second hop.
+- In a mixed cluster, a node of 0.5.0 replayed what a new node had followed. A key that took effect at its location under 0.5.0 got 422 from the first URL, as described above, and did not act again.
+
 ## Tests
 
 `guard/httpguard/hops_test.go` replaces the tests of notes and trails. Its API refuses an attempt's id twice, as the example does.

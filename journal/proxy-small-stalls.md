@@ -3,6 +3,8 @@
 **An upstream that is one endpoint.** The proxy joined the base and the request's path, so `/graphql` became `/graphql/`. Now `/` stands for the URL as it was written.
 A special path for the bare URL would have broken nobody, but would have left the default wrong. So the special path, `/.rootfence/slash`, went to the rarer form.
 It must exist: an API that redirects `/v1` to `/v1/` would otherwise loop. Test: `TestTheRootPathIsTheUpstreamsURLAsItWasWritten`.
+Agents that rely on the old meaning need no change if the upstream's URL in `node.json` gets a slash at its end, since that counts as the same upstream.
+That was tried through an upgrade from 0.5.0: `/` reached `/v1/` before and after, and the declarations stayed in force.
 
 **No temporary directory.** A failed `Statfs` counted as a full disk, so a large upload got `OVERLOADED` for good. The spool now tries to make a file when it refuses, at its start, and for `status`.
 Falling back to the data directory was rejected, since agents' bodies would then fill the disk of the node's log. Test: `TestAMissingTemporaryDirectoryIsNoOverload`.
@@ -17,3 +19,4 @@ which version 5 reads as an answer that was not kept. A retry gets 424 at once, 
 **`TestACarriersScope` once counted 9 for 8.** It was not reproduced: 400 uploads of 2 MiB all committed at the first try. Reading the test shows three ways to a ninth, none of them a fault of the proxy.
 It repeated a request without a key after a lost answer, which is a second effect. Its API left large bodies unread, which can lose an answer. And it counted `failed` rows, which an allowed call leaves when its permit is given back unsent.
 The allowed calls now have keys, the API reads each body, and only the `failed` rows of those keys are left out. The API must still get exactly 8 requests, and a forbidden call must leave no row, with a key or without.
+A second reading found that no allowed call was left without a key, so those are now sent under a second root, and counted at the API.

@@ -23,6 +23,9 @@ A token in the URL of a fenced request used to reach the API and the ledger, and
 The body of a request without a token is searched as it streams, since some APIs take their key in a form. The prefix alone would appear by chance in about 1 of 1,000 bodies of 1 GiB,
 so the search wants the claims and their dot too. It breaks the request off before the first MAC. The gateway searches a tool's arguments in the same way.
 
+At first the prefix alone refused a URL. That stopped a search for `rft1_`, a file with such a name, and by calculation about one in five million cursors of 200 random characters.
+No spelling got those through, and an agent cannot choose them. A URL now needs the claims and their dot too, in plain text or in base64, as a body does.
+
 ## What remains
 
 The body of a fenced request is not searched, because an agent may pass a child's token to another on purpose. A body that is compressed or in base64 hides a token too.

@@ -35,8 +35,18 @@ The first version dropped a pinned segment of the present path, as it drops a fo
 The first version also left the record out of restore points, though a restore is the plainest way to lose every disk. A restored cluster has a new id, so the record now keeps its own salt.
 Whoever reads the archive can guess at the hashes, which is another reason for a slow one. `TestARestoredProxyKnowsThatItLacksASecret` covers it.
 
+## A second reading
+
+Six agents wrote through three proxies, to an API that quoted the secrets that it had been sent. The cluster was upgraded from 0.5.0 one node at a time, with a rotation after each node.
+Then came 8 more rotations, a rotation while the authority's nodes were paused for 10 s, a lost note, 30 more rotations and another lost note.
+Of about 18,000 requests, none showed a secret, and none was refused for the record. The slowest that was served took 1.6 s, while a proxy restarted without its note.
+
+A control group that is down stops no proxy that would otherwise serve, because a proxy already refuses once its lease on the settings has ended.
+A proxy outside the nodes also served before and through an upgrade from 0.5.0.
+
 ## What remains
 
+- Gateways that each get a secret of their own, as from a vault, cannot serve one service together unless each one's file lists the others' secrets.
 - A gateway learns of another's new secret within about two seconds. An answer in that time could quote it unmasked. Proxies tell each other before they record.
 - A cluster of version 5 records nothing, so there a new proxy still serves once a peer has answered. That rule goes with version 5.
 - Secrets under 12 bytes, and headers that may not be secret, are not recorded. OAuth access tokens are not either, since they expire.

@@ -71,5 +71,19 @@ func TestACarriersScope(t *testing.T) {
 		if rows := len(slices.DeleteFunc(r.ledger(t, root), isRetried)); reached.Load() != 8 || rows != 8 {
 			t.Errorf("%d requests reached the upstream, and the ledger has %d; want 8", reached.Load(), rows)
 		}
+
+		// Calls without a key have a root of their own, since their given-back permits cannot be told apart.
+		keyless := r.root(t).Child("mailer", service, "POST /mail/*/send")
+		for _, line := range []string{"POST /mail/1/send?now=1", long + "/send"} {
+			for _, body := range []string{"", strings.Repeat("x", 2<<20)} {
+				got := request{line: line, token: keyless, body: body}.sendUntilTaken(t.Context(), proxy)
+				if got.status != http.StatusOK {
+					t.Errorf("%.80s got %v without a key", line, got)
+				}
+			}
+		}
+		if reached.Load() != 12 {
+			t.Errorf("%d requests without a key reached the upstream, want 4", reached.Load()-8)
+		}
 	}
 }
