@@ -17,7 +17,7 @@ const (
 	NotSent Kind = "not_sent"
 	// Done means that the upstream did the request. A 301, 302 or 303 is how many APIs answer once they have.
 	// They turn a write away with a 301 or 302 too, as to a login page, so the outcome of such a one is unknown.
-	// A 304 stands for a request that "would have resulted in a 200" (RFC 9110), and often follows the handler's work.
+	// A 304 to a read stands for a 200. HTTP defines none for a write, where it may also mean that nothing was done.
 	Done Kind = "done"
 	// Refusal is another 3xx, a 4xx, or an error by which MCP refuses a request.
 	Refusal Kind = "refusal"
@@ -130,11 +130,12 @@ func Classify(seen Observation, owner *apiv1.Declarations) Verdict {
 	}
 	declarable := (seen.Kind == Started || seen.Kind == DoubtfulFailure) && declared.CanBeFinal(seen.Status)
 	final := declarable && declared.IsFinal(owner, seen.Status)
-	redirected := seen.Status == http.StatusMovedPermanently || seen.Status == http.StatusFound
+	mayTurnAway := seen.Status == http.StatusMovedPermanently || seen.Status == http.StatusFound ||
+		seen.Status == http.StatusNotModified
 	switch {
 	case seen.Read && owner.GetReadsHaveNoEffects():
 		return ended(ident.Read, declared.Reads)
-	case seen.Kind == Done && !seen.Read && redirected:
+	case seen.Kind == Done && !seen.Read && mayTurnAway:
 		return ended(ident.Unknown, "")
 	case seen.Kind == Done:
 		return ended(ident.Committed, "")

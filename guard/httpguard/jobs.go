@@ -68,7 +68,7 @@ type job struct {
 	presumed bool
 	// done says that the answer was a success, which is all there is to it if its call starts no job.
 	done bool
-	// redirected says that it was a write's 301 or 302, which alone would end as unknown.
+	// redirected says that it was a write's 301, 302 or 304, which alone would end as unknown.
 	redirected bool
 }
 

@@ -59,7 +59,7 @@ export function classify({ kind, status = 0, read }: Observation, owner: Declara
   if (kind === "refusal") return ended("refused");
   if (read && owner.readsHaveNoEffects) return ended("read", reads);
   // A write that is turned away, as to a login page, gets these too.
-  if (kind === "done" && !read && [301, 302].includes(status)) return ended("unknown");
+  if (kind === "done" && !read && [301, 302, 304].includes(status)) return ended("unknown");
   if (kind === "done") return ended("committed");
   if (kind === "final_failure") return ended("unknown");
   const declarable = (kind === "started" || kind === "doubtful_failure") && canBeFinal(status);

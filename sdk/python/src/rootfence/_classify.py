@@ -61,7 +61,7 @@ def classify(kind: str, status: int, read: bool, declarations: Json) -> Verdict:
         return Verdict("refused")
     if read and declarations.get("readsHaveNoEffects") is True:
         return Verdict("read", relies_on=_READS)
-    if kind == "done" and not read and status in (301, 302):
+    if kind == "done" and not read and status in (301, 302, 304):
         return Verdict("unknown")  # A write that is turned away, as to a login page, gets these too.
     if kind == "done":
         return Verdict("committed")
