@@ -14,6 +14,20 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
+func TestAStatusThatIsDeclaredNotProcessed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	guardtest.Declare(t, cluster, service, &apiv1.Declarations{NotProcessedStatuses: []int32{429}})
+	forEach(t, cluster, "it frees the key, whatever the body", httpSetups, func(t *testing.T, r *rig) {
+		a := r.agent(t, r.version)
+		for range 2 {
+			a.call("k", `{"status":429,"error":`+rpcError(-32000)+`}`, "").failsWith(t, -32000)
+		}
+		a.call("other", `{"status":403,"error":`+rpcError(-32000)+`}`, "").failsWith(t, -32000)
+		a.expectOutcomes("not_processed", "not_processed", "unknown")
+	})
+}
+
 func TestAToolWithNoEffects(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -55,8 +55,11 @@ func observe(method string, reply toolserver.Reply) guard.Result {
 		return byStatus
 	case code == mcpwire.CodeInternalError:
 		return guard.Result{Kind: guard.DoubtfulFailure, Status: mcpwire.CodeInternalError}
-	case mayHaveRun && (byCode || slices.Contains(ambiguousCodes, code)):
+	case mayHaveRun && slices.Contains(ambiguousCodes, code):
 		return guard.Result{Kind: guard.FinalFailure, ExternalRef: serverErrorNote}
+	case mayHaveRun && byCode:
+		// The server chose this status itself, so its owner may declare that it means "not processed".
+		return guard.Result{Kind: guard.FinalFailure, Status: reply.Status, ExternalRef: serverErrorNote}
 	case code == codeURLElicitation:
 		return guard.Result{Kind: guard.SendAgain}
 	case slices.Contains(unreadCodes, code), slices.Contains(ambiguousCodes, code):
