@@ -16,7 +16,7 @@ Two tasks with one date showed a sibling's result. A server that gives the prese
 
 ## When the later answer is lost
 
-Only the last option was built.
+Only the last option was built at first.
 
 | option | verdict |
 |---|---|
@@ -24,10 +24,31 @@ Only the last option was built.
 | Refuse short ids wherever gateways may share a server | A gateway cannot know that, so it would refuse every counting server at a URL |
 | **From then on, require the task's own date** | A correct server loses nothing |
 
-What is left is a server that gives a second task the first's id *and* date, where this gateway never sees the second call's answer.
-Its reply to a poll is byte for byte that of a correct server whose lost call began no task. So any rule that refuses the one refuses the other.
-The promises already assume that no two tasks have the same id and creation time.
+## The second reading
 
-The resolver, `tasks/cancel` and `tasks/update` still reach a task by its id, unless a later answer has shown that id to be another's.
+That rule guarded only polls, and only after a loss at the same gateway. The promises exclude two tasks with the same id *and* date, but these cases failed with two dates:
+
+| the later task | what happened |
+|---|---|
+| began at another gateway, at a server with sessions | A poll showed its state |
+| had an answer that was lost, or was on its way | `tasks/cancel` reached it |
+| answered a call that took no task | A poll showed its result |
+| had no date, as the first had none | The resolver settled both permits with its result, and the revoke was acknowledged |
+
+So the rule is now turned round, and stands in the one function through which every request about a task passes, the resolver's too.
+A short id is the task's only while the server gives it the task's date. The gateway looks before any request but `tasks/get`, and again after a `tasks/result`.
+
+One exception keeps the servers that give the present time as the date. A stdio process gets all its calls from one gateway, which can therefore vouch for an id:
+every tool's call to that process has been answered, and none with that id. A loss now counts against its process, and no longer against a root or a whole gateway.
+
+**The cost.** At a URL, a task with a short id and no fixed date can no longer be polled, and its permit waits for a person. Such a server lacks a field that MCP requires.
+A request about a short id costs one more `tasks/get`, and a `tasks/result` two.
+
+**What is left.**
+
+- Two tasks with the same id and date, where this gateway never sees the second call's answer. The reply to a poll is byte for byte that of a correct server, and the promises have always excluded it.
+- A task that ends, and whose id passes on, between the gateway's look and its `tasks/cancel` or `tasks/update`. MCP cannot make those depend on a date.
+  Refusing them for short ids would close it, but no correct server that counts could then be given a task's input. It is a known issue, with
+  [a script](../test/cases/mcp-temporal/mcp-cancel-reaches-later-task.py). A `tasks/result` has that window only if the later task is also forgotten before the second look.
 
 **Tests.** `TestTaskIDs` in guard/mcpguard. It replaces a case of `TestTasks` that let a poll pass by its date.

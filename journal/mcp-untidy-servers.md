@@ -14,6 +14,7 @@ Python's `json.dumps` writes `NaN`, a handler returns `null`, or a library print
 
 With `NaN`, `Infinity` or a result that is no object, the permit ends and the agent gets `ANSWER_UNAVAILABLE`. That holds over HTTP too.
 A response that shares its line with other text reaches the agent whole. It may be only a copy in the server's log, so it first gives way for 1 s to a response on a line of its own.
+A second reader asked whether a logged answer of some other JSON-RPC service could end a permit. It cannot by chance, since a call's id has 49 random bits.
 An answer without `"jsonrpc": "2.0"` is still noise, since structured logs have `id` and `result` too.
 
 ## A log that nobody reads

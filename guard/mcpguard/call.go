@@ -183,8 +183,8 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
 		sent.Stake = stakeOf(effect, attempt)
-		if q.takesTask() {
-			defer g.starts.begin(q.client.Carrier.Birth)()
+		if q.method == callTool {
+			defer g.starts.begin(q)()
 		}
 		sent.StaysOpen = func(reply toolserver.Reply) bool {
 			seen := observe(q.method, reply)
@@ -192,11 +192,12 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 				guard.Observation{Kind: seen.Kind, Status: seen.Status, Read: effect.Read}, attempt.Declarations).Holds
 		}
 		reply, route, err := g.send(ctx, q, sent)
-		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) {
+		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) ||
+			errors.Is(err, errMayBeAnothers) {
 			return guard.Result{}, guard.NotDone(err)
 		}
-		if q.takesTask() && (err != nil || mayHideTask(q, reply)) {
-			g.starts.noteLost(q.client.Carrier.Birth)
+		if q.method == callTool && (err != nil || mayHideTask(q, reply)) {
+			g.starts.lostIn.Put(route.Run, struct{}{})
 		}
 		if errors.Is(err, toolserver.ErrHelpersLeft) {
 			return guard.Result{ExternalRef: externalref.HelpersLeft, Outlasts: traits.Helpers}, err
@@ -260,6 +261,7 @@ func (g *Gateway) send(
 	ctx context.Context, q *request, sent toolserver.Request,
 ) (reply toolserver.Reply, route toolserver.Route, err error) {
 	if q.task.ID != "" {
+		sent.Vouch = g.vouch(q.task, q.method)
 		reply, err = g.server.CallAboutTask(ctx, q.client, q.task.Task, sent)
 		if result := reply.Result(); result != nil {
 			reply.Response["result"] = mcpwire.Encode(renamed(result, q.task.handleFor))
@@ -293,6 +295,8 @@ func (g *Gateway) poll(q *request, _ guard.Effect, talk *conversation) response 
 	var anothers error
 	if err == nil {
 		anothers = g.checkStillOwn(ctx, q, reply.Result())
+	} else if errors.Is(err, errMayBeAnothers) {
+		anothers = err
 	}
 	switch working := g.stillWorking(q, anothers); {
 	case guard.IsFenced(context.Cause(ctx)):

@@ -134,7 +134,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	gateway.server, gateway.Handler = server, http.HandlerFunc(gateway.serve)
 	gateway.streaming, gateway.endStreams = context.WithCancel(context.Background())
 	gateway.place, gateway.stopNoting = sink.place, sink.place.note(ctx, g)
-	gateway.tasks = startResolver(sink, server)
+	gateway.tasks = startResolver(sink, gateway)
 	return gateway, nil
 }
 

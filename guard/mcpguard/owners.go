@@ -176,7 +176,8 @@ func (k *knownTasks) ownOnly(root ident.Root, route toolserver.Route, list mcpwi
 	_ = json.Unmarshal(list["tasks"], &all)
 	own := []mcpwire.Object{}
 	for _, listed := range all {
-		if t, ok := k.byPlace.Get(placeOf(route, listed.Text("taskId"))); ok && t.root == root {
+		t, ok := k.byPlace.Get(placeOf(route, listed.Text("taskId")))
+		if ok && t.root == root && (!t.HasShortID() || t.HasDateOf(listed)) {
 			own = append(own, renamed(listed, t.handleFor))
 		}
 	}

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/api/commonv1"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
@@ -21,6 +24,88 @@ func TestTaskIDs(t *testing.T) {
 	forEach(t, cluster, "a short one only waits for such a call", stdioSetups, shortIDBesideALongCall)
 	forEach(t, cluster, "a long one waits for nothing", stdioSetups, longIDBesideALongCall)
 	forEach(t, cluster, "a short one goes to a call whose answer is lost", []setup{httpSessions}, taskIDOfALostCall)
+	forEach(t, cluster, "a short one goes to a call at another gateway", httpSetups, taskIDAtAnotherGateway)
+	forEach(t, cluster, "a short one goes to a task that nobody asked for", stdioSetups, taskIDOfAnUnaskedTask)
+	forEach(t, cluster, "a short one goes to a later task with no date", stdioSetups, undatedTasksWithOneID)
+}
+
+// expectOutOfReach checks that nobody takes the server's task "t1", which has ended, for the agent's own.
+func (a *agent) expectOutOfReach(task string) {
+	t, r := a.t, a.rig
+	t.Helper()
+	for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel", "tasks/update"} {
+		a.ask(method, task).expect(t, reason.NotFound)
+	}
+	a.RevokeAndBeHeldUp()
+	r.awaitPolls(t)
+	for _, method := range []string{"tasks/cancel", "tasks/update"} {
+		if got := r.received(method); len(got) > 0 {
+			t.Errorf("the other task was sent %s", mcpwire.Encode(got[0]))
+		}
+	}
+	a.expectStillOpen("first")
+	a.Force()
+}
+
+func (a *agent) expectStillOpen(key string) {
+	a.t.Helper()
+	if !a.isOpen(key) {
+		a.t.Errorf("the permit of %q was ended by another task's result", key)
+	}
+}
+
+func taskIDAtAnotherGateway(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	task := a.startTask("first")
+	r.setTask(t, `"createdAt":"later","status":"completed","result":{"of":"another"}`)
+	a.expectOutOfReach(task)
+}
+
+func taskIDOfAnUnaskedTask(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	other, answered := a.sibling(), make(chan reply, 1)
+	r.setTask(t, `"status":"working"`)
+	task := a.startTask("first")
+	goOn := filepath.Join(t.TempDir(), "go-on")
+	letAnswer := func() { must.Do(t, os.WriteFile(goOn, nil, 0o600)) }
+	defer letAnswer()
+	orders := fmt.Sprintf(`{"waitForFile":%q,%s`, goOn, strings.Replace(r.taskOrders(), "noon", "later", 1)[1:])
+	go func() { answered <- other.ask("tools/call", toolCall("", orders)) }()
+	r.awaitCalls(t, 2)
+	r.setTask(t, `"createdAt":"later","status":"completed","result":{"of":"the other"}`)
+	a.ask("tasks/get", task).says(t, `"status":"working"`)
+	a.ask("tasks/cancel", task).expect(t, reason.Unavailable)
+	letAnswer()
+	(<-answered).expect(t, "")
+	a.expectOutOfReach(task)
+}
+
+func undatedTasksWithOneID(t *testing.T, r *rig) {
+	a, orders := r.agent(t, r.version), strings.Replace(r.taskOrders(), `"noon"`, "null", 1)
+	r.setTask(t, `"createdAt":null,"status":"working"`)
+	a.call("first", orders, "")
+	a.call("second", orders, "")
+	r.setTask(t, `"createdAt":null,"status":"completed","result":{}`)
+	a.RevokeAndBeHeldUp()
+	localtest.Eventually(t, func() error {
+		if a.isOpen("second") {
+			return errors.New("the later task is not settled")
+		}
+		return nil
+	})
+	a.RevokeAndBeHeldUp()
+	a.expectStillOpen("first")
+	a.Force()
+}
+
+func (r *rig) awaitCalls(t testing.TB, n int) {
+	localtest.Eventually(t, func() error {
+		if len(r.received("tools/call")) < n {
+			return errors.New("the later call has not been sent")
+		}
+		return nil
+	})
 }
 
 // callSlowly returns once the server has a call that takes a task. The function lets it answer, and waits for that.
@@ -31,12 +116,7 @@ func (a *agent) callSlowly(orders string) (finish func()) {
 	letAnswer := func() { must.Do(a.t, os.WriteFile(goOn, nil, 0o600)) }
 	a.t.Cleanup(letAnswer) // The gateway would wait for the call after a failure.
 	go func() { answered <- a.ask("tools/call", `{"task":{},`+call[1:]) }()
-	localtest.Eventually(a.t, func() error {
-		if len(r.received("tools/call")) == before {
-			return errors.New("the later call has not been sent")
-		}
-		return nil
-	})
+	r.awaitCalls(a.t, before+1)
 	return func() {
 		letAnswer()
 		(<-answered).expect(a.t, "")
@@ -84,29 +164,35 @@ func shortIDBesideALongCall(t *testing.T, r *rig) {
 	finish()
 }
 
+const (
+	randomID      = `"taskId":"786512e2-9e0d-44bd-8f29-789f320fe840"`
+	laterRandomID = `"taskId":"0c1b7a52-63fe-4d09-a7c4-5be1d08e27f3"`
+)
+
 func longIDBesideALongCall(t *testing.T, r *rig) {
-	const id = `"taskId":"786512e2-9e0d-44bd-8f29-789f320fe840"`
 	a := r.agent(t, r.version)
-	a.call("", strings.Replace(r.taskOrders(), `"taskId":"t1"`, id, 1), "")
+	a.call("", strings.Replace(r.taskOrders(), `"taskId":"t1"`, randomID, 1), "")
 	finish := a.sibling().callSlowly(`{"result":{}}`)
-	r.setTask(t, id+`,"createdAt":"now","status":"completed","result":{"of":"its own"}`)
-	a.ask("tasks/get", "{"+id+"}").says(t, `"status":"completed"`)
-	a.ask("tasks/result", "{"+id+"}").says(t, "its own")
+	r.setTask(t, randomID+`,"createdAt":"now","status":"completed","result":{"of":"its own"}`)
+	a.ask("tasks/get", "{"+randomID+"}").says(t, `"status":"completed"`)
+	a.ask("tasks/result", "{"+randomID+"}").says(t, "its own")
 	finish()
 }
 
 func taskIDOfALostCall(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	r.setTask(t, `"status":"working"`)
-	task := a.startTask("")
+	task := a.startTask("first")
 	lost := mcpwire.AsObject([]byte(toolCall("", `{"status":200,"break":true}`)))
 	lost["task"] = []byte("{}")
 	a.ask("tools/call", string(mcpwire.Encode(lost))).expect(t, reason.OutcomeUnknown)
 	a.ask("tasks/get", task).expect(t, "").says(t, "working")
 	r.setTask(t, `"createdAt":"later","status":"completed","result":{"of":"the lost call"}`)
-	for _, method := range []string{"tasks/get", "tasks/result"} {
-		a.ask(method, task).expect(t, reason.NotFound)
-	}
-	a.RevokeAndBeHeldUp()
-	a.Force()
+	a.expectOutOfReach(task)
+}
+
+func (a *agent) isOpen(key string) bool {
+	operator := localtest.Connect(a.t, a.rig.cluster.File)
+	listed := must.Get(operator.ListPermits(a.t.Context(), &apiv1.ListPermitsRequest{Root: a.Name}))
+	return slices.ContainsFunc(listed.Permits, func(p *commonv1.Permit) bool { return p.Key == key })
 }

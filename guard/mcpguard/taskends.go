@@ -48,7 +48,7 @@ func (r *taskResolver) settleOwn(ctx context.Context) bool {
 	for _, attempt := range open {
 		looks.Go(func() error {
 			// Its state is read first, so that one which ends in between is settled or looked at again.
-			state, _ := r.ask(ctx, taskOf(attempt).Task, "tasks/get", nil)
+			state, _ := r.ask(ctx, taskOf(attempt), "tasks/get", nil)
 			unsettled := r.sink.guard.ResolveNow(ctx, r, attempt) != nil
 			if unsettled && state.Object("result").Text("status") == "working" {
 				working.Store(true)

@@ -72,7 +72,7 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, voidable bool, rout
 	g.known.byPlace.Put(placeOf(route, at.ID), t)
 	lifetime := cmp.Or(announced.Int("ttlMs"), announced.Int("ttl"))
 	if attempt.ID != "" && lifetime > 0 && lifetime < shortLifetime.Milliseconds() {
-		g.tasks.watch(attempt.ID, at, time.Duration(lifetime)*time.Millisecond)
+		g.tasks.watch(attempt.ID, t, time.Duration(lifetime)*time.Millisecond)
 	}
 	return externalRef(at)
 }
@@ -81,6 +81,8 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, voidable bool, rout
 type taskResolver struct {
 	server *toolserver.Server
 	sink   *sinkView
+	known  *knownTasks
+	vouch  func(t task, method string) func(context.Context) error
 	// ended has the final answer of each task that watch saw end, by its attempt.
 	ended   recent.Map[guard.Result]
 	life    context.Context
@@ -88,8 +90,8 @@ type taskResolver struct {
 	workers errgroup.Group
 }
 
-func startResolver(sink *sinkView, server *toolserver.Server) *taskResolver {
-	r := &taskResolver{server: server, sink: sink}
+func startResolver(sink *sinkView, g *Gateway) *taskResolver {
+	r := &taskResolver{server: g.server, sink: sink, known: &g.known, vouch: g.vouch}
 	r.life, r.end = context.WithCancel(context.Background())
 	r.workers.SetLimit(1 + maxWatched)
 	r.workers.Go(func() error {
@@ -106,7 +108,7 @@ func (r *taskResolver) stop() {
 
 // watch notes how a task ends that the server may forget before a resolver asks. It asks ever more often as the
 // lifetime runs out, and then twice in each further one, since some servers count it from the task's end.
-func (r *taskResolver) watch(attempt string, t toolserver.Task, lifetime time.Duration) {
+func (r *taskResolver) watch(attempt string, t task, lifetime time.Duration) {
 	expiry := time.Now().Add(lifetime)
 	r.workers.TryGo(func() error {
 		ctx, cancel := context.WithDeadline(r.life, expiry.Add(shortLifetime))
@@ -134,18 +136,20 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if isHold(attempt) {
 		return r.sink.resolveHold(attempt), nil
 	}
-	ref := taskOf(attempt).Task
+	t := taskOf(attempt)
+	ref := t.Task
 	if ref.ID == "" {
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
 	unseenHelpers := r.server.IsAnothers(ref) && !r.sink.guard.HasOutlived(attempt)
 	if !r.sink.place.has(attempt) {
 		ref = ref.Elsewhere()
+		t.Task = ref
 	}
 	var err error
 	seen, ended := r.ended.Get(attempt.ID)
 	if !ended {
-		seen, err = r.observeTask(ctx, ref, attempt.Awaited)
+		seen, err = r.observeTask(ctx, t, attempt.Awaited)
 	}
 	if errors.Is(err, errUndeclinable) {
 		// It can never end by itself. Nobody knows what it did before it asked.
@@ -167,10 +171,13 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 }
 
 // ask returns the server's response to a request of the gateway's own about a task.
-func (r *taskResolver) ask(
-	ctx context.Context, t toolserver.Task, method string, params mcpwire.Fields,
-) (mcpwire.Object, error) {
-	reply, err := r.server.CallAboutTask(ctx, toolserver.Client{Version: t.Version}, t, t.Request(method, params))
+func (r *taskResolver) ask(ctx context.Context, t task, method string, params mcpwire.Fields) (mcpwire.Object, error) {
+	if t.CreatedAt == "" && r.known.checkKeepsID(t) != nil {
+		return nil, toolserver.ErrTaskLost // Even what is kept of an ended process would be the later task's.
+	}
+	request := t.Request(method, params)
+	request.Vouch = r.vouch(t, "")
+	reply, err := r.server.CallAboutTask(ctx, toolserver.Client{Version: t.Version}, t.Task, request)
 	if err == nil && reply.Response == nil {
 		err = fmt.Errorf("%s was answered with status %d and %.200q", method, reply.Status, reply.Text.Bytes)
 	}
@@ -178,7 +185,7 @@ func (r *taskResolver) ask(
 }
 
 // observeTask returns what the task's final answer shows, or the kind Started. It declines a fenced agent's questions.
-func (r *taskResolver) observeTask(ctx context.Context, t toolserver.Task, fenced bool) (guard.Result, error) {
+func (r *taskResolver) observeTask(ctx context.Context, t task, fenced bool) (guard.Result, error) {
 	working := guard.Result{Kind: guard.Started}
 	if !t.IsUnmistakable() {
 		return working, errMistakable
@@ -212,7 +219,7 @@ func (r *taskResolver) observeTask(ctx context.Context, t toolserver.Task, fence
 		return working, nil
 	}
 	final := state
-	if !hasFinalAnswer(t, state) {
+	if !hasFinalAnswer(t.Task, state) {
 		if final, err = r.ask(ctx, t, "tasks/result", nil); err != nil {
 			return working, err
 		}

@@ -61,7 +61,7 @@ func (a *agent) startTask(key string) string {
 }
 
 // awaitPolls returns once the resolver has acted on an answer to tasks/get that the server gave from now on.
-func (r *rig) awaitPolls(t *testing.T) {
+func (r *rig) awaitPolls(t testing.TB) {
 	before := len(r.received("tasks/get"))
 	localtest.Eventually(t, func() error {
 		if n := len(r.received("tasks/get")) - before; n < 2 {
@@ -287,12 +287,15 @@ func listedTasks(t *testing.T, r *rig) {
 func undatedTaskAtURL(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	a.call("", `{"result":{"resultType":"task","taskId":"t1"}}`, "")
+	a.call("", `{"result":{"resultType":"task",`+randomID+`}}`, "")
 	r.setTask(t, `"status":"completed","createdAt":null,"result":{}`)
-	a.ask("tasks/get", `{"taskId":"t1"}`).says(t, "completed")
+	// The short id may have gone to a call at another gateway.
+	a.ask("tasks/get", `{"taskId":"t1"}`).expect(t, reason.NotFound)
+	a.ask("tasks/get", "{"+randomID+"}").says(t, "completed")
 	a.RevokeAndBeHeldUp()
 	// The resolver has come round when it has settled a later task.
 	b := r.agent(t, r.version)
-	b.startTask("")
+	b.call("", strings.Replace(r.taskOrders(), `"taskId":"t1"`, laterRandomID, 1), "")
 	b.expectOutcomes("committed")
 	a.RevokeAndBeHeldUp()
 	a.Force()

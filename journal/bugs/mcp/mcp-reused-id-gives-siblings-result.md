@@ -25,4 +25,4 @@ The resolver, `tasks/cancel` and `tasks/update` still reach a process's task by 
 
 **Test.** `TestTasks/a_process_gives_its_id_out_again` and the case after it, in guard/mcpguard.
 
-[A later design](../../mcp-task-ids.md) closed the first case, and shows that the rest must be assumed.
+[A later design](../../mcp-task-ids.md) closed these cases, and says what is left.

@@ -33,6 +33,8 @@ type Request struct {
 	Stake Stake
 	// StaysOpen reports an answer that leaves the call's permit open. It is needed with MayAct.
 	StaysOpen func(Reply) bool
+	// Vouch returns nil if a process has given the task's id to no other call. It is needed with CallAboutTask.
+	Vouch func(context.Context) error
 	// own means that the answer is for the gateway, which reads it whole.
 	own bool
 	// root pays for the room of any other large answer.

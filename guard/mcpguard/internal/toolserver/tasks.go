@@ -9,8 +9,9 @@ import (
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 )
 
-// ErrTaskLost means that the process or the session that had a task is gone, and the server has no such task now.
-var ErrTaskLost = errors.New("the tool server no longer has this task")
+// ErrTaskLost means that the server has no task with an id now, or may be speaking of another.
+var ErrTaskLost = errors.New(
+	"the tool server no longer has this task, or no longer gives it the createdAt that tells it from a later one")
 
 // Task has all that any gateway needs to ask about a task.
 type Task struct {
@@ -55,7 +56,7 @@ func (t Task) Request(method string, params mcpwire.Fields) Request {
 	return request
 }
 
-// CallAboutTask is Call along the route of the call that made the task. Its error may also be ErrTaskLost.
+// CallAboutTask is Call along the route of the task's own call. Its error may also be ErrTaskLost or Vouch's.
 func (s *Server) CallAboutTask(ctx context.Context, client Client, task Task, request Request) (Reply, error) {
 	asked := question{task, request.Method}
 	if last, ok := s.lastWords.find(asked); ok && !s.Runs(task) {
@@ -95,33 +96,15 @@ func (s *Server) askAboutTask(ctx context.Context, client Client, task Task, req
 		return Reply{}, ErrNotSent
 	case found.SessionLost:
 		return found, nil
-	case found.Result() == nil || found.Result().Text("createdAt") != task.CreatedAt:
+	case !task.HasDateOf(found.Result()):
 		return Reply{}, ErrTaskLost
 	}
 	reply, _, err := s.Call(ctx, client, request)
-	return reply, err
-}
-
-// callOn makes sure of the task's date at a URL with no sessions, which can restart unseen and give the id out again.
-func (t Task) callOn(ctx context.Context, c *conn, request Request) (Reply, error) {
-	if t.Run != "" || t.Session != "" || t.CreatedAt == "" {
-		return c.call(ctx, request)
-	}
-	check, isGet := t.Request("tasks/get", nil), request.Method == "tasks/get"
-	if isGet {
-		check = request
-	}
-	found, err := c.call(ctx, check)
-	switch date := found.Result().Text("createdAt"); {
-	case date != "" && date != t.CreatedAt:
-		found.Text.Release()
+	if request.Method == "tasks/get" && reply.Result() != nil && !task.HasDateOf(reply.Result()) {
+		reply.Text.Release()
 		return Reply{}, ErrTaskLost
-	case isGet:
-		return found, err
-	case err != nil || found.Response == nil:
-		return Reply{}, ErrNotSent
 	}
-	return c.call(ctx, request)
+	return reply, err
 }
 
 // follow returns nil if the route leads nowhere.
