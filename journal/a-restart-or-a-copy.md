@@ -33,4 +33,7 @@ That is a wait with a clear message, in the place of a false acknowledgement.
 
 A route that is moved to a running copy, or a clone of the whole machine with its name, looks exactly like a restart. It stays outside the assumptions.
 
+A second reader found no way round the rule but such a route. Two machines with one host name, or two tunnels whose dialer gives no address, count as one route.
+The tests of copies and restarts also pass on PostgreSQL 18.
+
 **Tests.** test/integration/postgres/routes_test.go.

@@ -41,6 +41,16 @@ and only if a wait of over 500 ms ends just then. Another statement on that conn
 
 A role can cancel only the sessions of roles that it belongs to. If the holder and every resolver log in as unrelated roles, the holder is dead, and its `COMMIT` waits for a stopped process, then the revoke waits too.
 A deferred trigger that is merely slow now holds the revoke until its `COMMIT` ends.
+So does a trigger that sends a stopped holder more notices than its socket takes. That follows from the code, and was not tried.
+
+**A second reader's attempts** found no other data than a plain transaction's, and no commit after a void.
+
+| attempt | result |
+|---|---|
+| End the lock's wait within milliseconds of the cancellation, 240 times on PostgreSQL 18 | 106 committed and 134 were voided. The resolver, the holder and the data agreed each time |
+| Eight more kinds of work, at two isolation levels, on 15 and 18: deferred foreign keys, a temporary table, another role and search path, `lastval`, savepoints, a statement timeout, `TRUNCATE` and `NOTIFY` | The same as in a plain transaction |
+| The tests of deferred triggers, on 18 | They pass, so there too the held cursor is read after the triggers |
+| A resolver whose role may not cancel the holder | It says so, and later finds the commit. This is now cancel_test.go |
 
 **A wrong turn.** The lock's key was first written with as many digits as it had. The test that stops a holder after each byte of its message needs one length, so the key is padded.
 

@@ -26,9 +26,11 @@ func TestAResolverThatMayNotCancelACommitWaitsForIt(t *testing.T) {
 	defer blocker.Rollback(r.Ctx) //nolint:errcheck // Only a failed test still has it open.
 	_, err = blocker.Exec(r.Ctx, "SELECT pg_advisory_xact_lock(3)")
 	r.Must(err)
-	booked := background(func() error { return r.act(holder, "a", statements(nil, "INSERT INTO orders VALUES (3, 0)")) })
+	work := statements(nil, "INSERT INTO orders VALUES (3, 0)")
+	booked := background(func() error { return r.act(holder, "a", work) })
 	r.pg.Await("1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
-	if found, err := stranger.Resolve(r.Ctx, guard.Attempt{ID: "a"}); !strings.Contains(fmt.Sprint(err), "holder's role") {
+	found, err := stranger.Resolve(r.Ctx, guard.Attempt{ID: "a"})
+	if !strings.Contains(fmt.Sprint(err), "holder's role") {
 		t.Errorf("the attempt is %q, with the error %v", found.Outcome, err)
 	}
 	r.Must(blocker.Rollback(r.Ctx))
