@@ -49,6 +49,10 @@ func asFlag(flags *pflag.FlagSet, word string) string {
 		return match[1]
 	}
 	name, _, _ := strings.Cut(word, "=")
+	// One dash, or the long dash that an editor makes of two, still shows that a flag was meant.
+	if bare := strings.TrimLeft(name, "-\u2013\u2014"); bare != name && flags.Lookup(bare) != nil {
+		return name
+	}
 	if len(name) < 2 || name[0] != '-' {
 		return ""
 	}

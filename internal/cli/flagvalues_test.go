@@ -47,19 +47,22 @@ func TestNoFlagTakesAnotherFlagAsItsValue(t *testing.T) {
 
 func TestWhichValuesLookLikeFlags(t *testing.T) {
 	for line, refused := range map[string]bool{
-		"revoke|a|--yes|--reason|--dry-run":    true,
-		"revoke|a|--yes|--reason|--dryrun":     true,
-		"revoke|a|--reason|-y":                 true,
-		"revoke|a|--reason|--key=hush":         true,
-		"revoke|--reason|--|-a":                true,
-		"--reason|--block|revoke|a":            true,
-		"mcp|--lock-file|--|server":            true,
-		"revoke|a|--reason=--dry-run":          false,
-		"revoke|a|--reason|--dry-run misled":   false,
-		"revoke|a|--reason|-5|--dry-run":       false,
-		"revoke|--from|-|--yes|--dry-run":      false,
-		"mcp|--|server|--listen|--verbose":     false,
-		"revoke|--reason|reason|--yes|--block": false,
+		"revoke|a|--yes|--reason|--dry-run":     true,
+		"revoke|a|--yes|--reason|--dryrun":      true,
+		"revoke|a|--yes|--reason|-dry-run":      true,
+		"revoke|a|--yes|--reason|\u2014dry-run": true,
+		"revoke|a|--reason|dry-run":             false,
+		"revoke|a|--reason|-y":                  true,
+		"revoke|a|--reason|--key=hush":          true,
+		"revoke|--reason|--|-a":                 true,
+		"--reason|--block|revoke|a":             true,
+		"mcp|--lock-file|--|server":             true,
+		"revoke|a|--reason=--dry-run":           false,
+		"revoke|a|--reason|--dry-run misled":    false,
+		"revoke|a|--reason|-5|--dry-run":        false,
+		"revoke|--from|-|--yes|--dry-run":       false,
+		"mcp|--|server|--listen|--verbose":      false,
+		"revoke|--reason|reason|--yes|--block":  false,
 	} {
 		args := strings.Split(line, "|")
 		command, _, err := newRootCommand().Find(args)
