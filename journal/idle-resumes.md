@@ -17,3 +17,4 @@ The record has the last 256 replaced numbers, as it has that many request ids. A
 A tombstone from before version 6 gives `REVOKED`. That is wrong only for a Resume that is retried after its root has been revoked and archived.
 
 The tests are `aResumeOfAReplacedSuspension` and `TestAResumeOfAnArchivedRootSaysWhetherOneEndedItsSuspension`, in internal/cli.
+A second reading resumed a replaced, a resumed, an overtaken and an unused number, after a revoke and again after the archive's time. Only the resumed one got `OVERRULED`.

@@ -14,6 +14,7 @@ Each of these took a slip for a request, and answered with status 0.
 | Before parsing, refuse a separate value that is `--`, has the form of a long flag, or is made of the command's short flags | Chosen. `--reason=--dry-run` still gives that text |
 
 The check is in `Main`, because a subcommand's own hook would replace one on the root. Its error leaves out what follows `=`, which may be a key. `TestNoFlagTakesAnotherFlagAsItsValue` tries every flag of every command.
+A second reading got `-dry-run` through, and the same word with the long dash that an editor makes of two. A flag's name after any dashes is now refused too.
 No check can see `--reason $WHY run-1 run-2`, which is spelt like a reason and one root. The preview and the report name the roots that were taken.
 
 ## A filter that names nothing

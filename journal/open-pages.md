@@ -24,4 +24,10 @@ New roots go below the rows that are shown, up to 100, so that a click never mee
 - **Nobody was told that another key had ended their suspension.** The page remembers its key's suspension and the last one that it ended itself. It cannot name the other key, since a revoker may not read the audit log.
 - **A limited key was told that no root matched.** See [Input that nearly means something](near-misses.md#roots-beyond-a-limited-key).
 
+## A second reading
+
+With every authority process paused, "Blocked" was taken back within seven seconds, and came back with the nodes. An incident's page gained a later root.
+Two pages were still silent about a root that came to match: a preview, which went on saying that no live root had the labels, and a revoke that waited for a permit, which can last for hours.
+Both now name such roots, from a loop of their own, so that a silent shard holds up neither the question nor the progress.
+
 The scenarios are in test/integration/console/current.test.js.

@@ -21,3 +21,5 @@ Only the certificate says which rows are of version 1. `rootfence bundle` verifi
 `ledger export` fetches no certificate, and keeps every field. A node's `GetBundle` verifies nothing, and keeps them too. For both, `verify` names `--strip`.
 
 The tests are `TestNoEditOfAFirstFormatRowPasses` and `TestStrippingLeavesEverySignedField`. `TestEachReleaseIsTakenOver` strips a bundle that the first release wrote.
+
+A second reading edited or added each of 19 fields, in the first and the last row of a stripped export. `verify` exited 1 for all.

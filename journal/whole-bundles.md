@@ -47,4 +47,19 @@ The test of a silent shard hung on it. One attempt may now take that long, and n
 ## Tests
 
 `TestABundleSaysWhetherItIsWhole`, `TestABundleNamesWhatARestoreMayHaveLost` and `TestAShardThatIsDownHoldsUpNoOther` run real clusters. `TestWhatAnIndexSaysOfItsCompleteness` has the format's rules.
-The refusal by a shard on old disks is tested only as a rule of the shard. No test asks for a bundle of over 50,000 epochs, or of a period with a lost block.
+`TestTheAuditLogGoesOnAfterALossThatWasAccepted` has a lost block. No test asks for a bundle of over 50,000 epochs.
+
+## A second reading
+
+None of these attempts, all on real processes, gave a false "whole":
+
+| attempt | result |
+|---|---|
+| Every node restarts without its archive, and so may be on old disks | Refused. Such a shard now serves no list of cuts at all |
+| A block of the audit log is lost, before and after a restore | Refused for a period that needs the block. A later period is whole |
+| The archives of 0.3.0 and 0.4.0, each restored twice | `gaps`, with one gap for each restore |
+| An incident of 50,000 epochs, and then of 50,001 | Whole in 15 s, and then refused. A list of 50,000 of the 50,001 is `chosen` |
+| A list that is an incident of 20,000, and one that lacks one root | Whole in 9.0 s, and `chosen` in 8.7 s. By the incident's id it took 10.2 s, on a crowded machine |
+
+One attempt did mislead. A short period can hold a part of an incident, and its maker could give it that incident's name as the title. `verify` printed the title as `incident`, and exited 0.
+A whole bundle's title is now shown as `title`, in its maker's words, unless it is the signed reason. The line `covers` also said "every epoch that was revoked", although a period leaves out those that expired.

@@ -2,7 +2,19 @@
 
 import assert from "node:assert/strict";
 import { scenario } from "./browser.js";
-import { api, createKey, createRoot, nodesOf, openTicket, revoke, spawn, stateOf, whilePaused } from "./cluster.js";
+import {
+  admit,
+  api,
+  createKey,
+  createRoot,
+  nodesOf,
+  openTicket,
+  revoke,
+  settle,
+  spawn,
+  stateOf,
+  whilePaused,
+} from "./cluster.js";
 
 /** @import {Tab} from "./browser.js" */
 
@@ -20,7 +32,7 @@ scenario("a limited key is told of the matching roots that it may not revoke", a
   await tab.open("revoke?label=proj&value=h");
   await tab.sees("Left out, and not stopped: 1 root.");
   await tab.press("Block them");
-  await tab.sees("No live root that this key may revoke has these labels.");
+  await tab.sees("This preview found no live root that this key may revoke.");
   await tab.sees("Left out, and not stopped: 1 root.");
   await createRoot("ours", ["tickets"], { proj: "h" }, issuer);
   await tab.open("revoke?label=proj&value=h");
@@ -71,6 +83,22 @@ scenario("a revoke by label follows the roots that have the label", async (tab) 
   await revoke("late");
   await gone(tab, "Still live");
   await tab.sees("The certificates are final.");
+});
+
+scenario("a preview and a revoke that waits both name the roots that came later", async (tab) => {
+  const permit = await admit(await spawn(await createRoot("slow", ["crm"], { run: "8" }), "c", "job", ["crm"]), "k");
+  await tab.signIn();
+  await tab.open("revoke?label=run&value=8");
+  await tab.sees("A revoke cannot be undone.");
+  await createRoot("second", ["tickets"], { run: "8" });
+  await tab.sees("Still live: 1 root.");
+  await tab.confirm("a leak", 1);
+  await tab.sees("Fenced, with 1 call that may still land.");
+  await createRoot("third", ["tickets"], { run: "8" });
+  await tab.sees("Still live: 2 roots.");
+  await Promise.all([revoke("second"), revoke("third"), settle(permit, "failed")]);
+  await tab.sees("The certificates are final.");
+  assert.doesNotMatch(await text(tab), /Still live/);
 });
 
 scenario("the lists of roots and of incidents gain rows", async (tab) => {

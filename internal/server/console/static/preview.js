@@ -137,7 +137,7 @@ export function confirmAndCut(summary, live, query, signal) {
           )
         : notice(
             "calm",
-            "No live root that this key may revoke has these labels.",
+            "This preview found no live root that this key may revoke.",
             "A block refuses new ones, until it is lifted.",
           );
     fill(

@@ -138,8 +138,11 @@ export async function revokePage(page, signal, query) {
   const [verdict, concluded, listed] = [el("div", "stack slot"), el("div", "slot"), el("div", "slot")];
   const showRoots = (shown = revocations) =>
     refill(listed, shown.length > 0 && card("Roots", rootsTable(uncleanFirst(shown))));
-  fill(stage, verdict, concluded, blocked, summary, listed, past);
+  const later = el("div", "slot");
+  fill(stage, verdict, concluded, later, blocked, summary, listed, past);
   showRoots();
+  const unsettled = new AbortController();
+  if (!query.has("root")) watchLater(later, query, unfinished, AbortSignal.any([signal, unsettled.signal]));
   let previewing = true;
   /** The question keeps its count, so that nobody confirms another one than they read. */
   async function refreshPreview(isFirst = false) {
@@ -204,6 +207,8 @@ export async function revokePage(page, signal, query) {
     const now = await chosen(query, signal);
     refill(leftOut, leftOutNotices(now));
     refill(concluded, (await stillLiveNotice(now, signal)) || (revocations.length > 0 && finalNotice()));
+    unsettled.abort();
+    fill(later);
     await refresh();
     return false;
   });
@@ -246,7 +251,30 @@ const finalNotice = () =>
  */
 async function stillLiveNotice(chosenNow, signal) {
   const newest = [...new Set(chosenNow.map(({ root }) => root))].map((root) => ({ root, epoch: 0 }));
-  const live = (await look(newest, signal)).filter(isLive);
+  return uncoveredNotice((await look(newest, signal)).filter(isLive));
+}
+
+/**
+ * Keeps the slot naming the live roots that have come to match since the preview. A search needs every shard, which
+ * the question and the revoke's progress must not wait for.
+ * @param {HTMLElement} slot @param {URLSearchParams} query @param {RootEpoch[]} previewed @param {AbortSignal} signal
+ */
+async function watchLater(slot, query, previewed, signal) {
+  const known = new Set(previewed.map(keyOf));
+  for (let took = 0; !signal.aborted; ) {
+    await new Promise((resume) => setTimeout(resume, Math.max(SLOW_REFRESH_MS, took)));
+    const began = performance.now();
+    const shown = await matching(query, ["live"], Infinity, signal).then(
+      (live) => uncoveredNotice(live.filter((r) => !known.has(keyOf(r)))),
+      () => notice("caution", "It is not known whether more roots have come to match."),
+    );
+    if (!signal.aborted) refill(slot, shown);
+    took = performance.now() - began;
+  }
+}
+
+/** @param {Revocation[]} live */
+function uncoveredNotice(live) {
   if (live.length === 0) return false;
   const links = live.slice(0, FIRST_ROWS).map((r) => el("div", {}, rootLink(r), `, epoch ${r.epoch}`));
   return notice(
