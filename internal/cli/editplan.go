@@ -126,6 +126,14 @@ func (f *clusterFlags) checkAuthorities(ctx context.Context, dir string) error {
 	return cmp.Or(refusals...)
 }
 
+// checkPlanEditable is for a command that changes the cluster first, and then the plan, if there is one here.
+func (f *clusterFlags) checkPlanEditable() error {
+	if err := f.editPlanOffline(func(*config.Plan, string) error { return nil }); !errors.Is(err, errNoPlan) {
+		return err
+	}
+	return nil
+}
+
 // editPlanOffline runs edit on the plan beside the cluster file, and asks no node.
 func (f *clusterFlags) editPlanOffline(edit func(plan *config.Plan, dir string) error) error {
 	path, _, err := f.target()

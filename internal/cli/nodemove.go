@@ -69,6 +69,9 @@ If you interrupt it, run it again.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
 			request.From, request.To = args[0], args[1]
+			if err := cluster.checkPlanEditable(); err != nil {
+				return err
+			}
 			change, err := beginReplace(command.Context(), cluster, request)
 			if err != nil {
 				return err
@@ -155,6 +158,9 @@ func newNodeRemoveCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 		Example: "  rootfence node remove sink-0",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
+			if err := cluster.checkPlanEditable(); err != nil {
+				return err
+			}
 			return removeNode(command, cluster, output, args[0])
 		},
 	}

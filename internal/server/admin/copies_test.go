@@ -176,6 +176,12 @@ func TestAnUnusableTrustFileStopsEveryChange(t *testing.T) {
 	whole, add := must.Get(os.ReadFile(path)), "service add crm --external"+r.portFlag()
 	another := must.Get(config.Generate(must.Get(config.ReadPlan(r.dir)).Description))
 	r.refused("rotate rewrite-trust", "stays as it is")
+	first := r.File.Processes()[0].Name
+	r.run("node add idle --like " + first + r.portFlag())
+	version := func() uint64 {
+		return must.Get(r.client.Cluster(client.Options{}).GetHealth(r.ctx(), &apiv1.GetHealthRequest{})).MapVersion
+	}
+	before := version()
 	for _, harm := range []func() error{
 		func() error { return os.WriteFile(path, append(whole, ','), 0o600) },
 		func() error { return config.WriteJSON(path, another.Trust()) },
@@ -183,16 +189,20 @@ func TestAnUnusableTrustFileStopsEveryChange(t *testing.T) {
 	} {
 		r.must(harm())
 		for _, command := range []string{
-			add, "rotate signing add", "node add spare --like " + r.File.Processes()[0].Name,
-			"archive set " + archive + " --dir " + r.dir,
+			add, "rotate signing add", "node add spare --like " + first, "archive set " + archive + " --dir " + r.dir,
+			"node remove idle", "node replace " + first + " idle",
 		} {
 			r.refused(command, "trust.json is unusable")
 		}
 	}
+	if after := version(); after != before {
+		t.Fatalf("the map has gone from version %d to %d", before, after)
+	}
+	r.run("rotate rewrite-trust")
+	r.run("node remove idle")
 	if status := r.run("status"); strings.Contains(status, "crm") || len(must.Get(os.ReadDir(archive))) > 0 {
 		t.Fatalf("something was changed:\n%s", status)
 	}
-	r.run("rotate rewrite-trust")
 	if got := must.Get(os.ReadFile(path)); string(got) != string(whole) {
 		t.Errorf("the trust file was\n%s\nand is\n%s", whole, got)
 	}
