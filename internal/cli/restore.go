@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -48,14 +49,21 @@ func addRestoreFlags(command *cobra.Command, r *generations.Restore) {
 	flags.BoolVar(&r.Older, "older-point", false,
 		"if the newest restore point is not whole, or the archive moved to a place that is lost, restore an older one")
 	stopped := flags.Bool("old-nodes-stopped", false, stoppedUsage)
+	rehearse := flags.Bool("rehearse", false, "restore into another archive, and leave the old cluster alone")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if *stopped {
 			r.OldNodes = generations.SilenceVouchedFor
+		} else if *rehearse {
+			r.OldNodes = generations.SilenceIgnored
 		}
 		switch pinned := flags.Changed("trust"); {
-		case r.Location == "" && (pinned || r.Older || r.FollowKeys || *unpinned || *stopped || len(r.Also) > 0):
-			return errors.New("--trust, --follow-keys, --without-trust, --older-point, --also-from and " +
+		case r.Location == "" && (pinned || r.Older || r.FollowKeys || *unpinned || *stopped || *rehearse ||
+			len(r.Also) > 0):
+			return errors.New("--trust, --follow-keys, --without-trust, --older-point, --also-from, --rehearse and " +
 				"--old-nodes-stopped are for a restore; add --restore-from")
+		case *stopped && *rehearse:
+			return errors.New("--old-nodes-stopped takes the old cluster's place, and --rehearse leaves it alone; " +
+				"leave one out")
 		case slices.Contains(r.Also, ""):
 			return errors.New("--also-from is empty; give it the archive's other place")
 		case pinned && r.TrustFile == "":
@@ -91,16 +99,20 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	}
 	if s.CopiedTo != "" {
 		say(w, "The archive was copied to %s, which the new cluster uses.", s.CopiedTo)
+	}
+	switch {
+	case s.Rehearsal:
 		say(w, "%s was NOT taken over. Old nodes stop only if the copy's place is their own archive.", s.Location)
-	} else {
+	case s.NotClaimed[s.Location] == nil:
 		say(w, "%s was taken over. Never start the old nodes again.", s.Location)
 	}
-	for _, err := range s.NotClaimed {
-		say(w, "An old node could start again with a place that was NOT taken over: %v", err)
+	for _, place := range slices.Sorted(maps.Keys(s.NotClaimed)) {
+		say(w, "%s was NOT taken over, so erase the old nodes' disks, or they could start again: %v",
+			place, s.NotClaimed[place])
 	}
-	if !s.OldNodesChecked {
-		say(w, "This is a rehearsal, so the old cluster may still run, and its tokens act there. Stop its nodes")
-		say(w, "before you give the new cluster real work.")
+	if s.Rehearsal {
+		say(w, "This is a rehearsal, so the old cluster may still run, and its tokens act there. Give the new")
+		say(w, "cluster no real work. To take the old one's place, restore again with --old-nodes-stopped.")
 	}
 	say(w, "In the new cluster all its roots have ended, and none of its tokens and API keys works. Roots that had no")
 	say(w, "certificate are forced, and get an incomplete one: see `rootfence root list --state forced`.")

@@ -151,7 +151,7 @@ func (s *lostSite) rehearse(services, flags string, texts ...string) (said strin
 	must.Do(s.d.T, os.WriteFile(filepath.Join(dir, "next.json"), fmt.Appendf(nil,
 		`{"version": 1, "dataDir": "data", "machines": [{"host": "127.0.0.1"}], "services": [%s],
 		"archive": {"location": %q}}`, services, dir+"/archive"), 0o600))
-	return s.exits(0, fmt.Sprintf("init %s/next.json --out %[1]s/next %s", dir, flags), texts...)
+	return s.exits(0, fmt.Sprintf("init %s/next.json --out %[1]s/next --rehearse %s", dir, flags), texts...)
 }
 
 const (

@@ -26,16 +26,16 @@ func TestARestoreSaysWhetherItTookTheArchiveOver(t *testing.T) {
 	s.Must(s.Cluster.Stop())
 	s.exits(0, "archive set moved --dir "+s.spec.Dir)
 	s.Must(os.RemoveAll(s.archive))
-	restore := func(status int, out, place, text string) {
+	restore := func(status int, outAndFlag, place, text string) {
 		s.Must(os.WriteFile(filepath.Join(s.d.dir, "next.json"), fmt.Appendf(nil,
 			`{"version": 1, "dataDir": "data", "colocate": true, "machines": [{"host": "127.0.0.1"}],
 			"services": [{"name": "payments", "handler": "payments"}], "archive": {"location": %q}}`,
 			s.d.dir+"/"+place), 0o600))
-		s.exits(status, initStopped+"--restore-from moved --trust trust.json --older-point --out "+out, text)
+		s.exits(status, "init next.json --restore-from moved --trust trust.json --older-point --out "+outAndFlag, text)
 	}
-	restore(1, "refused", "archive", "from which the cluster has moved")
-	restore(0, "rehearsal", "copy", "moved was NOT taken over")
-	restore(0, "next", "moved/", "moved was taken over")
+	restore(1, "refused --old-nodes-stopped", "archive", "from which the cluster has moved")
+	restore(0, "rehearsal --rehearse", "copy", "moved was NOT taken over")
+	restore(0, "next --old-nodes-stopped", "moved/", "moved was taken over")
 }
 
 func TestARestoreDuringAMoveStopsTheNodesThatHaveMoved(t *testing.T) {
@@ -145,4 +145,20 @@ func TestARestoreIsRefusedWhileAnOldNodeMayRun(t *testing.T) {
 	}
 	s.Must(s.Cluster.Kill(nodes[2]))
 	s.exits(0, initFromCopy, "was taken over")
+}
+
+func TestARestoreIntoANewPlaceKeepsTheOldNodesFromStarting(t *testing.T) {
+	s := startSite(t, payments())
+	s.awaitPoint()
+	s.Must(s.Cluster.Stop())
+	s.describeNext(paymentsOnly)
+	const from = " --restore-from archive --trust trust.json --out next"
+	s.exits(1, "init next.json --rehearse"+from, "another archive")
+	s.Must(os.WriteFile(filepath.Join(s.d.dir, "next.json"), fmt.Appendf(nil,
+		`{"version": 1, "dataDir": "data", "machines": [{"host": "127.0.0.1"}], "services": [%s],
+		"archive": {"location": %q}}`, paymentsOnly, s.d.dir+"/new"), 0o600))
+	s.exits(1, "init next.json"+from, "nothing was restored", "--rehearse", "--old-nodes-stopped")
+	s.exits(1, initStopped+"--rehearse"+from, "leave one out")
+	s.exits(0, initStopped+from, "was copied to", "archive was taken over")
+	s.exits(1, "serve --config "+config.SettingsPath(s.spec.Dir, s.Nodes("authority")[0]), "has taken this one's place")
 }

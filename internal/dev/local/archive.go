@@ -22,6 +22,7 @@ func (s *Spec) SetRestore(r generations.Restore) {
 	s.RestoreFrom, s.RestoreAlso, s.RestoreTrust = r.Location, r.Also, r.TrustFile
 	s.RestoreFollowKeys, s.RestoreOlder = r.FollowKeys, r.Older
 	s.RestoreStopped = r.OldNodes == generations.SilenceVouchedFor
+	s.RestoreRehearsal = r.OldNodes == generations.SilenceIgnored
 }
 
 // findSource reads the archive that a new cluster is restored from, if there is one. The spec gets the
@@ -36,6 +37,8 @@ func (s *Spec) findSource(ctx context.Context) (*generations.Source, error) {
 	}
 	if s.RestoreStopped {
 		r.OldNodes = generations.SilenceVouchedFor
+	} else if s.RestoreRehearsal {
+		r.OldNodes = generations.SilenceIgnored
 	}
 	source, err := generations.FindSource(ctx, r)
 	if err != nil {

@@ -33,12 +33,14 @@ const (
 	SilenceOnThisMachine
 	// SilenceVouchedFor is the operator's word that every node has stopped.
 	SilenceVouchedFor
+	// SilenceIgnored is for a rehearsal, whose old cluster is meant to run on.
+	SilenceIgnored
 )
 
 const (
 	askTimeout   = 3 * time.Second
 	maxMapBytes  = 16 << 20
-	rehearseHint = "to rehearse, give the new cluster another archive"
+	rehearseHint = "to rehearse, give the new cluster another archive, and add --rehearse"
 )
 
 type nodeState int
@@ -51,10 +53,17 @@ const (
 	absentHere
 )
 
-// checkOldNodes refuses while the lost cluster may still run. A rehearsal leaves it alone, so it is checked only if
-// the operator says that it has stopped.
+// checkOldNodes refuses while the lost cluster may still run, unless this is a rehearsal. A restore into a new place
+// looks just like one, so the operator says which it is. Only a cluster on one machine is taken for one unasked.
 func (s *Source) checkOldNodes(ctx context.Context) error {
-	if s.CopiedTo != "" && s.oldNodes != SilenceVouchedFor {
+	switch isCopy := s.CopiedTo != ""; {
+	case !isCopy && s.oldNodes == SilenceIgnored:
+		return fmt.Errorf("a rehearsal needs another archive than %s, which it would take over", s.Location)
+	case isCopy && s.oldNodes == SilenceProvesNothing:
+		return errors.New("the new cluster has another archive, so say what this is: add --rehearse to leave the old " +
+			"cluster alone, or stop all its nodes and add --old-nodes-stopped to take its place")
+	case isCopy && s.oldNodes != SilenceVouchedFor:
+		s.Rehearsal = true
 		return nil
 	}
 	states := make([]nodeState, len(s.Map.Nodes))
@@ -86,7 +95,6 @@ func (s *Source) checkOldNodes(ctx context.Context) error {
 			"sure that all have stopped (%s), and add --old-nodes-stopped; %s",
 			phrase.SomeOf(unknown, spell), rehearseHint)
 	}
-	s.OldNodesChecked = true
 	return ctx.Err()
 }
 

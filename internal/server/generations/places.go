@@ -146,13 +146,18 @@ func (c *candidate) leftFor(places []*candidate) string {
 
 // claimOthers keeps an old node from starting again at whichever place its settings name.
 func (s *Source) claimOthers(ctx context.Context, plan *config.Plan, from *Origin) {
-	for _, location := range s.Others {
+	places := s.Others
+	if s.CopiedTo != "" {
+		places = append(slices.Clone(places), s.Location)
+	}
+	s.NotClaimed = map[string]error{}
+	for _, location := range places {
 		store, err := objectstore.Open(ctx, location)
 		if err == nil {
 			err = Claim(store, plan, from)
 		}
 		if err != nil {
-			s.NotClaimed = append(s.NotClaimed, fmt.Errorf("%s: %w", location, err))
+			s.NotClaimed[location] = err
 		}
 	}
 }

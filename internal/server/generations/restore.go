@@ -59,15 +59,15 @@ type Source struct {
 	MovedTo string
 	// Pinned says that its keys were checked against a trust file, and PassedOver that the archive has a newer part.
 	Pinned, PassedOver bool
-	// Location is the archive's. Begin sets CopiedTo if the new cluster gets another, and so takes nothing over.
+	// Location is the archive's. Begin sets CopiedTo if the new cluster gets another.
 	Location, CopiedTo string
 
-	// OldNodesChecked says that Begin has found no old node that runs. It is false for a rehearsal.
-	OldNodesChecked bool
-	// Others has the places that were given too, and have no more history. NotClaimed has an error for each of them
-	// that could not be taken over.
-	Others     []string
-	NotClaimed []error
+	// Rehearsal says that Begin has asked no old node, and takes no old place over.
+	Rehearsal bool
+	// Others has the places that were given too, and have no more history.
+	Others []string
+	// NotClaimed has the error of each old place that could not be taken over.
+	NotClaimed map[string]error
 
 	oldNodes       Silence
 	formerPlaces   []string
@@ -309,7 +309,8 @@ func (s *Source) goTo(place string) error {
 }
 
 // Begin plans a new cluster, and returns what claims its archive, if it has one. With a source it is a restore.
-// If the description has another archive, the claim first copies the source there, and leaves it as it was.
+// If the description has another archive, the claim first copies the source there. A rehearsal leaves the source
+// as it was.
 func Begin(ctx context.Context, d config.Description, source *Source) (*config.Plan, func() error, error) {
 	var plan *config.Plan
 	var from *Origin
@@ -349,7 +350,7 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		if err == nil {
 			err = Claim(store, plan, from)
 		}
-		if err == nil && source != nil && source.CopiedTo == "" {
+		if err == nil && source != nil && !source.Rehearsal {
 			source.claimOthers(ctx, plan, from)
 		}
 		return err
