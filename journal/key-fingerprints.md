@@ -43,6 +43,17 @@ The staged file is named after its fingerprints. With one name, a second command
 The questions to the running nodes were to be deleted. They stay, because nothing is registered until the first change at version 6, and a rotation must still work while a node of the release before runs.
 To register at `init` would not help an upgraded cluster either.
 
+## A second reading
+
+A cluster of 0.5.0 began all three rotations, and was upgraded one node at a time. `rotate token use`, `rotate token retire` and `service add` were then each killed at a rename or an unlink, later each time, until they got through. That took 12 to 20 kills a command.
+No healthy node was refused its start, and a token from before still worked after `use`. The kills found two faults, and a third was known.
+
+- A repeated `service add` succeeded, and left each new node with only its `keys.json`. Completing the staged keys had written that file, which was taken as the sign of a whole directory. All three files are now looked for.
+- The temporary files of interrupted writes kept private keys past a `retire`. They are now deleted with the staged files.
+- `node remove` and `node replace` changed the cluster before they read `trust.json`. They now check the directory first.
+
+`rotate reclaim` is refused for good if the lost copy added a service whose nodes never started. They cannot be told from stopped nodes that have signed with the lost key, so that stays.
+
 ## Limits
 
 A node with an empty disk has no note. If every node is given old keys and an empty disk at once, nothing is left to run anyway. If the note cannot be written, the node starts and warns, since it must start on a full disk.

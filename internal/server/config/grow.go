@@ -292,8 +292,12 @@ func (p *Plan) Follow(dir string, m *apiv1.ClusterMap, newcomers ...Newcomer) er
 		return err
 	}
 	for _, n := range newcomers {
-		// The keys are written last. A directory that has them is whole, and may have been edited since.
-		if _, err := os.Stat(filepath.Join(dir, nodesDir, n.Name, keysFile)); err == nil {
+		// A whole directory may have been edited since. Its keys alone prove nothing, since SaveKeys writes those.
+		lacks := func(name string) bool {
+			_, err := os.Stat(filepath.Join(dir, nodesDir, n.Name, name))
+			return err != nil
+		}
+		if !slices.ContainsFunc([]string{settingsFile, stateFile, keysFile}, lacks) {
 			continue
 		}
 		if err := n.copyFiles(dir); err != nil {

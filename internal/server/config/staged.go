@@ -16,7 +16,11 @@ import (
 // loses the race stays as it was. They are staged in a file of their own before that, or a command that is interrupted
 // would leave the cluster with the fingerprint of a key that nobody has.
 
-const stagedPattern = SecretsDir + "/staged-*.json"
+// leftovers matches the staged files, and the temporary ones in which an interrupted write has left keys.
+var leftovers = []string{
+	SecretsDir + "/staged-*.json", SecretsDir + "/.staged-*.json.[0-9]*", SecretsDir + "/.secrets.json.[0-9]*",
+	nodesDir + "/*/." + keysFile + ".[0-9]*",
+}
 
 // stagedPath differs for each set of keys, since an earlier command's registration may yet arrive.
 func stagedPath(dir string, keys *apiv1.KeyFingerprints) (string, error) {
@@ -54,10 +58,13 @@ func (p *Plan) ResumeStaged(dir string, registered *apiv1.KeyFingerprints) error
 }
 
 // DiscardStaged deletes the staged secrets. Call it only once no registration of them can succeed or stand.
-func DiscardStaged(dir string) error {
-	names, err := fs.Glob(os.DirFS(dir), stagedPattern)
-	for _, name := range names {
-		err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
+func DiscardStaged(dir string) (err error) {
+	for _, pattern := range leftovers {
+		names, globErr := fs.Glob(os.DirFS(dir), pattern)
+		err = errors.Join(err, globErr)
+		for _, name := range names {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
+		}
 	}
 	return err
 }
