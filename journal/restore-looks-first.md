@@ -29,7 +29,18 @@ and the addresses come from a signed map. An archive of version 3 has no signed 
 A refused connection is no proof: a firewall can send it, and a cluster on loopback may have run on another machine. Only `dev` takes a closed loopback port for proof, since its clusters live on one machine.
 That made tests depend on ports which they had given back, so a test now keeps its claim on them until it ends.
 
-A rehearsal is not asked anything, since its old cluster is meant to run. A real restore into a new bucket looks just like one. It says in its output that it is a rehearsal, and with `--old-nodes-stopped` it does ask.
+## A restore into a new place
+
+A rehearsal asks no node, since its old cluster is meant to run. A real restore into a new bucket looks just like one. At first both left the old archive alone, and only `--old-nodes-stopped` had the nodes asked.
+A second reading found two ways from there to two live clusters. A runbook from before that flag passed as a rehearsal. And with the flag nothing claimed the old place: in a trial the old nodes were killed, the restore was made, and the nodes, started again, committed a payment.
+
+| option | verdict |
+|---|---|
+| Print that it was a rehearsal | That was the first design. A script reads no warning |
+| Claim the old place with the word, and take all else for a rehearsal | It still passes the old runbook |
+| **`init` needs `--rehearse` or `--old-nodes-stopped`, and the word claims the old place too** | Chosen. `--rehearse` also refuses a description that still names the old archive, which would take production over |
+
+`dev` still rehearses unasked, since its closed ports would otherwise claim the archive of a cluster that was only stopped for the night. A place that cannot be written, such as a read-only backup, is named in the output.
 
 ## The old place
 
@@ -55,8 +66,9 @@ The restore claims both places, so a stopped node finds the claim whichever plac
 ## What is left
 
 - An operator can be wrong that the old nodes have stopped. That is the same assumption as a vouch's.
+- A restore from a backup claims only the places that it is given. Old nodes whose own archive was not among them can start again.
 - A backup from before the move, or an old place that was given up with `--accept-loss`, has no note. It has the bytes of any backup, and a restore must accept those.
 
 ## Tests
 
-`TestARestoreIsRefusedWhileAnOldNodeMayRun`, `TestARestoreFromAFormerPlaceNeedsTheNewOneToo`, `TestARestoreComparesBothPlacesOfAMove`, `TestANoteEndsWhereverItsMoveDoes` and their neighbours.
+`TestARestoreIsRefusedWhileAnOldNodeMayRun`, `TestARestoreIntoANewPlaceKeepsTheOldNodesFromStarting`, `TestARestoreFromAFormerPlaceNeedsTheNewOneToo`, `TestARestoreComparesBothPlacesOfAMove`, `TestANoteEndsWhereverItsMoveDoes` and their neighbours.

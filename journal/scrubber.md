@@ -32,6 +32,18 @@ A directory that is not mounted says that every object is missing. So each failu
 A file that fails twice, and is still live, has its store marked as a failed read would. The replica then repairs itself as it always has.
 The first design marked the store at once. With one member down, that would have stopped a group over damage that no call had met. The node now waits until it would be safe to restart, and `status` shows the damage meanwhile.
 
+A second reading decayed several replicas of one group at once, on real processes.
+
+| trial | result |
+|---|---|
+| Two replicas of nodes that had started together | Both scrubs ran in step. Each node saw the other ready, and both gave up their stores in the same millisecond. Nothing was lost, but a third would have stopped the group |
+| An error that passes | The two reads came with no pause between them, and none followed the wait, so a sound store would be given up |
+| Two replicas, in a cold blob file of over 30 MiB | Both were replaced, all 2,453 rows were there, and the slowest call took 1.3 s |
+| All three, in a cold file | The first to give up asks for a snapshot, whose sender meets its own damage, and so on. The group stops. All three stores are kept, and a restart takes them up again |
+
+So a node now waits 5 to 10 s, chosen at random, and reads the file again before each decision. The last trial stays open. Without the scrubber that group would run until a read met the damage.
+Telling peers of a finding would not do, since in a large store they find theirs hours apart. The fix is to fetch the snapshot before giving up the store, which a replica cannot do yet.
+
 Files are taken in random order, in place of a stored cursor, so a node that restarts often favours none. The log needs no scrub, since it is cut at each checkpoint.
 
 ## The rate
@@ -60,4 +72,4 @@ A cluster at its full load writes more than 4 MiB a second, so its passes grow l
 ## Tests
 
 `TestDecayInTheArchiveIsShownThroughAnElectionUntilItIsMended`, `TestAScrubFindsWhatAnEarlierGenerationHasLost`, `TestAPassReadsEachObjectOnceHoweverOftenTheLeaderChanges`,
-`TestAStoreThatGoesAwayDuringAPassIsNoFinding`, `TestAScrubFindsDamageThatTheCacheHides` and `TestANodeReplacesADecayedStoreOnceItsGroupsCanSpareIt`.
+`TestAStoreThatGoesAwayDuringAPassIsNoFinding`, `TestAScrubFindsDamageThatTheCacheHides`, `TestANodeKeepsAStoreWhoseDamageHasPassed` and `TestANodeReplacesADecayedStoreOnceItsGroupsCanSpareIt`.

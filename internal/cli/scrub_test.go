@@ -142,3 +142,20 @@ func TestANodeReplacesADecayedStoreOnceItsGroupsCanSpareIt(t *testing.T) {
 	}
 	s.exports("run", 0, 100)
 }
+
+func TestANodeKeepsAStoreWhoseDamageHasPassed(t *testing.T) {
+	s := newSite(t, payments())
+	s.start()
+	victim := s.Cluster.File.Nodes[0]
+	s.Must(s.Cluster.Terminate(s.Cluster.File.Nodes[1].Name))
+	mend := s.decay(must.Get(filepath.Glob(victim.DataDir + "/stores/group-1/*.sst"))[0], 8)
+	s.d.await("node "+victim.Name+" has a damaged store", "status", "--cluster", s.Cluster.Path)
+	mend()
+	s.Until("the node no longer waits to replace it", func() bool {
+		problems := s.health().GetProblems()
+		return len(problems) > 0 && !strings.Contains(strings.Join(problems, ""), "has a damaged store")
+	})
+	if strings.Contains(string(must.Get(os.ReadFile(s.Cluster.LogPath(victim.Name)))), "setting it aside") {
+		t.Error("a sound store was given up")
+	}
+}

@@ -64,9 +64,18 @@ func (s *Scrubber) watch(v *diskVolume, name string, db *pebble.DB, h *health) (
 // Totals returns the bytes that have been read, and the stores that were found damaged.
 func (s *Scrubber) Totals() (bytes, damaged uint64) { return s.bytes.Load(), s.damaged.Load() }
 
+// Decay is a file that could not be read.
+type Decay struct {
+	Err error
+	// Persists reads the file again. It reports false once the error has passed, or the store has no need of the file.
+	Persists func() bool
+	// Mark has each read of the store fail from then on.
+	Mark func()
+}
+
 // Pass reads each file once, in random order, so that a node which often restarts favours none. It calls wait after
-// each read. For a damaged file it calls found, which chooses the moment to call mark.
-func (s *Scrubber) Pass(ctx context.Context, wait func(bytes int), found func(damage error, mark func())) {
+// each read. For a damaged file it calls found, which chooses the moment to mark its store.
+func (s *Scrubber) Pass(ctx context.Context, wait func(bytes int), found func(Decay)) {
 	type file struct {
 		store *scrubbed
 		name  string
@@ -98,7 +107,11 @@ func (s *Scrubber) Pass(ctx context.Context, wait func(bytes int), found func(da
 		if err := store.read(name, afterRead); isDamaged(err) {
 			err = fmt.Errorf("%s: %w", store.files.PathJoin(store.dir, name), err)
 			s.damaged.Add(1)
-			found(err, func() { store.health.markCorrupt(err) })
+			found(Decay{
+				Err:      err,
+				Persists: func() bool { return isDamaged(store.read(name, afterRead)) },
+				Mark:     func() { store.health.markCorrupt(err) },
+			})
 		}
 	}
 }

@@ -40,11 +40,12 @@ func TestAScrubFindsDamageThatTheCacheHides(t *testing.T) {
 				file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
 				defer file.Close()
 				must.Do(t, harm(file))
-				scrubber.Pass(t.Context(), func(int) {}, func(damage error, mark func()) {
-					if err := readError(get); err != nil || !strings.Contains(damage.Error(), path) {
-						t.Errorf("the scrub found %v, and before the mark a read got %v", damage, err)
+				scrubber.Pass(t.Context(), func(int) {}, func(decay store.Decay) {
+					err := readError(get)
+					if err != nil || !strings.Contains(decay.Err.Error(), path) || !decay.Persists() {
+						t.Errorf("the scrub found %v, and before the mark a read got %v", decay.Err, err)
 					}
-					mark()
+					decay.Mark()
 				})
 				if _, damaged := scrubber.Totals(); damaged != 1 || readError(get) == nil {
 					t.Errorf("the scrub found %d damaged files, and a read got %v", damaged, readError(get))
@@ -56,7 +57,7 @@ func TestAScrubFindsDamageThatTheCacheHides(t *testing.T) {
 
 func TestAScrubReadsEveryByteAndTakesNoCompactionForDamage(t *testing.T) {
 	dir, db, scrubber := scrubbedStore(t)
-	found := func(damage error, _ func()) { t.Error(damage) }
+	found := func(decay store.Decay) { t.Error(decay.Err) }
 	var size, paced int
 	for _, pattern := range []string{"*.sst", "*.blob"} {
 		for _, path := range must.Get(filepath.Glob(filepath.Join(dir, "s", pattern))) {

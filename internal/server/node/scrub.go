@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +16,8 @@ const (
 	leastRest  = 10 * time.Second
 	mostRest   = time.Hour
 	restFactor = 20
-	spareRetry = 2 * time.Second
+	// patience is the least time that a read error gets to pass.
+	patience = 5 * time.Second
 )
 
 // storeScrub finds decay in a node's stores. See journal/scrubber.md.
@@ -29,25 +31,30 @@ func (n *node) scrubStores(ctx context.Context) {
 	pace := &pause.Pace{BytesPerSecond: n.config.ScrubRate()}
 	for took := time.Duration(0); pause.For(ctx, min(leastRest+restFactor*took, mostRest)); {
 		began := time.Now()
-		n.scrub.Pass(ctx, func(bytes int) { pace.After(ctx, bytes) }, func(damage error, mark func()) {
-			n.repairWhenSpared(ctx, damage, mark)
+		n.scrub.Pass(ctx, func(bytes int) { pace.After(ctx, bytes) }, func(decay store.Decay) {
+			n.repairWhenSpared(ctx, decay)
 		})
 		took = time.Since(began)
 	}
 }
 
 // repairWhenSpared waits while another member is down. Damage that no call has met yet must not stop a group.
-func (n *node) repairWhenSpared(ctx context.Context, damage error, mark func()) {
-	n.log.Error("a store has decayed, and will be copied from the other members", "error", damage)
-	n.scrub.waiting.Store(&damage)
+// Each wait is random, or members that started together would each count on the others, and give up all at once.
+func (n *node) repairWhenSpared(ctx context.Context, decay store.Decay) {
+	n.log.Error("a store has decayed, and will be copied from the other members", "error", decay.Err)
+	n.scrub.waiting.Store(&decay.Err)
 	defer n.scrub.waiting.Store(nil)
-	for !n.admin.CanSpareReplicas(ctx) {
-		if !pause.For(ctx, spareRetry) {
+	for pause.For(ctx, patience+rand.N(patience)) {
+		if !decay.Persists() {
+			n.log.Info("the store no longer has that damage", "error", decay.Err)
+			return
+		}
+		if n.admin.CanSpareReplicas(ctx) {
+			decay.Mark()
+			n.host.CheckStores()
 			return
 		}
 	}
-	mark()
-	n.host.CheckStores()
 }
 
 func (s *storeScrub) problems(node string) []string {
