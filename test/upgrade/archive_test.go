@@ -45,8 +45,9 @@ func TestAClusterGoesOnWithItsArchive(t *testing.T) {
 
 func TestAReleasesArchiveIsRestored(t *testing.T) {
 	forEachArchive(t, func(s *site) {
+		// It is restored into a copy, so nothing is asked at the old nodes' addresses, which are not this test's.
 		next := localtest.Start(s.t, local.Spec{
-			RestoreFrom: s.archiveDir(), RestoreTrust: filepath.Join(s.Dir, "trust.json"),
+			RestoreFrom: s.archiveDir(), RestoreTrust: filepath.Join(s.Dir, "trust.json"), Archive: s.t.TempDir(),
 		})
 		restored := &site{Cluster: &upgrade.Cluster{File: next.File}, t: s.t, record: s.record}
 		restored.repeatCertificates()
