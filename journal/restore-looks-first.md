@@ -58,9 +58,11 @@ The same answer file settles all four failures of the first note. A move that is
 
 The restore claims both places, so a stopped node finds the claim whichever place its settings name. The notes that version 5's nodes wrote are still read. The code that wrote them, with its retries and its test for backups, is deleted.
 
+A second reading moved the archive of an upgraded cluster twice, on real processes, and found nothing. Each set of places that lacked the last one was refused, and the first and the last together restored the last.
+
 ## What it costs
 
-- `init --restore-from` needs one more flag, and waits up to 3 s for a node that hangs.
+- `init --restore-from` needs one more flag, also for a rehearsal, and waits up to 3 s for a node that hangs.
 - An operator who renames the archive's directory, in place of copying it, needs `--accept-loss`. A renamed directory looks like one that is not mounted.
 
 ## What is left
