@@ -14,8 +14,10 @@ func holdSample() *adapterSample {
 }
 
 func TestOnlyAKilledGatewayLeavesARowForAHold(t *testing.T) {
+	const steppedBack = "a clock that was stepped back"
 	for name, change := range map[string]func(*adapterSample, *apiv1.Receipt){
 		"":                       func(*adapterSample, *apiv1.Receipt) {},
+		steppedBack:              func(_ *adapterSample, r *apiv1.Receipt) { r.TimeMs = at(10) / 1e6 },
 		"no kill":                func(s *adapterSample, _ *apiv1.Receipt) { s.cluster.kills = nil },
 		"another gateway's kill": func(s *adapterSample, _ *apiv1.Receipt) { s.cluster.kills[0].endpoint = "h" },
 		"a kill before the call": func(s *adapterSample, _ *apiv1.Receipt) { s.cluster.kills[0].at = at(69) },
@@ -32,7 +34,7 @@ func TestOnlyAKilledGatewayLeavesARowForAHold(t *testing.T) {
 		}
 		s.first.ledger, s.cluster.kills = append(s.first.ledger, hold), []gatewayKill{{"g", at(75)}}
 		change(s, hold)
-		if found := s.judge(); (found.broken[ledgerWasAskedFor] == 0) != (name == "") {
+		if found := s.judge(); (found.broken[ledgerWasAskedFor] == 0) != (name == "" || name == steppedBack) {
 			t.Errorf("with %q, it found %q", name, found.examples[ledgerWasAskedFor])
 		}
 	}
