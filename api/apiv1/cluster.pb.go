@@ -1348,7 +1348,13 @@ type ReplicaStatus struct {
 	// In Health: the entries that the leader has committed and this replica has not applied.
 	Lag uint64 `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
 	// The group's version, as far as it has applied.
-	Version       uint32 `protobuf:"varint,20,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,20,opt,name=version,proto3" json:"version,omitempty"`
+	// The last entry of its log.
+	Last *LogPosition `protobuf:"bytes,21,opt,name=last,proto3" json:"last,omitempty"`
+	// Set while it waits for entries that it has lost: the last one that its log is known to have had.
+	Lost *LogPosition `protobuf:"bytes,22,opt,name=lost,proto3" json:"lost,omitempty"`
+	// With lost: its log may have had later entries too.
+	LostUnknown   bool `protobuf:"varint,23,opt,name=lost_unknown,json=lostUnknown,proto3" json:"lost_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1467,6 +1473,80 @@ func (x *ReplicaStatus) GetVersion() uint32 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLost() *LogPosition {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLostUnknown() bool {
+	if x != nil {
+		return x.LostUnknown
+	}
+	return false
+}
+
+// Names an entry of a group's log. One with a higher term is later, whatever its index.
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type GetHealthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1475,7 +1555,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1567,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1580,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type Health struct {
@@ -1526,7 +1606,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1618,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1631,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Health) GetClusterId() string {
@@ -1638,7 +1718,7 @@ type ScrubHealth struct {
 
 func (x *ScrubHealth) Reset() {
 	*x = ScrubHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1730,7 @@ func (x *ScrubHealth) String() string {
 func (*ScrubHealth) ProtoMessage() {}
 
 func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1743,7 @@ func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubHealth.ProtoReflect.Descriptor instead.
 func (*ScrubHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScrubHealth) GetPasses() uint64 {
@@ -1699,7 +1779,7 @@ type KeyFingerprints struct {
 
 func (x *KeyFingerprints) Reset() {
 	*x = KeyFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1791,7 @@ func (x *KeyFingerprints) String() string {
 func (*KeyFingerprints) ProtoMessage() {}
 
 func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1804,7 @@ func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeyFingerprints) GetRevision() uint64 {
@@ -1753,7 +1833,7 @@ type KeyListFingerprints struct {
 
 func (x *KeyListFingerprints) Reset() {
 	*x = KeyListFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1845,7 @@ func (x *KeyListFingerprints) String() string {
 func (*KeyListFingerprints) ProtoMessage() {}
 
 func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1858,7 @@ func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyListFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyListFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeyListFingerprints) GetWhole() []byte {
@@ -1807,7 +1887,7 @@ type RegisterKeysRequest struct {
 
 func (x *RegisterKeysRequest) Reset() {
 	*x = RegisterKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1899,7 @@ func (x *RegisterKeysRequest) String() string {
 func (*RegisterKeysRequest) ProtoMessage() {}
 
 func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1912,7 @@ func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterKeysRequest.ProtoReflect.Descriptor instead.
 func (*RegisterKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RegisterKeysRequest) GetBefore() *KeyFingerprints {
@@ -1866,7 +1946,7 @@ type RestorePointHealth struct {
 
 func (x *RestorePointHealth) Reset() {
 	*x = RestorePointHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1958,7 @@ func (x *RestorePointHealth) String() string {
 func (*RestorePointHealth) ProtoMessage() {}
 
 func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1971,7 @@ func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePointHealth.ProtoReflect.Descriptor instead.
 func (*RestorePointHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestorePointHealth) GetNumber() uint64 {
@@ -1933,7 +2013,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2025,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2038,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeHealth) GetNode() *Node {
@@ -1996,7 +2076,7 @@ type ArchiveHealth struct {
 
 func (x *ArchiveHealth) Reset() {
 	*x = ArchiveHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2088,7 @@ func (x *ArchiveHealth) String() string {
 func (*ArchiveHealth) ProtoMessage() {}
 
 func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2101,7 @@ func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveHealth.ProtoReflect.Descriptor instead.
 func (*ArchiveHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchiveHealth) GetLagMs() uint64 {
@@ -2112,7 +2192,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2204,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2217,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -2303,7 +2383,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2395,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2408,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -2349,7 +2429,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2441,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2454,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -2406,7 +2486,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2498,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2511,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -2467,7 +2547,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2559,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2572,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -2519,7 +2599,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2611,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2624,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -2565,7 +2645,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2657,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2670,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -2627,7 +2707,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2719,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2732,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -2687,7 +2767,7 @@ type SetAddressRequest struct {
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2779,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2792,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -2731,7 +2811,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2823,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2836,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -2775,7 +2855,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2867,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2880,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2827,7 +2907,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2919,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2932,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -2897,7 +2977,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2989,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3002,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -2959,7 +3039,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3051,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3064,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -3020,7 +3100,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3112,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3125,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -3076,7 +3156,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3168,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3181,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -3137,7 +3217,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3229,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3242,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -3197,7 +3277,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3289,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3302,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Key) GetName() string {
@@ -3280,7 +3360,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3372,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3385,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -3342,7 +3422,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3434,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3447,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -3399,7 +3479,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3491,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3504,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 type ListKeysResponse struct {
@@ -3436,7 +3516,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3528,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3541,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3480,7 +3560,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3572,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3585,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -3638,7 +3718,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x15UnfencedRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
-	"\x0f_disk_days_left\"\xaa\x02\n" +
+	"\x0f_disk_days_left\"\xab\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -3653,7 +3733,13 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\blearners\x18\n" +
 	" \x03(\tR\blearners\x12\x10\n" +
 	"\x03lag\x18\v \x01(\x04R\x03lag\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\rR\aversion\"\x12\n" +
+	"\aversion\x18\x14 \x01(\rR\aversion\x12-\n" +
+	"\x04last\x18\x15 \x01(\v2\x19.rootfence.v1.LogPositionR\x04last\x12-\n" +
+	"\x04lost\x18\x16 \x01(\v2\x19.rootfence.v1.LogPositionR\x04lost\x12!\n" +
+	"\flost_unknown\x18\x17 \x01(\bR\vlostUnknown\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x12\n" +
 	"\x10GetHealthRequest\"\xca\x03\n" +
 	"\x06Health\x12\x1d\n" +
 	"\n" +
@@ -3864,7 +3950,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*EndSecretsRequest)(nil),       // 0: rootfence.v1.EndSecretsRequest
 	(*EndSecretsResponse)(nil),      // 1: rootfence.v1.EndSecretsResponse
@@ -3883,59 +3969,60 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 14: rootfence.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),              // 15: rootfence.v1.NodeStatus
 	(*ReplicaStatus)(nil),           // 16: rootfence.v1.ReplicaStatus
-	(*GetHealthRequest)(nil),        // 17: rootfence.v1.GetHealthRequest
-	(*Health)(nil),                  // 18: rootfence.v1.Health
-	(*ScrubHealth)(nil),             // 19: rootfence.v1.ScrubHealth
-	(*KeyFingerprints)(nil),         // 20: rootfence.v1.KeyFingerprints
-	(*KeyListFingerprints)(nil),     // 21: rootfence.v1.KeyListFingerprints
-	(*RegisterKeysRequest)(nil),     // 22: rootfence.v1.RegisterKeysRequest
-	(*RestorePointHealth)(nil),      // 23: rootfence.v1.RestorePointHealth
-	(*NodeHealth)(nil),              // 24: rootfence.v1.NodeHealth
-	(*ArchiveHealth)(nil),           // 25: rootfence.v1.ArchiveHealth
-	(*GroupHealth)(nil),             // 26: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 27: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 28: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 29: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 30: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 31: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 32: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 33: rootfence.v1.ReplaceNodeRequest
-	(*SetAddressRequest)(nil),       // 34: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 35: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 36: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 37: rootfence.v1.AddServiceRequest
-	(*GrowServiceRequest)(nil),      // 38: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 39: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 40: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 41: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 42: rootfence.v1.MapChange
-	(*Key)(nil),                     // 43: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 44: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 45: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 46: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 47: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 48: rootfence.v1.RevokeKeyRequest
-	nil,                             // 49: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 50: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	nil,                             // 51: rootfence.v1.KeyFingerprints.ListsEntry
-	nil,                             // 52: rootfence.v1.KeyListFingerprints.KeysEntry
-	(*commonv1.Declarations)(nil),   // 53: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 54: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 55: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 56: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 57: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 58: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 59: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 60: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 61: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 62: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 63: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 64: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 65: rootfence.v1.ListProvidersResponse
+	(*LogPosition)(nil),             // 17: rootfence.v1.LogPosition
+	(*GetHealthRequest)(nil),        // 18: rootfence.v1.GetHealthRequest
+	(*Health)(nil),                  // 19: rootfence.v1.Health
+	(*ScrubHealth)(nil),             // 20: rootfence.v1.ScrubHealth
+	(*KeyFingerprints)(nil),         // 21: rootfence.v1.KeyFingerprints
+	(*KeyListFingerprints)(nil),     // 22: rootfence.v1.KeyListFingerprints
+	(*RegisterKeysRequest)(nil),     // 23: rootfence.v1.RegisterKeysRequest
+	(*RestorePointHealth)(nil),      // 24: rootfence.v1.RestorePointHealth
+	(*NodeHealth)(nil),              // 25: rootfence.v1.NodeHealth
+	(*ArchiveHealth)(nil),           // 26: rootfence.v1.ArchiveHealth
+	(*GroupHealth)(nil),             // 27: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 28: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 29: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 30: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 31: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 32: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 33: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 34: rootfence.v1.ReplaceNodeRequest
+	(*SetAddressRequest)(nil),       // 35: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 36: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 37: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 38: rootfence.v1.AddServiceRequest
+	(*GrowServiceRequest)(nil),      // 39: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 40: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 41: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 42: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 43: rootfence.v1.MapChange
+	(*Key)(nil),                     // 44: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 45: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 46: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 47: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 48: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 49: rootfence.v1.RevokeKeyRequest
+	nil,                             // 50: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 51: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	nil,                             // 52: rootfence.v1.KeyFingerprints.ListsEntry
+	nil,                             // 53: rootfence.v1.KeyListFingerprints.KeysEntry
+	(*commonv1.Declarations)(nil),   // 54: rootfence.v1.Declarations
+	(*SetServiceRequest)(nil),       // 55: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 56: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 57: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 58: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 59: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 60: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 61: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 62: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 63: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 64: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 65: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 66: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	49, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	50, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	10, // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	8,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	9,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
@@ -3943,94 +4030,96 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	7,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
 	5,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
 	6,  // 8: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	53, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	54, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
 	11, // 10: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	16, // 11: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	50, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	20, // 13: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	24, // 14: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	26, // 15: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	23, // 16: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	19, // 17: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
-	20, // 18: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	51, // 19: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	52, // 20: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
-	20, // 21: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
-	20, // 22: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
-	8,  // 23: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	15, // 24: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	16, // 25: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	25, // 26: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	8,  // 27: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	8,  // 28: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	7,  // 29: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	9,  // 30: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	53, // 31: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	4,  // 32: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	43, // 33: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	43, // 34: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	21, // 35: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
-	2,  // 36: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	14, // 37: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	17, // 38: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	27, // 39: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	46, // 40: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	12, // 41: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	29, // 42: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	31, // 43: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	32, // 44: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	33, // 45: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	36, // 46: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	34, // 47: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	35, // 48: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	22, // 49: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
-	37, // 50: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	38, // 51: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	39, // 52: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	54, // 53: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	44, // 54: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	48, // 55: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	55, // 56: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	56, // 57: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	57, // 58: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	58, // 59: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	59, // 60: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	60, // 61: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	40, // 62: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	0,  // 63: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	3,  // 64: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	15, // 65: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	18, // 66: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	28, // 67: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	47, // 68: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	13, // 69: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	30, // 70: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	42, // 71: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	42, // 72: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	42, // 73: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	42, // 74: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	42, // 75: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	42, // 76: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	42, // 77: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	42, // 78: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	42, // 79: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	42, // 80: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	61, // 81: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	45, // 82: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	45, // 83: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	62, // 84: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	62, // 85: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	63, // 86: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	64, // 87: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	64, // 88: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	65, // 89: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	41, // 90: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 91: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	64, // [64:92] is the sub-list for method output_type
-	36, // [36:64] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	51, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	21, // 13: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	17, // 14: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
+	17, // 15: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
+	25, // 16: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	27, // 17: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	24, // 18: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	20, // 19: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
+	21, // 20: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	52, // 21: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	53, // 22: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	21, // 23: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
+	21, // 24: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
+	8,  // 25: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	15, // 26: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	16, // 27: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	26, // 28: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	8,  // 29: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	8,  // 30: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	7,  // 31: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	9,  // 32: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	54, // 33: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	4,  // 34: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	44, // 35: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	44, // 36: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	22, // 37: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
+	2,  // 38: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	14, // 39: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	18, // 40: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	28, // 41: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	47, // 42: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	12, // 43: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	30, // 44: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	32, // 45: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	33, // 46: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	34, // 47: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	37, // 48: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	35, // 49: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	36, // 50: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	23, // 51: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	38, // 52: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	39, // 53: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	40, // 54: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	55, // 55: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	45, // 56: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	49, // 57: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	56, // 58: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	57, // 59: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	58, // 60: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	59, // 61: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	60, // 62: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	61, // 63: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	41, // 64: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 65: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	3,  // 66: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	15, // 67: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	19, // 68: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	29, // 69: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	48, // 70: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	13, // 71: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	31, // 72: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	43, // 73: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	43, // 74: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	43, // 75: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	43, // 76: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	43, // 77: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	43, // 78: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	43, // 79: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	43, // 80: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	43, // 81: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	43, // 82: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	62, // 83: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	46, // 84: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	46, // 85: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	63, // 86: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	63, // 87: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	64, // 88: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	65, // 89: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	65, // 90: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	66, // 91: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	42, // 92: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 93: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	66, // [66:94] is the sub-list for method output_type
+	38, // [38:66] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -4042,14 +4131,14 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
 	file_rootfence_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[40].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

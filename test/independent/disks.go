@@ -51,40 +51,6 @@ func (b *blow) wipe() error {
 	return b.damage(os.RemoveAll)
 }
 
-// operatorsPatience is how long the operator lets a tier try to recover by itself.
-const operatorsPatience = 10 * time.Second
-
-// emptyIfAdvised follows docs/faults.md in the one stall that a group must not end by itself. A damaged member had an
-// entry that the others lack, and they have restarted too. The judge still requires all that was confirmed.
-func (b *blow) emptyIfAdvised() error {
-	damaged := b.tier.spoiled
-	waits := func(n *node) bool {
-		err := b.ready(n)
-		return n != damaged && err != nil && strings.Contains(err.Error(), "waiting to hear from "+damaged.name)
-	}
-	isDown := func(n *node) bool { return n.running() && b.ready(n) != nil }
-	if !slices.Contains(b.tier.members(), damaged) {
-		return nil
-	}
-	for due := time.Now().Add(operatorsPatience); slices.ContainsFunc(b.tier.members(), isDown); {
-		if !sleep(b.ctx, 50*time.Millisecond) {
-			return nil
-		}
-		if time.Now().Before(due) || !slices.ContainsFunc(b.tier.members(), waits) {
-			continue
-		}
-		report, _ := b.command(b.ctx, "status") // It fails, since the cluster is not healthy.
-		if strings.Contains(string(report), " on "+damaged.name+" has lost entries") {
-			b.count("damaged disks that were emptied on the advice of status", 1)
-			b.kill(damaged)
-			b.tier.spoiled = nil
-			b.tier.damaged.Store(now())
-			return errors.Join(os.RemoveAll(damaged.dataDir), b.run(damaged))
-		}
-	}
-	return nil
-}
-
 func (b *blow) rollBack() error { return b.rollBackOver(func() { sleep(b.ctx, b.moment()) }) }
 
 // eachFile passes over files that vanish, since a signal does not stop a process at once.

@@ -160,14 +160,13 @@ func (s *site) inject(ctx context.Context, t *tier, kind faultKind, random *dice
 	if err := kind.strike(b); err != nil {
 		return fmt.Errorf("%s on %s: %w", kind.name, b.victim.name, err)
 	}
-	undone, struck := now(), t.members()
+	undone, struck := now(), []*tier{t}
 	if kind.name == everyNodeLosesPower {
-		struck = s.allNodes()
+		struck = s.tiers
 	}
-	if err := b.emptyIfAdvised(); err != nil {
+	if err := s.awaitTiers(ctx, struck); err != nil {
 		return err
 	}
-	s.awaitReady(ctx, struck)
 	log("%s  %s: %s was undone at %s, and its tier is ready %.1f s later",
 		clock(now()), b.victim.name, kind.name, clock(undone), float64(now()-undone)/1e9)
 	s.count(faultsCount, 1)
