@@ -50,3 +50,24 @@ The gateway still looks for helpers before it answers such a read.
 **Tests,** in guard/mcpguard. `TestACallThatFailsAfterAFenceCostsNoProcess` and `TestADeclaredReadHasNoSpare` fail without the change.
 `TestACallInDoubtMayYetStartAHelper` and `TestAPersonsSettlementUncoversNoHelper` show that no helper is uncovered.
 The first version of the rebound case failed with the fix too: its sibling had never called the server, so the process rightly ended with its only user.
+
+## The second reading
+
+A stdio server's helper wrote the time every 10 ms, and each shape ran at a root's own process and at a shared one.
+
+| shape | writes after the acknowledgement |
+|---|---|
+| A helper starts during a doubt while the gateway is paused, and a declared time ends the call | None. The spare held the revoke |
+| Suspend, resume, a helper, and suspend again, all during one doubt | None, and the resumed root kept its helper |
+| A helper starts during a doubt that a revoke waits for | None |
+| The carrier is rebound during the doubt, and both roots are revoked in turn | None. The helper's hold was under the second root |
+| The gateway is killed during the doubt | None |
+| A read that is not declared fails, and then starts a helper | None |
+| A declared read starts a helper, and is answered during the revoke | None |
+| A declared read fails, and starts a helper afterwards | About 140 in 1.5 s, as with release 0.5.0 |
+| A declared read has started a helper, and the gateway is paused | About 140 in 1.5 s. Release 0.5.0 kept the revoke pending |
+
+In the last two the declaration is false, since the read's helper acts. The last is the price of giving such a read no spare: the sink cannot tell a paused gateway from a lost one.
+A hold for each subprocess that is seen during a read would narrow it, and would give a `committed` row to any read that runs `git log`. So the guide now says that the declaration covers a read's processes too.
+
+One claim above has an exception. If the declared time is shorter than a gateway's restart, it can end a killed gateway's spare as `unknown` before the resolver ends it with no row.

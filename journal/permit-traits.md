@@ -36,3 +36,13 @@ A permit with a part that only the gateway can close was considered too: see [on
 
 **Tests.** `internal/wire/traits` holds the marks to the strings of release 0.5.0. `TestADeclaredTimeGoesByStatedTraitsAndOtherwiseByText` and `TestAPersonIsRefusedByStatedTraits` are in internal/core/sink,
 and `TestTraitsAreStoredFromVersionSixAndNeverLostBefore` is in internal/server/sinkapi. sdk/vectors/scopes.json has the cases that all three languages pass.
+
+## The second reading
+
+The adapters' own tests were run against real clusters at version 5: all nodes of release 0.5.0, a third of them, or only one authority node. The gateway met all three, and the proxy the last two.
+pgguard and riverguard met the first and the last, and both SDKs' guards the first two. Only the gateway and the proxy ran their whole suites, against the last. No request was refused for its traits.
+The tests that failed need version 6 or a restore, or read `adapter` from a list of an old node.
+
+Ten scripts of earlier gateway bugs ended alike with the new gateway on old nodes, and the old gateway on new ones.
+An old and a new gateway also served one service through a rolling upgrade, with a call in doubt from before it, two from during it, and one from after it at each.
+At version 6 every permit listed the right traits, no hold could be settled before its call, and no helper outlived its revoke.

@@ -29,3 +29,26 @@ A later run, on a machine that was more crowded still, broke check 27 too, and t
 Its leader's store had been damaged as all three members lost power, and the other two lacked an entry that the leader had. [A group now waits for a person](../../../docs/faults.md) then, and the checker had no such person.
 Now, if a member has waited 10 s for the damaged one and `status` names that, the checker empties its data directory as the advice says. Every confirmed effect is still required afterwards.
 Corrupting the leader's store 28 times did not bring the stall back. Pausing its peers for 100 ms before each kill did, and the checker then ended it.
+
+## The second reading
+
+**Check 27's operator was too willing.** It emptied the disk whenever a peer waited and `status` named the node. That is also how a stall looks in which a peer has every entry, and which the group must end by itself.
+A program was changed to never take a peer's log as cover, and every fault was made a corruption with one or two peers restarted.
+
+| program | operator | disks emptied | violations |
+|---|---|--:|--:|
+| changed | the first | 8 | 0, in 27 faults |
+| changed | the present one | 0 | 318, of check 27 |
+| right, with the peers paused before each kill | the present one | 2 | 0, in 53 faults |
+
+Nothing outside a node showed how far a log reaches, so `status --json` now has `last`, `lost` and `lostUnknown` for each replica.
+The operator acts only if, in one group, no peer has reached `lost` or the loss has no known end, and a restarted peer waits for that node alone. The simulator's operator compares the same positions.
+It also attends to every tier after all nodes have lost power. Before, damage that another tier found only then would have failed the check.
+Emptying a disk cannot hide a loss, since the judge requires every confirmed effect afterwards.
+
+**Check 4** compared a row's time with that of a kill. The row's is a node's clock, which one of the faults sets back by up to an hour, so a right row could have been flagged.
+A row that is older than every call of its carrier is now judged without its time. The check does not limit the number of such rows; `TestARestartMakesUpNoHelper` does.
+
+**Check 21** stands. It accepts one refusal, of a hold only, and only on evidence of an open call.
+
+**CI's run with adapters** passed at a load of 80 to 200 on 32 cores, with 265 faults. The rarest required result that depends on chance came 17 times, and 3 are needed.
