@@ -5,6 +5,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/replica/calls"
 	"github.com/rootfence/rootfence/internal/replica/frames"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -40,6 +41,18 @@ func (n *Node) ClaimToLead(group topology.GroupID, to topology.NodeID, term uint
 // PassedEchoRequest returns a frame that claims to have been passed on for that node.
 func PassedEchoRequest(from topology.NodeID) []byte {
 	return append(append(frames.New(frames.Passed, 0, 0), byte(from)), frames.New(frames.EchoRequest, 0, 0)...)
+}
+
+// AsOlderRelease returns a frame as release 0.4.0 would have sent it.
+func AsOlderRelease(frame []byte) []byte {
+	body := &codec.Reader{Rest: frame}
+	if _, kind, group := frames.ReadHeader(body); kind == frames.Answer {
+		if g := readGreeting(body); g.report != nil {
+			g.report.version = topology.FirstVersion
+			return g.frame(kind, group)
+		}
+	}
+	return frame
 }
 
 // RecoveredBeforeOpening returns how many records and entries of the log a replica holds until its store has opened.

@@ -165,6 +165,33 @@ func TestASecondRestartWaitsUntilAnOperatorVouches(t *testing.T) {
 	w.heal(A, B, C)
 }
 
+// The replica would join and lead, and its first entry would stop that member.
+func TestAVouchPassesAnOlderReleaseOnlyOnceThatIsSilent(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.mustWrite(3, A, A, B, C)
+	w.carry = func(p packet) []packet {
+		if p.from == A {
+			p.frame = replica.AsOlderRelease(p.frame)
+		}
+		return []packet{p}
+	}
+	w.restore(B, w.node(B).disks, A, C)
+	w.run(5*time.Second, A, B, C)
+	if err := w.node(B).Vouch(group, A); !errors.Is(err, reason.Invalid) {
+		t.Errorf("vouching: %v", err)
+	}
+	if w.run(time.Second, A, B, C); w.node(B).status().Role != replica.RoleWaiting {
+		t.Fatalf("B is %+v", w.node(B).status())
+	}
+	w.crash(A)
+	w.run(5*time.Second, B, C)
+	if err := w.node(B).Vouch(group); err != nil {
+		t.Fatal(err)
+	}
+	w.resumes(B)
+	w.heal(A, B, C)
+}
+
 func TestNobodyCanVouchForAnEmptyDisk(t *testing.T) {
 	w := newWorld(t, 1, 3, A, B, C)
 	w.mustWrite(1, A, A, B)

@@ -30,6 +30,8 @@ type peer struct {
 	report *report
 	// left is the farewell of its present run, or of the one before. returned is this replica's, as it gave it back.
 	left, returned *farewell
+	// olderUntil is how long it is taken to run a release that needs adoption, since it last answered so.
+	olderUntil Instant
 	// needsPoll asks for a poll at the next tick, because a frame showed that the two do not know each other's runs.
 	needsPoll bool
 

@@ -45,7 +45,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	asking.Wait()
 
 	health := &apiv1.Health{
-		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.ClusterVersion()),
+		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.RecordedVersion()),
 		Groups: c.groups, Observed: observedServices(s.config.Cache.State()),
 		Fingerprints: s.config.Cache.State().Fingerprints,
 	}

@@ -157,7 +157,7 @@ func collectGauges(out chan<- prometheus.Metric, r *reading) {
 func (c collector) collectNode(s series) {
 	s.gauge("map_version", "The version of this node's cluster map.", c.cache.Map().Proto.Version)
 	s.flag("keys_current", "Whether this node's API keys are confirmed recently enough to be used.", c.cache.Current())
-	s.gauge("cluster_version", "The cluster version in this node's map.", uint64(c.cache.Map().ClusterVersion()))
+	s.gauge("cluster_version", "The cluster version in this node's map.", uint64(c.cache.Map().RecordedVersion()))
 	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's TLS certificates expires.",
 		uint64(c.certificates.firstExpiry().Unix()))
 	peers := c.peers.Stats()

@@ -27,8 +27,9 @@ const (
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.
 func (m *Map) ClusterVersion() Version { return max(LowestVersion, m.RecordedVersion()) }
 
-// RecordedVersion returns the version that the map was written at. Ask it, and not ClusterVersion, of stored data.
-func (m *Map) RecordedVersion() Version { return Version(m.Proto.ClusterVersion) }
+// RecordedVersion returns the version that the map was written at. Ask it, and not ClusterVersion, of stored data,
+// and show it to operators: it stays below the lowest version until every node is adopted.
+func (m *Map) RecordedVersion() Version { return max(FirstVersion, Version(m.Proto.ClusterVersion)) }
 
 // Require refuses, at a cluster of version v, what a later version has brought.
 func (v Version) Require(needed Version, what string) error {

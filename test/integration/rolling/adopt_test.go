@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -80,6 +81,15 @@ func TestANodeThatIsAdoptedTooEarlyStaysOutOfItsGroups(t *testing.T) {
 		}
 		return strings.Count(log, "runs an older release") >= 4
 	})
+	run := func(args ...string) string {
+		args = append(args, "--cluster", f.Cluster.Path)
+		output, _ := exec.CommandContext(f.Ctx, localtest.Binary(t), args...).CombinedOutput()
+		return string(output)
+	}
+	f.Until("status says what to do", func() bool { return strings.Contains(run("status"), "rootfence adopt") })
+	if said := run("node", "vouch", early, "--note", "it waits"); !strings.Contains(said, "rootfence adopt") {
+		t.Fatalf("a vouch got %q", said)
+	}
 	second, err := f.SettledAt(f.Nodes("payments")[1], "payments", fleet.Effect(carrier, "second"))
 	f.Must(err)
 
@@ -87,6 +97,27 @@ func TestANodeThatIsAdoptedTooEarlyStaysOutOfItsGroups(t *testing.T) {
 	awaitNewVersion(f)
 	f.ReplayedEverywhere("payments", fleet.Effect(carrier, "first"), first)
 	f.ReplayedEverywhere("payments", fleet.Effect(carrier, "second"), second.Receipt)
+}
+
+// The operator goes by the version that status shows, so that must not be the one which the adopted nodes serve at.
+func TestANodeThatIsNotAdoptedHoldsTheVersionBack(t *testing.T) {
+	f := fleet.Start(t, local.Spec{
+		Release: buildRelease(t, fourthRelease), Shards: 1, Services: fleet.StandIns("payments"),
+	})
+	carrier := f.Root("live", 1, "payments")[0]
+	first := f.Commit("payments", fleet.Effect(carrier, "first")).Receipt
+	authority := f.Nodes("authority")
+	f.Each(f.Cluster.Terminate, authority...)
+	f.Each(func(node string) error { return runFor(f, node, "adopt", "--own-data") }, authority...)
+	f.Each(f.Cluster.Upgrade, authority...)
+	f.Must(f.Cluster.WaitReady(f.Ctx))
+	if version := clusterVersion(f); version != topology.FourthVersion {
+		t.Errorf("the cluster is said to be at version %d", version)
+	}
+
+	adoptAll(f, "--own-data")
+	awaitNewVersion(f)
+	f.ReplayedEverywhere("payments", fleet.Effect(carrier, "first"), first)
 }
 
 // All nodes but one run release 0.5.0, and have named their directories. The last keeps the cluster at version 4.
