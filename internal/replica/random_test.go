@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/replicatest"
 )
 
 var seeds = flag.Uint64("seeds", 60, "how many random histories to try")
@@ -58,22 +59,14 @@ func runChaos(t *testing.T, seed uint64) *world {
 	return c.world
 }
 
-// giveUpLostEntries empties the damaged disk in the one stall that the replicas must not end by themselves: it has lost
-// entries that no member has, and another member, which may have forgotten them, has restarted and waits for it.
+// giveUpLostEntries empties the damaged disk in the one stall that the replicas must not end by themselves.
 func (c *chaos) giveUpLostEntries() {
-	if c.damaged == 0 {
-		return
+	all := map[nodeID]replica.Status{}
+	for _, n := range c.nodes {
+		all[n.id] = n.status()
 	}
-	n, anotherWaits := c.node(c.damaged), false
-	for _, other := range c.nodes {
-		s := other.status()
-		if !s.Last.Before(n.status().Lost) {
-			return
-		}
-		anotherWaits = anotherWaits || other != n && s.Role == replica.RoleWaiting
-	}
-	if anotherWaits {
-		c.restore(n.id, n.emptied())
+	if replicatest.NeedsEmptying(c.damaged, c.members, all) {
+		c.restore(c.damaged, c.node(c.damaged).emptied())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/replicatest"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -140,7 +141,7 @@ const operatorsPatience = 10 * time.Second
 // The audit still requires every confirmed entry.
 func (w *world) giveUpLostEntries() {
 	for _, n := range w.nodes {
-		if n.tampered && slices.ContainsFunc(w.layout.Groups, n.waitsForEntriesThatNoneHas) {
+		if n.tampered && slices.ContainsFunc(w.layout.Groups, n.needsEmptying) {
 			w.note("emptied a short disk", n.id)
 			n.crash(true)
 			n.media = w.blankMedia()
@@ -150,21 +151,10 @@ func (w *world) giveUpLostEntries() {
 	w.after(operatorsPatience, w.giveUpLostEntries)
 }
 
-// waitsForEntriesThatNoneHas reports that the node's log has lost entries which no member has, and that so many others
-// have restarted that they can elect no leader without it. Those may have confirmed the entries, and forgotten them.
-func (n *node) waitsForEntriesThatNoneHas(g *topology.Group) bool {
-	own, joined := n.status(g.ID), 0
-	if !own.Damaged {
-		return false
-	}
+func (n *node) needsEmptying(g *topology.Group) bool {
+	all := map[topology.NodeID]replica.Status{}
 	for _, other := range n.w.nodes {
-		s := other.status(g.ID)
-		if !s.Last.Before(own.Lost) {
-			return false
-		}
-		if s.Role != "" && s.Role != replica.RoleWaiting && slices.Contains(own.Voters, other.id) {
-			joined++
-		}
+		all[other.id] = other.status(g.ID)
 	}
-	return 2*joined <= len(own.Voters)
+	return replicatest.NeedsEmptying(n.id, g.Members, all)
 }
