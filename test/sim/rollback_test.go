@@ -44,7 +44,8 @@ func TestRollbackScripts(t *testing.T) {
 		{"members restart in turn while the store is down", three, membersRestartInTurn},
 		{"an idle group is cleared", three, idleGroupIsCleared},
 		{"an idle group runs on old disks for a minute", three, idleGroupRunsOnOldDisks},
-		{"a group changes without a note while another is down", three, changesWhileAnotherIsDown},
+		{"a group gives a permit while another is down", three, changesWhileAnotherIsDown},
+		{"a group changes without a note while another is down", three, fencesWhileAnotherIsDown},
 		{"an idle group on old disks finds a loss", three, idleGroupOnOldDisksFindsALoss},
 	})
 }
@@ -444,6 +445,34 @@ func changesWhileAnotherIsDown(w *world) {
 	w.onOldDisks(nodes(7), old, func() {
 		if w.sleep(2 * time.Second); !w.refusals[7] {
 			history.Violate(history.P5, "a partition serves from a disk that lacks an open permit")
+		}
+	})
+	for _, id := range nodes(1, 2, 3) {
+		w.node(id).start()
+	}
+	w.persist("its end", func() bool { return w.settle(holder, sink.Op{Attempt: permit, Outcome: ident.Failed}) })
+}
+
+// A fence is noted only once its root has no open permit. Until then only an empty batch shows that a backup lacks it.
+func fencesWhileAnotherIsDown(w *world) {
+	root, carrier := w.agent()
+	holder := w.history.Holder(w.history.Effect(carrier, mail, w.name("key")), w.name("holder"), "send")
+	var permit uint64
+	w.persist("a permit", func() bool {
+		permit = w.admit(holder, habits{dies: true}).Permit
+		return permit != 0
+	})
+	w.sleep(time.Second)
+	for _, id := range nodes(1, 2, 3) {
+		w.node(id).crash(false)
+	}
+	old := w.restartAll(nodes(7), nil)
+	w.sleep(time.Second)
+	w.persist(root, func() bool { return w.cut(root, 200) })
+	w.sleep(7 * time.Second)
+	w.onOldDisks(nodes(7), old, func() {
+		if w.sleep(2 * time.Second); !w.refusals[7] {
+			history.Violate(history.P5, "a partition serves from a disk that lacks a fence")
 		}
 	})
 	for _, id := range nodes(1, 2, 3) {

@@ -48,11 +48,7 @@ var archiveMutants = []mutant{
 	}},
 	{"REVOKE_HIDES_ROLLBACK", []edit{{archive + "controlrollback.go", "if !namesRevokedKeys(point) {", "if true {"}}},
 	{"SUSPECT_CHANGES", []edit{{archive + "pointmaker.go", "needsCurrentKeys(request)", "false"}}},
-	// Either of the two rules has a batch sealed for an open permit.
-	{"CHANGED_IS_IDLE", []edit{
-		{archive + "rollback.go", "w.host.Stream.touched || ", ""},
-		{archive + "stream.go", " || s.Late != nil && s.Late.HasLateNotes()", ""},
-	}},
+	{"CHANGED_IS_IDLE", []edit{{archive + "rollback.go", "w.host.Stream.touched || ", ""}}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
 	{"SUSPECT_RENEWS", []edit{
 		{shard + "leader.go", "err != nil && !servedWhileSuspect(request)", "false"},
