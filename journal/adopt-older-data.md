@@ -58,6 +58,22 @@ The claim is that no program can mask such a key. One proxy had an earlier key a
 
 The argument stands. The best is to ask, and the stop gives a moment that cannot be skipped: `adopt` refuses a node with a proxy until the operator adds `--former-keys-handled`.
 
+## The second reading
+
+| tried, on real processes | result |
+|---|---|
+| One node of each tier is adopted too early. `status` says only that it "waits to hear from" its members, so the operator vouches | **All four old nodes exited** within three seconds, and every group was down. Now `status` names the old members, and a vouch is refused while one still answers. One that has been silent for two seconds can be passed, like any dead member |
+| Only the authority is adopted | **`status` said version 5** of a cluster at version 4, which is the number that chooses the way to upgrade. It now shows the recorded one |
+| `dev` on a directory of 0.4.0 | It names `adopt` for the nodes, and no file but the logs changes |
+| A proxy's node starts on a foreign disk of 0.5.0, or on its own of 0.4.0, with another credential | Refused, and no byte changes, although the proxy is built before the check |
+| `adopt` on a running node, and going back to 0.4.0 and then 0.5.0 after `adopt` | The first is refused, and the second works |
+| Two of three authority nodes run 0.5.0 without their `control.state`, and all restart | The new node waited briefly, and all were ready within eight seconds |
+
+A node that is adopted too early still serves its API, and may send an old leader a field of version 5. Nodes refuse a request with a field that they do not know, so I left that. I did not try each call.
+
+I tried two more ways to mask a replaced key. Masking all that has the present key's shape would damage ids, and miss a key of another shape. Asking the upstream for its old keys needs an API that none has.
+So the argument stands. But only `adopt` asks, and a cluster that went from 0.4.0 to version 5 under 0.5.0 never runs it. The guide now says so.
+
 ## Tests
 
 - `test/upgrade` runs the data of all five releases, stopped and killed. For the first four, it first requires that each node refuses to start and leaves every byte as it was. `adopt_test.go` has the foreign and unnamed directories.

@@ -15,6 +15,8 @@ With no archive, or one that heard nothing of that run, the nodes start on the s
 | Have clients carry the newest position that they saw | The revoker need never call again, and the revoked agent will not tell |
 | Ask for a vouch whenever a whole group has restarted | It is safe only if the operator knows, and it stops every recovery from a loss of power until a person comes |
 
+A third reader tried the upstreams as witnesses. One that keeps attempts could show a number that the partition has yet to give. But it hears of no revoke, and most services have no such upstream.
+
 The argument stands. Only a witness that is not rolled back can help, and it must hear of each answer before the answer is given.
 
 ## The best that is possible

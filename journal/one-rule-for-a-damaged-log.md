@@ -38,6 +38,15 @@ That operator acts only on a disk that the test has damaged, only if no member h
 In both stalls of `TestRandomFaults` the store was damaged, and the log was whole. The missing entry is then still on the disk, with no checkpoint to follow.
 A replica that took a snapshot before it joined could attach its own entries again, and need no operator. That is not built.
 
+## The second reading of that operator
+
+It acted in more than the one stall. The simulator's counted the free members against the damaged replica's voters, and a replica that has lost its store has none, so the count always passed.
+That of `TestRandomFaults` acted if any node waited for anyone. Both now use `replicatest.NeedsEmptying`, which has a test of its own.
+
+My first version required a member that has yet to join, and seeds 399 and 1071 then stalled. So the slip had hidden a second shape of the stall. In seed 399 all members restart and join, and two hear of an entry that only the third has. Its store is then damaged before any is elected.
+The two vote for no log without that entry, and poll the third, which answers nobody. That wait is needed for the same reason: they have restarted, and one may have confirmed the entry and forgotten it.
+The condition now names both shapes. A loss stays visible, since the audit runs after the disk is emptied.
+
 ## Tests
 
 `TestMembersThatHaveRestartedDoNotCoverALostLastBatch` fails without the change, with either member short. `TestALostEntryThatNoOtherMemberHasIsCoveredByALeaderOrAPerson` pins the price.

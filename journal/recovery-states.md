@@ -21,6 +21,8 @@ The routing of calls moved to `replica/calls` at the same time, behind eight met
 ## How I know that nothing changed
 
 The simulator hashes every frame with its time. Before and after both moves, 198 of 200 seeds had the same hash. The other two printed the same log of events, byte for byte. I did not find which bytes of their frames differ.
+A second reader built the commits before and after the moves, and got equal hashes for all of 360 seeds, 160 of them with growth or an archive. Protobuf's error texts vary with the build, but they changed no hash. So the difference did not come back, and is unexplained.
+That reader also held the table against the booleans. Only a halted replica differs: it now counts as not joined, while its node stops.
 The simulator has no unreadable segments, so those states rest on the scripted tests in `short_test.go`.
 `recovery_test.go` tries every event in every state against the invariants.
 
@@ -32,4 +34,5 @@ Now only the stories about a fence or a grant that one link holds up call `dropD
 ## A mutant that only version 4 had caught
 
 `CHANGED_IS_IDLE` removed the rule that any change of a group has a batch sealed, and only a script at version 4 caught it. From version 5 an open permit counts as news by itself.
-I tried a fence as a change without a note, and that is noted too. So the mutant now removes both rules, and `Stream.Touch` may have no use left.
+I tried a fence as a change without a note, and that is noted too. So for a while the mutant removed both rules.
+The second reader found the case: a fence is noted only once its root has no open permit. With one open, and without `Stream.Touch`, a partition serves from a disk that lacks the fence. That is now a script, and the mutant removes the one rule again.
