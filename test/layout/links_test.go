@@ -40,8 +40,8 @@ func anchors(page string) (names []string) {
 
 func TestRelativeLinksLeadSomewhere(t *testing.T) {
 	checked := 0
-	for _, page := range pages("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*.md", "journal/bugs/*/*.md",
-		"experiments/*.md", "test/cases/*.md") {
+	for _, page := range pages("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*.md",
+		"journal/bugs/*/*.md", "experiments/*.md", "test/cases/*.md") {
 		for _, found := range link.FindAllStringSubmatch(prose(page), -1) {
 			checked++
 			file, anchor, _ := strings.Cut(found[1], "#")
