@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"syscall"
@@ -15,8 +17,17 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 )
 
+// leaveNohup lets the programs that start from now on hear SIGHUP, even if the tests run under nohup.
+// A child inherits an ignored signal, but not a caught one.
+func leaveNohup() {
+	if signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
+}
+
 func TestAHangupKillsNothing(t *testing.T) {
 	t.Parallel()
+	leaveNohup()
 	onShift(t, local.Spec{Colocate: true}, aGatewayServesOn, aRevokeStopsAsItDoesForCtrlC, nodesServeOn)
 }
 
@@ -53,6 +64,7 @@ func aRevokeStopsAsItDoesForCtrlC(s *shift) {
 
 func TestDevStopsCleanlyWhenItsTerminalCloses(t *testing.T) {
 	t.Parallel()
+	leaveNohup()
 	dir := filepath.Join(t.TempDir(), "cluster")
 	dev := startInBackground(t, localtest.Binary(t), "dev", "--dir", dir, "--services", "payments")
 	file := awaitClusterFile(t, dir, nil)
