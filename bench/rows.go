@@ -67,7 +67,7 @@ var rows = []row{
 	{name: "postgres-storm", workload: "throughput-storm", search: true, postgres: true, figures: atLimit},
 	{name: "all-atomic", figures: revokes},
 	{name: "all-external", figures: revokes},
-	{name: "one-shot", figures: slices.Concat(load, []string{"finish_p99_ms", "spawns_per_second"})},
+	{name: "one-shot", figures: slices.Concat(revokes, []string{"finish_p99_ms", "spawns_per_second"})},
 	{name: "runaway-root", figures: storm},
 	{name: "zombies", figures: storm},
 	{name: "long-history", restart: true, figures: slices.Concat(storm, []string{storedBytes, restartSeconds})},
