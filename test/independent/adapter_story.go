@@ -169,7 +169,7 @@ func (a *adapters) audit(ctx context.Context, s *site, stories []*adapterStory) 
 	a.upstream.mu.Lock()
 	defer a.upstream.mu.Unlock()
 	cluster := clusterRecord{rotation: s.rotation.record(), declaredAt: a.declaredAt.Load(),
-		restarts: a.upstream.restarts, crowded: whenCrowded(stories), kills: a.kills}
+		restarts: a.upstream.restarts, crowded: whenCrowded(stories), kills: a.kills, clockSetBack: s.clockSetBack}
 	requests := 0
 	for _, st := range stories {
 		judgeAdapters(newJudgement(&st.history, s.outages, s.findings), &st.adapterHistory, cluster)

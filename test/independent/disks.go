@@ -26,6 +26,14 @@ func (b *blow) hook(setting string) error {
 	return os.Remove(b.hookPath())
 }
 
+func (b *blow) stepClock() error {
+	step := time.Duration(b.random.below(7_200_000)-3_600_000) * time.Millisecond
+	b.mu.Lock()
+	b.clockSetBack = max(b.clockSetBack, -step)
+	b.mu.Unlock()
+	return b.hook(fmt.Sprintf(`{"clock_step_ms": %d}`, step.Milliseconds()))
+}
+
 // failSync expects the node to stop by itself, at its next write. An idle one is killed.
 func (b *blow) failSync() error {
 	if err := b.hook(`{"fail_syncs": true}`); err != nil {

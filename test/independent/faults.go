@@ -55,9 +55,7 @@ var nodeFaults = []faultKind{
 		return b.hook(fmt.Sprintf(`{"slow_disk_ms": %d}`, 20+b.random.below(1500)))
 	}},
 	{"full disk", 1, func(b *blow) error { return b.hook(`{"disk_full": true}`) }},
-	{"clock step", 1, func(b *blow) error {
-		return b.hook(fmt.Sprintf(`{"clock_step_ms": %d}`, b.random.below(7_200_000)-3_600_000))
-	}},
+	{"clock step", 1, (*blow).stepClock},
 	{"failed sync", 1, (*blow).failSync},
 	{"wipe", 2, (*blow).wipe},
 	{"rollback", 3, (*blow).rollBack},

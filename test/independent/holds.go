@@ -97,7 +97,7 @@ func (j *adapterJudgement) isHoldOfAKilledGateway(found row) bool {
 	written := (found.TimeMs + 1) * instant(time.Millisecond)
 	// The time is a node's, whose clock a fault may have set back. Only that puts a row before all its carrier's calls.
 	if !j.calledFiles(found.Carrier, func(c *agentCall) bool { return c.sent < written }) {
-		written = never
+		written += instant(j.clockSetBack)
 	}
 	return slices.ContainsFunc(j.kills, func(kill gatewayKill) bool {
 		usedIt := func(c *agentCall) bool { return c.endpoint == kill.endpoint && c.sent < kill.at }

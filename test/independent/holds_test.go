@@ -2,6 +2,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 )
@@ -15,9 +16,14 @@ func holdSample() *adapterSample {
 
 func TestOnlyAKilledGatewayLeavesARowForAHold(t *testing.T) {
 	const steppedBack = "a clock that was stepped back"
+	earlyRow := func(setBack time.Duration) func(*adapterSample, *apiv1.Receipt) {
+		return func(s *adapterSample, r *apiv1.Receipt) { r.TimeMs, s.cluster.clockSetBack = at(10)/1e6, setBack }
+	}
 	for name, change := range map[string]func(*adapterSample, *apiv1.Receipt){
 		"":                       func(*adapterSample, *apiv1.Receipt) {},
-		steppedBack:              func(_ *adapterSample, r *apiv1.Receipt) { r.TimeMs = at(10) / 1e6 },
+		steppedBack:              earlyRow(70 * time.Second),
+		"no step of a clock":     earlyRow(0),
+		"too small a step":       earlyRow(62 * time.Second),
 		"no kill":                func(s *adapterSample, _ *apiv1.Receipt) { s.cluster.kills = nil },
 		"another gateway's kill": func(s *adapterSample, _ *apiv1.Receipt) { s.cluster.kills[0].endpoint = "h" },
 		"a kill before the call": func(s *adapterSample, _ *apiv1.Receipt) { s.cluster.kills[0].at = at(69) },

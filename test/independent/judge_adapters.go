@@ -17,6 +17,8 @@ type clusterRecord struct {
 	// crowded is the first time at which a gateway may have had to stop one root's stdio server for another's.
 	crowded instant
 	kills   []gatewayKill
+	// clockSetBack is the most by which a fault has set a node's clock back.
+	clockSetBack time.Duration
 }
 
 // adapterJudgement holds one story against the guides. It does no I/O.

@@ -55,6 +55,8 @@ type site struct {
 	mu      sync.Mutex
 	outages []outage
 	held    []io.Closer
+	// clockSetBack is the most by which a fault has set a node's clock back.
+	clockSetBack time.Duration
 }
 
 // tier is three nodes that hold the same groups: those of the authority, of one service, or all.

@@ -47,7 +47,7 @@ It also attends to every tier after all nodes have lost power. Before, damage th
 Emptying a disk cannot hide a loss, since the judge requires every confirmed effect afterwards.
 
 **Check 4** compared a row's time with that of a kill. The row's is a node's clock, which one of the faults sets back by up to an hour, so a right row could have been flagged.
-A row that is older than every call of its carrier is now judged without its time. The check does not limit the number of such rows; `TestARestartMakesUpNoHelper` does.
+A row that is older than every call of its carrier was then judged without its time, even in a run that had set no clock back. It is now moved forward only by the run's largest step back. The check does not limit the number of such rows; `TestARestartMakesUpNoHelper` does.
 
 **Check 21** stands. It accepts one refusal, of a hold only, and only on evidence of an open call.
 
