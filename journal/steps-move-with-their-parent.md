@@ -63,7 +63,9 @@ Steps came without a model, so a second reader gave them to the simulator. Its r
 | A step's own children were born under its last holder, which is the *older* root R. So a helper that an activity spawned after the rebind died with R, as it had not in 0.5.0 | A holding marks its older roots, and children go there only while the birth root is cut or suspended. The simulator has no rule for this, and a unit test has |
 
 One seed failed for another reason. These seeds have far more carriers, and a shard's snapshot took 1.2 s in pieces of 1 KiB. The leader wrote more in that time than the 4 KiB that the seed let it hold,
-so three followers installed snapshots for ever. That is the designed bound, which is 2 GiB in production. These seeds now have pieces eight times as large.
+so three followers installed snapshots for ever. That is the designed bound, which is 2 GiB in production. The seeds that hold so little now have pieces eight times as large.
+A third reading checked that this hides no other stall. With the small pieces, seed 4000000022 fails again. With the small pieces and `CatchUpBytes` of 64 KiB, all 100 seeds and the 24 storms with suspensions pass.
+So the stall is [the known one](bugs/replication/catch-up-never-ends.md), and the seeds that draw 64 KiB keep their small pieces.
 
 ## A revoked parent and its children
 
