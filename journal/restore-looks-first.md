@@ -40,6 +40,8 @@ A second reading found two ways from there to two live clusters. A runbook from 
 | Claim the old place with the word, and take all else for a rehearsal | It still passes the old runbook |
 | **`init` needs `--rehearse` or `--old-nodes-stopped`, and the word claims the old place too** | Chosen. `--rehearse` also refuses a description that still names the old archive, which would take production over |
 
+A later restore from the old place is refused, and used to advise only `--older-point`, which would leave out all the new place's history. It now first points to the new cluster's own archive. The claim does not record where that is.
+
 `dev` still rehearses unasked, since its closed ports would otherwise claim the archive of a cluster that was only stopped for the night. A place that cannot be written, such as a read-only backup, is named in the output.
 
 ## The old place

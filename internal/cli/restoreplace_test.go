@@ -160,5 +160,7 @@ func TestARestoreIntoANewPlaceKeepsTheOldNodesFromStarting(t *testing.T) {
 	s.exits(1, "init next.json"+from, "nothing was restored", "--rehearse", "--old-nodes-stopped")
 	s.exits(1, initStopped+"--rehearse"+from, "leave one out")
 	s.exits(0, initStopped+from, "was copied to", "archive was taken over")
+	// The old place never gets the new cluster's history, which --older-point there would lose.
+	s.exits(1, initStopped+from+"-again", "took the archive over", "restore from that cluster's own archive")
 	s.exits(1, "serve --config "+config.SettingsPath(s.spec.Dir, s.Nodes("authority")[0]), "has taken this one's place")
 }

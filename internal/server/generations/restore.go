@@ -111,9 +111,9 @@ func findSource(store archive.Store, pinned *certificate.Trust, r Restore) (*Sou
 			f.generation = record.From.Generation
 			continue
 		case empty && hasEarlier:
-			err = fmt.Errorf("the cluster %.40q took the archive over at %s, and %w yet; use that cluster or, if it "+
-				"is lost too, %s", record.Cluster, time.UnixMilli(record.From.RestoredMs).UTC().Format(time.RFC3339),
-				err, olderAdvice)
+			err = fmt.Errorf("the cluster %.40q took the archive over at %s, and %w here; use that cluster; if it "+
+				"is lost too, restore from that cluster's own archive, or else %s",
+				record.Cluster, time.UnixMilli(record.From.RestoredMs).UTC().Format(time.RFC3339), err, olderAdvice)
 		case notWhole && !older:
 			err = fmt.Errorf("%w; put a good copy back, or %s", err, olderAdvice)
 		case notWhole:
