@@ -44,6 +44,8 @@ type Config struct {
 	ActiveSigner string
 	// BeforeRoot must succeed before a shard is asked for a new root or epoch. It may be nil.
 	BeforeRoot func(ctx context.Context, shard *topology.Group) error
+	// Leased is as in spawnapi.Config.
+	Leased func() (*topology.Map, bool)
 	// Sinks lists and settles permits at the services' partitions.
 	Sinks *sinkapi.Server
 	Log   *slog.Logger
@@ -72,7 +74,7 @@ func New(config Config) *Server {
 		cluster: config.Caller.Map().Proto.ClusterId,
 		spawns: spawnapi.New(spawnapi.Config{
 			Life: config.Life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring,
-			Workers: config.Workers, Processors: config.Processors,
+			Workers: config.Workers, Processors: config.Processors, Leased: config.Leased,
 		}),
 	}
 	for range cap(a.renders) {

@@ -14,10 +14,16 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
+var errVersionInDoubt = reason.StaleView.Errorf("this node has not heard from the control group lately, " +
+	"so it cannot tell whether the cluster's version has steps; try again, or try another node")
+
 // checkSpawns returns a request for the spawns that it does not refuse.
-func (a *Server) checkSpawns(m *topology.Map, spawns []*spawn) (sent, refused []*spawn, request *pb.Spawns) {
+func (a *Server) checkSpawns(spawns []*spawn) (sent, refused []*spawn, request *pb.Spawns) {
 	sent, request = make([]*spawn, 0, len(spawns)), &pb.Spawns{Spawns: relay.Slab[pb.Spawn](len(spawns))}
-	check := spawnCheck{Map: m, keyring: a.config.Keyring}
+	check := spawnCheck{Map: a.config.Caller.Map(), leased: true, keyring: a.config.Keyring}
+	if a.config.Leased != nil {
+		check.Map, check.leased = a.config.Leased()
+	}
 	for _, s := range spawns {
 		if err := check.of(s); err != nil {
 			s.answer.Error, refused = rpc.Detail(err), append(refused, s)
@@ -33,6 +39,8 @@ func (a *Server) checkSpawns(m *topology.Map, spawns []*spawn) (sent, refused []
 // spawnCheck checks one request's spawns, which mostly ask for the same services.
 type spawnCheck struct {
 	*topology.Map
+	// leased says that the node has confirmed the map lately.
+	leased  bool
 	keyring *token.Keyring
 	// asked is the last list of services as it came, and checked is that list sorted and distinct.
 	asked, checked []string
@@ -70,7 +78,7 @@ func (c *spawnCheck) children(children []*apiv1.CarrierSpec) error {
 		services, err := c.services(child.Services)
 		err = cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind), err)
 		if err == nil && child.Kind == limits.StepKind {
-			err = c.ClusterVersion().Require(topology.SixthVersion, "a step")
+			err = c.takesSteps()
 		}
 		if err != nil {
 			return err
@@ -86,6 +94,15 @@ func (c *spawnCheck) children(children []*apiv1.CarrierSpec) error {
 		}
 	}
 	return nil
+}
+
+// takesSteps gives no final refusal by a map that may be old.
+func (c *spawnCheck) takesSteps() error {
+	err := c.ClusterVersion().Require(topology.SixthVersion, "a step")
+	if err != nil && !c.leased {
+		return errVersionInDoubt
+	}
+	return err
 }
 
 func (c *spawnCheck) services(asked []string) ([]string, error) {

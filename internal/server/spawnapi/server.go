@@ -28,6 +28,8 @@ type Config struct {
 	Workers *relay.Workers
 	// Processors is the node's share of its machine's cores.
 	Processors int
+	// Leased returns the newest map, and whether the node has confirmed it lately. It may be nil.
+	Leased func() (*topology.Map, bool)
 }
 
 // Server takes a node's spawns.

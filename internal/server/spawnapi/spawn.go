@@ -156,7 +156,7 @@ func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn, entered fun
 	m := a.config.Caller.Map()
 	var sent, refused []*spawn
 	var request *pb.Spawns
-	a.minters.Do(func() { sent, refused, request = a.checkSpawns(m, spawns) })
+	a.minters.Do(func() { sent, refused, request = a.checkSpawns(spawns) })
 	answer(refused, shard)
 	if len(sent) == 0 {
 		entered()
