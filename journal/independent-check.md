@@ -340,6 +340,33 @@ The third's shorter duration was chosen before it began, since the first had nee
 **One changed bit in the archive stopped a starting node** (checks 27 and 51, on 46c719e with seed 1, `-rate 20000 -stories 60`). The first run above had missed it.
 The bit was in the cluster's id in `generation.json`, which has no checksum, so the node took the archive for another cluster's. Since 08f2c6e it starts, and writes nothing until the record is whole.
 
+## Steps, redirects and a rolling upgrade
+
+A second recorder, which is not in this repository, checked version 6. It uses only the public API and the program's commands, records each call and each arrival at an upstream, and draws its faults afresh in each run.
+Its faults are kills, stops, pauses, cut and slow links, empty and old disks, and outages of the archive. For this version, parents pass along three roots while they spawn steps and the roots are revoked in any order,
+and a third of the proxy's requests meet one to five 307s or 308s. A step must have its parent's roots and no other. No hop may arrive after the acknowledgement, or outside its scope.
+
+| runs | of them upgrades from 0.5.0 | faults | calls | calls to revoke | epochs revoked | certificates | ledger rows | steps | redirects |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12 | 6 | 539 | 2,217,240 | over 58,000 | 30,599 | 36,245 | 519,998 | 21,286 | 59,549 |
+
+The checker caught all 29 faults that were planted in a record. Six of them were about steps and hops.
+
+No run showed an effect after an acknowledgement, a lost or doubled effect, or a certificate that disagreed with the ledger. These are all that it reported:
+
+| what the record showed | cause | now |
+|---|---|---|
+| After the upgrade, 8 spawns of steps got `INVALID`, "needs cluster version 6". A Temporal worker would then spawn a job, which no rebind takes along | The node had just started on an empty disk. The spawn read the replicas' map, which follows the node's only once it is saved | Fixed: it reads the map under the lease, and without a lease the refusal is `STALE_VIEW`. Three more upgrades had none |
+| A rebind succeeded, and steps that were born long before it got `REVOKED` | It raced the revoke of the parent's second root, which had let the idle steps go while the parent had an open permit | Open, with [a script](../test/cases/authority/late-rebind-leaves-steps.py). The certificate is true. Later runs did not require a step to follow such a rebind |
+| A step's spawn got only `SUSPENDED`, and left an entry without a token in a manifest | By the times, its root was cut before it took its name, and the parent's other root was suspended | Left. The entry is certified `rejected`, as one is after such a spawn's `REVOKED` |
+| Two resumes got `OVERRULED`, some steps missed a rebind during which they were born, and naming a step succeeded where it had followed its parent | The checker's rules were older or stricter than the design | The rules were corrected |
+
+Our first guess at the `INVALID` was that the node had no lease yet. A real node without one proved to refuse the token first, with or without the fix.
+The checks of version 6 for a permit's traits and for a whole bundle still read the replicas' map. By the code they have the same short lag, which no run tried.
+A refusal of the late rebind was not built: the parent's shard does not know of steps that ended under another root, so it would mend only some cases.
+
+One run had no faults, and one no steps or redirects. None had damaged disks, loss of power, wrong clocks, MCP, Temporal or restores, and judged no speed.
+
 ## What it does not cover
 
 Each of P1 to P7 has checks, and so has each of the six promises beside them. These parts have none here:
