@@ -41,11 +41,37 @@ Now the goal is far off, the drill starts each cycle itself, and one runs after 
 | Go's own pacing | 280, 6.0, 6.9 | 1,360, 203, 302 | 49, 45, 48 |
 | started by the drill | 2.0, 1.7, 1.8 | 40, 35, 43 | 32, 28, 37 |
 
-In the second row no cycle fell into the 30 s at all, so that row shows the gain of the cycle after the handshakes. The full runs below have cycles.
+In the second row no cycle fell into the 30 s at all, so that row shows the gain of the cycle after the handshakes. The full runs below have cycles, and **there the fix works only in part.** At 40,000 to 50,000 a second a cycle that the drill starts
+still takes 160 to 350 ms, with 1.3 to 5.6 s in assists. A far goal does not end the assists, perhaps because each of 10,000 goroutines does a least amount of work once it owes any.
+The generator costs about 115 µs an effect at those rates, so it cannot offer 150,000 a second beside the nodes either. The next thing to try is to read many connections from a few goroutines, with no allocation for each call.
 
 **A wrong guess of another kind.** The drill starts its own program as the operator. In a test that called the command in its own process, that program was the test, which ran its tests again, without end.
 That test now runs the real program.
 
 ## Release 0.5.0 on this drill
 
-BASELINE
+These are single runs of the whole `real-fleet`, at other rates than its 150,000. Times are in ms, and CPU in µs for an effect. None broke a promise.
+
+| offered, a second | failed | certificate p99 | live p99 | nodes' CPU | generator's lateness |
+|--:|--:|--:|--:|--:|--:|
+| 25,000, three runs | 0 | 120, 87, 40 | 642, 312, 282 | 742, 749, 739 | 7.2, 3.9, 2.8 |
+| 40,000 | 0 | 296 | 481 | 494 | 34 |
+| 45,000 | 0 | 349 | 513 | 443 | 42 |
+| 50,000 | 0 | 528 | 811 | 398 | 85 |
+| 60,000 | 6.3% | 1,590 | unbounded | 351 | 495 |
+
+Runs at 30,000 and 35,000 failed 4.0% and 2.5% of their effects, with 81 and 52 changes of leader. In those two the host kept the machine waiting for 690 and 900 core-seconds, against 2 to 13 in the others.
+So they show what a crowded host does, and not the rate. A 35 s cut at 150,000, with the first generator, served 46,000 a second, and the drill gave up before 2,135 revokes had certificates.
+
+So 25,000 is the highest rate that was seen to run on time, and 50,000 the highest with no failed effect. The nodes take 18 to 20 cores at every rate from 25,000 up, and 12 at 10,000.
+With one Go client and no thin callers they still took 7 cores at 10,000. The cost is thus mostly in rounds and wake-ups, and CPU for an effect compares only at one rate.
+A sink's profile at 10,000 is flat: 23% in the groups' runners, 20% in Go's scheduler, and 18% in system calls.
+
+## What a second reader found
+
+- Both `one-shot` workloads met their limit on certificates with nothing measured, since they had no storm. Such a file is now refused, and those two have a storm.
+- The run stalled if the operator's process was told to stop, and would have blamed the product. It now ends with an error.
+- Five runs with pauses, kills, partitions and wipes had no false violation.
+
+These remain. No drill times the certificate of a root that finishes. Overlapping wipes can take every copy of a group, and the drill does not refuse them.
+The fault `host` may hit a host that leads nothing. With `services_per_root`, an idle service counts as an outage. The most services that have been run is 100.

@@ -10,7 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
-// PaceCollector keeps this process's collections out of the figures, until the returned function is called.
+// PaceCollector makes this process's collections rare and early, until the returned function is called.
 //
 // Go starts a collection just before the heap reaches its goal, and then makes every goroutine that allocates
 // help. With thousands of connections that stopped the generator for most of a second. So the goal is set far
