@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	enumspb "go.temporal.io/api/enums/v1"
@@ -93,7 +94,19 @@ func startOn(t *testing.T, spec local.Spec, program ...string) *rig {
 }
 
 // startServer starts a Temporal server that listens on loopback and calls nobody.
-func (r *rig) startServer() (address string) {
+// The server picks free ports and binds them later, so it can find one taken, and then ends before it has answered.
+func (r *rig) startServer() string {
+	const starts = 3
+	for range starts {
+		if address, answered := r.tryServer(); answered {
+			return address
+		}
+	}
+	r.Fatalf("Temporal ended %d times before it answered", starts)
+	return ""
+}
+
+func (r *rig) tryServer() (address string, answered bool) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	address, port := listener.Addr().String(), listener.Addr().(*net.TCPAddr).Port
 	r.Must(listener.Close())
@@ -101,7 +114,7 @@ func (r *rig) startServer() (address string) {
 		"--port", strconv.Itoa(port), "--disable-config-file", "--disable-config-env",
 		"--dynamic-config-value", "frontend.enableServerVersionCheck=false")
 	server.Env = []string{"TEMPORAL_VERSION_CHECK_DISABLED=1", "HOME=" + r.TempDir()}
-	r.background(server)
+	_, ended := r.background(server)
 	r.temporal = must.Get(temporalclient.NewLazyClient(temporalclient.Options{
 		HostPort: address, Logger: log.NewStructuredLogger(slog.New(slog.DiscardHandler)),
 		Interceptors: []interceptor.ClientInterceptor{must.Get(temporalguard.New(r.Client, oldSecret))},
@@ -109,26 +122,33 @@ func (r *rig) startServer() (address string) {
 	r.Cleanup(r.temporal.Close)
 	r.Until("Temporal answers", func() bool {
 		_, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{})
-		return err == nil
+		answered = err == nil
+		return answered || ended.Load()
 	})
-	return address
+	return address, answered
 }
 
 // background runs a command until it is killed, or the test ends.
-func (r *rig) background(command *exec.Cmd) (kill func()) {
+func (r *rig) background(command *exec.Cmd) (kill func(), ended *atomic.Bool) {
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
 	r.Must(command.Start())
-	kill = sync.OnceFunc(func() {
-		_ = command.Process.Kill()
+	ended = new(atomic.Bool)
+	var running sync.WaitGroup
+	running.Go(func() {
 		_ = command.Wait()
+		ended.Store(true)
 	})
+	kill = func() {
+		_ = command.Process.Kill()
+		running.Wait()
+	}
 	r.Cleanup(func() {
 		if kill(); r.Failed() {
 			r.Logf("%s ended with:\n%s", command, output.Bytes()[max(0, output.Len()-4000):])
 		}
 	})
-	return kill
+	return kill, ended
 }
 
 func (r *rig) command(args ...string) *exec.Cmd {
@@ -137,7 +157,10 @@ func (r *rig) command(args ...string) *exec.Cmd {
 	return command
 }
 
-func (r *rig) startWorker() (kill func()) { return r.background(r.command("work", r.queue)) }
+func (r *rig) startWorker() (kill func()) {
+	kill, _ = r.background(r.command("work", r.queue))
+	return kill
+}
 
 // in returns the rig for a subtest.
 func (r rig) in(t *testing.T) *rig {
