@@ -156,6 +156,9 @@ type GetMapResponse struct {
 	Leaders map[uint32]uint64 `protobuf:"bytes,2,rep,name=leaders,proto3" json:"leaders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The answering node.
 	Node uint64 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	// The name of the edge that answers, in place of a node. It serves every call, so the caller should keep to
+	// the URL at which it asked. For older clients, the map gives that URL to every node, as far as the edge knows it.
+	Edge string `protobuf:"bytes,4,opt,name=edge,proto3" json:"edge,omitempty"`
 	// The rest of the map's groups. They stand apart because older clients refuse groups whose slots overlap.
 	AddedPartitions []*Group `protobuf:"bytes,70,rep,name=added_partitions,json=addedPartitions,proto3" json:"added_partitions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -211,6 +214,13 @@ func (x *GetMapResponse) GetNode() uint64 {
 		return x.Node
 	}
 	return 0
+}
+
+func (x *GetMapResponse) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
 }
 
 func (x *GetMapResponse) GetAddedPartitions() []*Group {
@@ -3604,11 +3614,12 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\"\x14\n" +
 	"\x12EndSecretsResponse\"4\n" +
 	"\rGetMapRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\x91\x02\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa5\x02\n" +
 	"\x0eGetMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12C\n" +
 	"\aleaders\x18\x02 \x03(\v2).rootfence.v1.GetMapResponse.LeadersEntryR\aleaders\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\x04R\x04node\x12>\n" +
+	"\x04node\x18\x03 \x01(\x04R\x04node\x12\x12\n" +
+	"\x04edge\x18\x04 \x01(\tR\x04edge\x12>\n" +
 	"\x10added_partitions\x18F \x03(\v2\x13.rootfence.v1.GroupR\x0faddedPartitions\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
