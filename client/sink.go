@@ -164,20 +164,15 @@ func (c *Client) GuardSink(service string) guard.Sink {
 // Guard returns a new guard for the service, which logs to slog.Default. Close it before the client.
 func (c *Client) Guard(service string) *guard.Guard { return guard.New(c.GuardSink(service), nil) }
 
+// Service returns the service's name.
+func (s *Sink) Service() string { return s.service }
+
 // Admit opens a permit, or returns the key's receipt. After OUTCOME_UNKNOWN the
 // holder may have a permit: ask again with the same holder, or give up.
 func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
-	t, narrowed, err := narrow(request.GetToken(), s.service)
-	if err != nil {
-		return nil, err
-	}
-	a, err := s.call(ctx, seatOfToken(t, s.service), rpc.FieldAdmit, &apiv1.AdmitRequest{
-		Token: narrowed, Key: request.Key, PayloadDigest: request.PayloadDigest,
-		Holder: request.Holder, Operation: request.Operation, GiveUp: request.GiveUp,
-		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope, Exclusive: request.Exclusive,
-		Call: request.Call, Adapter: request.Adapter, Upstream: request.Upstream,
-		UpstreamMoved: request.UpstreamMoved, Outlasts: request.Outlasts,
-	})
+	c := s.newCall(ctx)
+	t, err := s.writeAdmit(c, request)
+	a, err := s.await(c, seatOfToken(t, s.service), err)
 	if err != nil {
 		return nil, err
 	}
@@ -187,22 +182,9 @@ func (s *Sink) Admit(ctx context.Context, request *apiv1.AdmitRequest) (*apiv1.A
 
 // CheckPermit says whether the permit's holder should still act or, given a token, whether its carrier is fenced.
 func (s *Sink) CheckPermit(ctx context.Context, request *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
-	var at seat
-	own := &apiv1.CheckPermitRequest{Permit: request.GetPermit()}
-	if request.GetToken() != "" {
-		t, narrowed, err := narrow(request.Token, s.service)
-		if err != nil {
-			return nil, err
-		}
-		at, own.Token = seatOfToken(t, s.service), narrowed
-	} else {
-		permit, err := s.parsePermit(own.Permit)
-		if err != nil {
-			return nil, err
-		}
-		at = seatOfPermit(permit)
-	}
-	a, err := s.call(ctx, at, rpc.FieldCheck, own)
+	c := s.newCall(ctx)
+	at, err := s.writeCheck(c, request)
+	a, err := s.await(c, at, err)
 	if err != nil {
 		return nil, err
 	}
@@ -211,16 +193,83 @@ func (s *Sink) CheckPermit(ctx context.Context, request *apiv1.CheckPermitReques
 
 // Settle ends a permit, and returns its first settlement, whoever made that. The receipt has no payload digest.
 func (s *Sink) Settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
-	permit, err := s.parsePermit(request.GetPermit())
-	if err != nil {
-		return nil, err
-	}
-	a, err := s.call(ctx, seatOfPermit(permit), rpc.FieldSettle, request)
+	c := s.newCall(ctx)
+	permit, err := s.writeSettle(c, request)
+	a, err := s.await(c, seatOfPermit(permit), err)
 	if err != nil {
 		return nil, err
 	}
 	complete(a.Receipt, s.service, permit.Carrier, string(permit.Key), nil)
 	return &apiv1.SettleResponse{Receipt: a.Receipt}, nil
+}
+
+// Start makes the request's Admit, Check or Settle with a callback, under the rules of CommitFunc.
+func (s *Sink) Start(ctx context.Context, request *apiv1.SinkCall, done func(*apiv1.SinkAnswer, error)) {
+	c := s.newCall(ctx)
+	c.done = func(answer any, err error) {
+		a, _ := answer.(*apiv1.SinkAnswer)
+		done(a, err)
+	}
+	at, err := s.write(c, request)
+	if err == nil {
+		err = s.client.submitTo(s.service, at, c)
+	}
+	if err != nil {
+		done(nil, err)
+	}
+}
+
+func (s *Sink) newCall(ctx context.Context) *call { return &call{ctx: ctx, options: s.options} }
+
+func (s *Sink) write(c *call, request *apiv1.SinkCall) (seat, error) {
+	switch {
+	case request.GetAdmit() != nil:
+		t, err := s.writeAdmit(c, request.Admit)
+		return seatOfToken(t, s.service), err
+	case request.GetCheck() != nil:
+		return s.writeCheck(c, request.Check)
+	case request.GetSettle() != nil:
+		permit, err := s.writeSettle(c, request.Settle)
+		return seatOfPermit(permit), err
+	}
+	return seat{}, reason.Invalid.Errorf("the call has no admit, check or settlement; set one, or use CommitFunc")
+}
+
+func (s *Sink) writeAdmit(c *call, request *apiv1.AdmitRequest) (token.Token, error) {
+	t, narrowed, err := narrow(request.GetToken(), s.service)
+	if err != nil {
+		return t, err
+	}
+	return t, c.write(rpc.FieldAdmit, &apiv1.AdmitRequest{
+		Token: narrowed, Key: request.Key, PayloadDigest: request.PayloadDigest,
+		Holder: request.Holder, Operation: request.Operation, GiveUp: request.GiveUp,
+		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope, Exclusive: request.Exclusive,
+		Call: request.Call, Adapter: request.Adapter, Upstream: request.Upstream,
+		UpstreamMoved: request.UpstreamMoved, Outlasts: request.Outlasts,
+	})
+}
+
+func (s *Sink) writeCheck(c *call, request *apiv1.CheckPermitRequest) (seat, error) {
+	own := &apiv1.CheckPermitRequest{Permit: request.GetPermit()}
+	if request.GetToken() == "" {
+		permit, err := s.parsePermit(own.Permit)
+		return seatOfPermit(permit), cmp.Or(err, c.write(rpc.FieldCheck, own))
+	}
+	t, narrowed, err := narrow(request.Token, s.service)
+	own.Token = narrowed
+	return seatOfToken(t, s.service), cmp.Or(err, c.write(rpc.FieldCheck, own))
+}
+
+func (s *Sink) writeSettle(c *call, request *apiv1.SettleRequest) (permitid.ID, error) {
+	permit, err := s.parsePermit(request.GetPermit())
+	c.awaited = true // A revoke may be waiting for it.
+	return permit, cmp.Or(err, c.write(rpc.FieldSettle, request))
+}
+
+func (c *call) write(field protowire.Number, request proto.Message) (err error) {
+	c.field = field
+	c.body, err = encode(request, maxStreamed)
+	return err
 }
 
 func (s *Sink) parsePermit(text string) (permitid.ID, error) {
@@ -244,18 +293,16 @@ func (s *Sink) ListPermits(ctx context.Context, request *apiv1.ListPermitsReques
 	return apiv1.NewSinkClient(via).ListPermits(ctx, own)
 }
 
-func (s *Sink) call(
-	ctx context.Context, at seat, field protowire.Number, request proto.Message,
-) (*apiv1.SinkAnswer, error) {
-	body, err := encode(request, maxStreamed)
+// await makes a call, unless writing it has failed.
+func (s *Sink) await(c *call, at seat, unwritten error) (*apiv1.SinkAnswer, error) {
+	if unwritten != nil {
+		return nil, unwritten
+	}
+	g, err := s.client.findPartition(c.ctx, s.service, at)
 	if err != nil {
 		return nil, err
 	}
-	g, err := s.client.findPartition(ctx, s.service, at)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := g.await(&call{ctx: ctx, options: s.options, field: field, body: body})
+	answer, err := g.await(c)
 	if err != nil {
 		return nil, err
 	}
