@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -37,7 +38,12 @@ type Config struct {
 	Key string
 	// TLS is used for https URLs. Nil trusts the system's certificate authorities.
 	TLS *tls.Config
+	// Dial, if set, opens the connections in place of TCP. It is given a HOST:PORT.
+	Dial DialFunc
 }
+
+// DialFunc opens a connection to a HOST:PORT.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // Options changes how one call is made. With the zero value, a call follows its
 // group's leader and is retried until it has a final answer or its context ends.
@@ -54,6 +60,7 @@ type Options struct {
 // batches best when a process shares one.
 type Client struct {
 	tls   *tls.Config
+	dial  DialFunc
 	seeds []*node
 	// operatorURLs is empty without a key.
 	operatorURLs map[string]string
@@ -89,6 +96,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 			"the API key has a space, a line break or another character that no key has; copy it again")
 	}
 	c := &Client{tls: config.TLS, began: time.Now(), wake: make(chan struct{}, 1), nodes: map[string]*node{}}
+	c.dial = config.Dial
 	c.life, c.end = context.WithCancel(context.Background())
 	if config.Key != "" {
 		c.life = metadata.AppendToOutgoingContext(c.life, rpc.KeyHeader, "Bearer "+config.Key)

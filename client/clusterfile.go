@@ -24,6 +24,7 @@ type ClusterFile struct {
 	// CAFile names PEM certificates that https nodes are checked against. Without it, the system's are used.
 	CAFile    string            `json:"caFile,omitempty"`
 	Nodes     []ClusterNode     `json:"nodes"`
+	Edges     []ClusterEdge     `json:"edges,omitempty"`
 	Upstreams []ClusterUpstream `json:"upstreams,omitempty"`
 	// WebhookSecret verifies the events of a local cluster's webhook.
 	WebhookSecret string `json:"webhookSecret,omitempty"`
@@ -65,6 +66,18 @@ func (f *ClusterFile) Processes() (nodes []ClusterNode) {
 		}
 	}
 	return nodes
+}
+
+// ClusterEdge is a process that holds callers' connections. PID and Argv are set only for a local cluster.
+type ClusterEdge struct {
+	Name string `json:"name"`
+	// Service is the isolated service that it belongs to, if any.
+	Service string `json:"service,omitempty"`
+	URL     string `json:"url"`
+	// Config is the path of the edge's configuration.
+	Config string   `json:"config,omitempty"`
+	PID    int      `json:"pid,omitempty"`
+	Argv   []string `json:"argv,omitempty"`
 }
 
 // ClusterUpstream is the process that a stand-in service acts on.

@@ -58,13 +58,13 @@ type opinion struct {
 	leaders map[uint32]uint64
 }
 
-func newNode(nodeURL, operatorURL string, config *tls.Config) *node {
+func newNode(nodeURL, operatorURL string, config *tls.Config, open DialFunc) *node {
 	n := &node{url: nodeURL, batchers: map[bool]*batcher{}}
 	if operatorURL != "" {
-		n.operator, n.unusable = dial(operatorURL, config)
+		n.operator, n.unusable = dial(operatorURL, config, open)
 	}
 	if n.unusable == nil {
-		n.conn, n.unusable = dial(nodeURL, config)
+		n.conn, n.unusable = dial(nodeURL, config, open)
 	}
 	n.suspect.Store(n.unusable != nil)
 	return n
@@ -111,7 +111,7 @@ func addressOf(u *url.URL) string {
 	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
 }
 
-func dial(nodeURL string, config *tls.Config) (*grpc.ClientConn, error) {
+func dial(nodeURL string, config *tls.Config, open DialFunc) (*grpc.ClientConn, error) {
 	u, err := parseURL(nodeURL)
 	if err != nil {
 		return nil, err
@@ -129,6 +129,9 @@ func dial(nodeURL string, config *tls.Config) (*grpc.ClientConn, error) {
 	} else {
 		options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithContextDialer(dialLoopback))
+	}
+	if open != nil {
+		options = append(options, grpc.WithContextDialer(open))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+addressOf(u), options...)
 	if err != nil {

@@ -111,7 +111,7 @@ func (c *Client) connect(ctx context.Context, urls []string) error {
 // nodeAt needs mapMu once the client runs.
 func (c *Client) nodeAt(url string) *node {
 	if c.nodes[url] == nil {
-		c.nodes[url] = newNode(url, c.operatorURLs[url], c.tls)
+		c.nodes[url] = newNode(url, c.operatorURLs[url], c.tls, c.dial)
 	}
 	return c.nodes[url]
 }
@@ -244,7 +244,7 @@ func (c *Client) findPartition(ctx context.Context, service string, at seat) (*g
 
 // AskNode asks whatever node is at the URL for its id and its map, once.
 func AskNode(ctx context.Context, url string, config *tls.Config) (*apiv1.GetMapResponse, error) {
-	conn, err := dial(url, config)
+	conn, err := dial(url, config, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,8 @@ type unary struct {
 	anyNode bool
 	// anyPort says that each of a node's ports answers it alike, also one that is a single service's own.
 	anyPort bool
+	// relayedKey, if set, is sent in place of the client's key.
+	relayedKey *string
 }
 
 // clusterReads has the calls of the Cluster service that change nothing. One connection makes all of its calls.
@@ -102,6 +104,9 @@ func (u *unary) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.Cal
 // invoke makes a unary attempt on a goroutine of its own.
 func (g *group) invoke(c *call, now instant) {
 	ctx, cancel := context.WithCancel(g.client.life)
+	if key := c.unary.relayedKey; key != nil {
+		ctx = withKey(ctx, *key)
+	}
 	if g.service != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpc.ServiceHeader, g.service)
 	}

@@ -114,11 +114,13 @@ func (t *Transport) introduce(out *outgoing, to topology.NodeID, address string)
 
 func (t *Transport) tunnel(socket net.Conn, to topology.NodeID, address string) error {
 	m := t.clusterMap.Load()
+	return Tunnel(socket, m.Node(t.self).GetName(), m.Node(to).GetName(), address)
+}
+
+// Tunnel asks the HTTP CONNECT proxy at the socket's other end for a connection between two named processes.
+func Tunnel(socket net.Conn, from, to, address string) error {
 	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address,
-		Header: http.Header{
-			FromHeader: {m.Node(t.self).GetName()},
-			ToHeader:   {m.Node(to).GetName()},
-		}}
+		Header: http.Header{FromHeader: {from}, ToHeader: {to}}}
 	if err := request.Write(socket); err != nil {
 		return err
 	}
