@@ -26,6 +26,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The authority is split into parts that name what they need](parts-of-the-authority.md)
 - [Permits have typed traits](permit-traits.md)
 - [Steps move with their parent](steps-move-with-their-parent.md)
+- [A step ends with its parent, and no sooner](a-step-ends-with-its-parent.md)
 - [Rows that version 1 did not sign](unsigned-fields.md)
 - [Whole bundles](whole-bundles.md)
 - [Stopping and finishing one carrier](stopping-one-carrier.md)

@@ -357,8 +357,8 @@ No run showed an effect after an acknowledgement, a lost or doubled effect, or a
 | what the record showed | cause | now |
 |---|---|---|
 | After the upgrade, 8 spawns of steps got `INVALID`, "needs cluster version 6". A Temporal worker would then spawn a job, which no rebind takes along | The node had just started on an empty disk. The spawn read the replicas' map, which follows the node's only once it is saved | Fixed: it reads the map under the lease, and without a lease the refusal is `STALE_VIEW`. Three more upgrades had none |
-| A rebind succeeded, and steps that were born long before it got `REVOKED` | It raced the revoke of the parent's second root, which had let the idle steps go while the parent had an open permit | Open, with [a script](../test/cases/authority/late-rebind-leaves-steps.py). The certificate is true. Later runs did not require a step to follow such a rebind |
-| A step's spawn got only `SUSPENDED`, and left an entry without a token in a manifest | By the times, its root was cut before it took its name, and the parent's other root was suspended | Left. The entry is certified `rejected`, as one is after such a spawn's `REVOKED` |
+| A rebind succeeded, and steps that were born long before it got `REVOKED` | It raced the revoke of the parent's second root, which had let the idle steps go while the parent had an open permit | [Fixed since](a-step-ends-with-its-parent.md). The certificate was true. Later runs did not require a step to follow such a rebind |
+| A step's spawn got only `SUSPENDED`, and left an entry without a token in a manifest | By the times, its root was cut before it took its name, and the parent's other root was suspended | Such a spawn now gets `OUTCOME_UNKNOWN` |
 | Two resumes got `OVERRULED`, some steps missed a rebind during which they were born, and naming a step succeeded where it had followed its parent | The checker's rules were older or stricter than the design | The rules were corrected |
 
 Our first guess at the `INVALID` was that the node had no lease yet. A real node without one proved to refuse the token first, with or without the fix.

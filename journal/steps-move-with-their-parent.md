@@ -84,11 +84,7 @@ The test workers also send heartbeats each second, where the SDKs hold them back
 
 ## What is left
 
-- A cut that overtakes a rebind before its answer can stop a step that was born during that rebind, or under another root. Its activity then fails with `REVOKED`, and nothing acts under a root that has ended.
-- A revoked root lets each shared carrier go as soon as that one has drained. So while a rebound parent has an open permit, its idle steps end, and a further rebind of the parent still succeeds, without them.
-  [The independent check](independent-check.md#steps-redirects-and-a-rolling-upgrade) found this.
-- A step goes without a root that is suspended or full when it is spawned. Refusing the spawn would be worse: an operator suspends a root and rebinds its workflows so that they go on, and none could start an activity.
-  Nor can a suspended root simply adopt the step, whose partitions may not have heard of the suspension. A repeat of the rebind gives the step a root that has been resumed.
+- A revoke could still end a step before its parent, after a late rebind or a spawn under a suspended or full root. [One rule](a-step-ends-with-its-parent.md) has since closed those.
 - A revoked parent that has met no `REVOKED`, and gets no answer from the authority, ends its rebound child. It cannot be told from a live one. If it waited, every live parent would accept signals that it never reads.
   If it failed its task instead, a worker that is set to fail workflows on a panic would lose them in an outage.
 - Steps whose work is over move too, since the cluster cannot know that. A rebind therefore no longer gives a long workflow an empty manifest, and such a workflow must run its activities in children.

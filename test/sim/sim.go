@@ -25,7 +25,6 @@ import (
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/service"
@@ -152,7 +151,6 @@ func (w *world) build() {
 	}
 	w.history = history.New(trust, w.longestLease(), func() time.Duration { return w.now })
 	w.trust, w.history.AnswersExpire = trust, w.archives()
-	w.history.ManifestsHaveRoom = w.plan.manifestLimit == limits.Manifest
 	w.objects = &objects{w: w, data: map[string][]byte{}}
 	w.garbled, w.refusals = map[string]bool{}, map[topology.NodeID]bool{}
 	for i := range w.plan.nodes {

@@ -16,7 +16,7 @@ type born struct {
 	elsewhere [][]byte
 	// newest is the last of those roots.
 	newest []byte
-	// enrolled says that children were entered in another root's manifest on the way.
+	// enrolled says that this call has entered children in a manifest.
 	enrolled bool
 	// suspended is the refusal of one of those roots that is suspended, if one that was tried is.
 	suspended error
@@ -60,12 +60,17 @@ func (m *machine) birth(b *pb.Birth, room [][]byte, awaited bool) born {
 		if out.carriers[i] != nil {
 			continue
 		}
-		if ordinal := m.manifests.Add(root, f, e); awaited {
+		ordinal := m.manifests.Add(root, f, e)
+		if awaited {
 			out.carriers[i] = ident.Carrier{Birth: root, Ordinal: ordinal}.Key()
+		}
+		if e.IsStep() && (e.Parent(root).Birth != root || m.isRebound(e.Parent(root))) {
+			m.anchorStep(ident.Carrier{Birth: ident.Root(b.Root), Ordinal: ordinal})
 		}
 	}
 	m.reserve.EvidenceBytes += int64(bornBytes(root, record, f) - before)
 	m.mover.NoteEntries(root, carriers, f.Data()[size:])
+	out.enrolled = true
 	return out
 }
 

@@ -62,7 +62,7 @@ func wasRebound(h *pb.Holding, root []byte) bool {
 
 // ended reports that the carrier can never be rebound again.
 func ended(birth *pb.RootRecord, h *pb.Holding) bool {
-	return birth.Cut != nil && len(h.GetHolders()) == 0
+	return birth.Cut != nil && len(h.GetHolders()) == 0 && h.GetAnchor() != pb.Anchor_ANCHOR_HOLDS
 }
 
 func findAdoption(record *pb.RootRecord, carrier []byte) (int, bool) {
@@ -100,7 +100,7 @@ func (m *machine) planAdopt(a *pb.Adopt) (errs []error, writes bool) {
 	errs = make([]error, len(a.Carriers))
 	for i, adoption := range a.Carriers {
 		var missing bool
-		missing, errs[i] = m.checkAdoption(root, record, adoption)
+		missing, errs[i] = m.checkAdoption(root, record, adoption, a.Tie)
 		writes = writes || missing || errs[i] == nil && !follows(a.Tie) && m.isNewIssuer(a, record)
 	}
 	return errs, writes
@@ -120,8 +120,9 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 	errs := make([]error, len(a.Carriers))
 	for i, adoption := range a.Carriers {
 		var missing bool
-		missing, errs[i] = m.checkAdoption(root, record, adoption)
+		missing, errs[i] = m.checkAdoption(root, record, adoption, a.Tie)
 		if missing {
+			m.extendSuspension(root, record, adoption)
 			m.insertAdoption(root, record, adoption)
 			m.save(root, record)
 			m.mover.NoteAdoption(root, adoption)
@@ -131,7 +132,9 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 }
 
 // checkAdoption reports whether the carrier is to be added to the root's manifest.
-func (m *machine) checkAdoption(root ident.Root, record *pb.RootRecord, a *pb.Adoption) (missing bool, err error) {
+func (m *machine) checkAdoption(
+	root ident.Root, record *pb.RootRecord, a *pb.Adoption, tie pb.Tie,
+) (missing bool, err error) {
 	_, listed := findAdoption(record, a.Carrier)
 	carrier := ident.CarrierFromKey(a.Carrier)
 	switch {
@@ -139,7 +142,7 @@ func (m *machine) checkAdoption(root ident.Root, record *pb.RootRecord, a *pb.Ad
 		return false, nil
 	case record.Cut != nil:
 		return false, revokedTarget(root)
-	case isSuspended(record):
+	case isSuspended(record) && !follows(tie):
 		return false, errSuspended(root)
 	}
 	if _, lacking := manifest.ScopeOf(a.Spec.Services, record.Services); lacking != "" {
@@ -147,7 +150,11 @@ func (m *machine) checkAdoption(root ident.Root, record *pb.RootRecord, a *pb.Ad
 			"root %q does not cover the service %q of carrier %s; rebind to a root that does",
 			root.Name(), lacking, carrier)
 	}
-	err = m.roomFor(1, manifest.AdoptionWeight(a), root, record)
+	limit := m.manifestLimit
+	if follows(tie) {
+		limit *= roomForFollowers
+	}
+	err = m.roomWithin(limit, 1, manifest.AdoptionWeight(a), root, record)
 	return err == nil, err
 }
 
@@ -161,7 +168,8 @@ func (m *machine) mayHold(carrier ident.Carrier, birth *pb.RootRecord, root iden
 			"carrier %s is revoked, and no other root holds it; spawn a new one under a live root", carrier)
 	case root == carrier.Birth && birth.Cut != nil, releaseBy(h, root) != nil:
 		return revokedTarget(root)
-	case h.GetGrants() >= limits.RebindsPerCarrier:
+	// An anchor is one grant more than the parent has had, whose limit also bounds the step's.
+	case h.GetGrants() >= limits.RebindsPerCarrier && h.Anchor == pb.Anchor_ANCHOR_UNSPECIFIED:
 		return reason.TooLarge.Errorf(
 			"carrier %s has been rebound %d times, which is the limit; spawn a new one", carrier, h.Grants)
 	case m.version >= topology.FifthVersion && m.grants.areSpent(birth):
@@ -243,10 +251,16 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 		m.feeds.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
 		if command.Tie == pb.Tie_TIE_OLDER_ROOT {
 			h.OlderRoots = append(h.OlderRoots, command.Root)
-			m.preferBirthRoot(carrier, birth)
+			// A sink tries the last grant first, and a step must act under the root that its parent acts under.
+			m.grantBirthRoot(carrier, birth)
 		}
 		if isNamed := command.Tie == pb.Tie_TIE_UNSPECIFIED || command.Tie == pb.Tie_TIE_FAMILY && i == 0; isNamed {
 			m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
+		}
+	}
+	for i, key := range command.Carriers {
+		if errs[i] == nil {
+			m.anchorMissedSteps(ident.CarrierFromKey(key), command.Root)
 		}
 	}
 	return errs

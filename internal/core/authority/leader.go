@@ -76,6 +76,7 @@ func (r *role) wireLiveJobs() {
 	}
 	r.rebinder = &rebinder{
 		loop: l, rebindState: m, submitter: b, cutForecast: b, manifests: m.manifests, links: r.links,
+		stateAsker: r.asker,
 	}
 	r.links.rebinder = r.rebinder
 }

@@ -111,6 +111,11 @@ func (r *links) delivered() map[uint32]uint64 {
 // step makes the calls that are due, and returns when the next one is.
 func (r *links) step(now replica.Instant) replica.Instant {
 	wake := replica.Never
+	if len(r.all) < len(r.feeds.byPartition) { // Only a feed that has a link is delivered.
+		for _, partition := range r.feeds.partitions() {
+			r.to(partition)
+		}
+	}
 	for _, l := range r.all {
 		if len(l.open) > 0 && now >= l.recheckAt {
 			l.wanted, l.open = append(l.wanted, l.open...), nil

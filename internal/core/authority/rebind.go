@@ -46,6 +46,9 @@ type rebindState interface {
 	planAdopt(a *pb.Adopt) (errs []error, writes bool)
 	planHold(command *pb.Hold) (errs []error, writes bool)
 	bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32
+	adoptedPartitions(a *pb.Adoption) []uint32
+	carrierEnded(carrier ident.Carrier) bool
+	hasRootHere(carrier ident.Carrier, root []byte) bool
 	checkNotAlone(carrier ident.Carrier, request *pb.Rebind) error
 	familyOf(parent ident.Carrier, root []byte) (family *pb.Rebind, elsewhere []*pb.Adoption)
 	stepsLacking(parent ident.Carrier, root []byte) (atHome [][]byte, elsewhere []*pb.Child)
@@ -57,6 +60,7 @@ type rebinder struct {
 	rebindState
 	submitter
 	cutForecast
+	stateAsker
 	manifests *manifest.Store
 	links     *links
 	// rebinding counts the carriers of the rebinds under way.
@@ -266,7 +270,7 @@ func (r *rebinder) adoption(carrier ident.Carrier) *pb.Adoption {
 func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {
 	gather := gatherResults(len(request.Adopts), reply)
 	for i, a := range request.Adopts {
-		done := func(errs []error) { gather(i, errs) }
+		done := func(errs []error) { r.awaitSuspension(a, errs, func(errs []error) { gather(i, errs) }) }
 		if err := r.checkTie(a.Tie); err != nil {
 			done(slices.Repeat([]error{err}, len(a.Carriers)))
 			continue
@@ -304,11 +308,13 @@ func (r *rebinder) proposeHold(b *rebind) {
 // they stand now. That covers the grants of an earlier try too.
 func (r *rebinder) awaitGrants(b *rebind) {
 	for _, i := range b.remaining() {
+		// A step needs an older root only after its birth root's fence or suspension, which would follow in the feed.
+		birth := r.peek(ident.CarrierFromKey(b.Carriers[i]).Birth)
+		if b.Tie == pb.Tie_TIE_OLDER_ROOT && birth.Cut == nil && !isSuspended(birth) {
+			continue
+		}
 		for _, partition := range r.partitionsOf(b.Carriers[i]) {
-			l := r.links.to(partition)
-			// Steps need an older root only after their birth root's fence, which follows in the same feed.
-			if b.Tie != pb.Tie_TIE_OLDER_ROOT && l.applied < l.feed.length() &&
-				!slices.Contains(b.undelivered, partition) {
+			if l := r.links.to(partition); l.applied < l.feed.length() && !slices.Contains(b.undelivered, partition) {
 				b.undelivered = append(b.undelivered, partition)
 				l.watchers = append(l.watchers, watcher{l.feed.length(), b})
 			}

@@ -86,6 +86,9 @@ func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, a
 		h.ReboundTo = append(h.ReboundTo, []byte(root))
 	}
 	h.Holders = slices.DeleteFunc(h.Holders, func(holder []byte) bool { return ident.Root(holder) == root })
+	if root == carrier.Birth && h.Anchor == pb.Anchor_ANCHOR_HOLDS {
+		h.Anchor = pb.Anchor_ANCHOR_LET_GO
+	}
 	h.Abandoned = h.Abandoned || abandoned
 	h.Released = append(h.Released, &pb.RootRelease{Root: []byte(root)})
 	if birth := m.root(carrier.Birth); birth.Archive != nil && m.version >= topology.FifthVersion &&

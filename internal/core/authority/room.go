@@ -7,14 +7,22 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
+// roomForFollowers times the limit is how large a manifest may grow by steps that follow their parents. A carrier is
+// often rebound because its root is full, and must still get steps.
+const roomForFollowers = 2
+
 // roomFor checks that a manifest can take n more carriers of that weight in all.
 func (m *machine) roomFor(n, weight int, root ident.Root, record *pb.RootRecord) error {
+	return m.roomWithin(m.manifestLimit, n, weight, root, record)
+}
+
+func (m *machine) roomWithin(limit, n, weight int, root ident.Root, record *pb.RootRecord) error {
 	f := m.manifests.Get(root, record)
 	switch has := f.Len() + len(record.Adopted); {
-	case has+n > m.manifestLimit:
+	case has+n > limit:
 		return reason.TooLarge.Errorf(
 			"the manifest of root %q has %d of at most %d carriers, and no room for %d more; use a new root",
-			root.Name(), has, m.manifestLimit, n)
+			root.Name(), has, limit, n)
 	case f.Weight()+weight > limits.Evidence:
 		return reason.TooLarge.Errorf(
 			"the %d carriers of root %q reach so many services that with %d more its evidence could pass %d "+

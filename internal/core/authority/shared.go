@@ -25,6 +25,8 @@ type sharedCarrier struct {
 	ident.Carrier
 	partitions []uint32
 	releasing  releaseStep
+	// awaits is the key of a step's parent, until the step may be let go (handover.go).
+	awaits []byte
 }
 
 type releaseStep uint8
@@ -35,6 +37,8 @@ const (
 	submitted
 	// asked: its home shard is being asked, until it has an answer.
 	asked
+	// handingOver: it is a step, and its parent's home shard is giving it another root.
+	handingOver
 )
 
 // liveHolders has the roots of other shards that held a revoked root's own carriers, and were live after its cut.
@@ -62,11 +66,17 @@ func (m *machine) sharedCarriers(root ident.Root, record *pb.RootRecord) []share
 	var shared []sharedCarrier
 	for _, ordinal := range sharedOrdinals(record) {
 		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
-		shared = append(shared, sharedCarrier{Carrier: carrier, partitions: m.bornPartitions(carrier, record)})
+		shared = append(shared, sharedCarrier{
+			Carrier: carrier, partitions: m.bornPartitions(carrier, record), awaits: m.awaitedParent(carrier, record),
+		})
 	}
 	for _, a := range record.Adopted {
 		carrier := ident.CarrierFromKey(a.Carrier)
-		shared = append(shared, sharedCarrier{Carrier: carrier, partitions: m.adoptedPartitions(a)})
+		c := sharedCarrier{Carrier: carrier, partitions: m.adoptedPartitions(a)}
+		if isStepSpec(a.Spec) {
+			c.awaits = a.Parent
+		}
+		shared = append(shared, c)
 	}
 	return shared
 }
@@ -109,6 +119,7 @@ func (r *revoker) releaseDrained(v *revoke) (answered bool) {
 	}
 	answered, v.holders.until = true, min(v.holders.until, r.leader.Now()+liveHoldersLife)
 	isNamed := v.state != draining && r.root(v.root).HoldersNamed
+	r.startHandovers(v)
 	var own []*pb.RootRelease
 	var ownCarriers []*sharedCarrier
 	for i := range v.shared {
@@ -124,6 +135,7 @@ func (r *revoker) releaseDrained(v *revoke) (answered bool) {
 		case request == nil, born && !isNamed && v.holders.asking:
 		case born && !isNamed && r.leader.Now() >= v.holders.until:
 			r.refreshLiveHolders(v, func() {})
+		case c.awaits != nil && !isNamed && !r.leavesWithParent(v, c):
 		case born && (isNamed || r.hasLiveHolder(c.Carrier, v.holders.roots)):
 			c.releasing, own, ownCarriers = submitted, append(own, request), append(ownCarriers, c)
 			continue

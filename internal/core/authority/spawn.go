@@ -43,7 +43,7 @@ type spawnState interface {
 	withholdSpared(parent ident.Carrier, b born) born
 	replyToSpawn(out *pb.SpawnReply, parent ident.Carrier, children []*apiv1.CarrierSpec, b born)
 	isLiveStep(carrier ident.Carrier) bool
-	hasRoot(carrier ident.Carrier, root []byte) bool
+	hasRootHere(carrier ident.Carrier, root []byte) bool
 }
 
 // birthSubmitter also takes births, which have had their turn in the Authority API's queue.
@@ -109,16 +109,20 @@ func (s *spawning) take(b born) {
 	case b.elsewhere != nil:
 		s.request.spawnElsewhere(s.parent, s.children, b, s.conclude)
 	case b.err == nil && slices.ContainsFunc(s.children, isStepSpec) && s.request.isRebound(s.parent):
-		// A repeat gives the steps the roots that were suspended before.
-		s.request.shareRoots(s.parent, s.children, b.carriers, func(err error) {
-			if reason.Of(err).Uncertain() {
-				b = born{err: err}
-			}
-			s.conclude(b)
-		})
+		s.request.completeSteps(s.parent, s.children, b, s.conclude)
 	default:
 		s.conclude(b)
 	}
+}
+
+// completeSteps is for steps that have their names, and may lack their parent's other roots.
+func (r *spawner) completeSteps(parent ident.Carrier, children []*apiv1.CarrierSpec, b born, done func(born)) {
+	r.shareRoots(parent, children, b.carriers, func(err error) {
+		if err != nil {
+			b = born{err: err}
+		}
+		done(b)
+	})
 }
 
 func (s *spawning) conclude(b born) {
@@ -251,9 +255,12 @@ func (r *spawner) spawnElsewhere(parent ident.Carrier, children []*apiv1.Carrier
 			}
 			if err != nil {
 				next(err)
-			} else {
-				r.prepareSteps(enroll, enrolled.Carriers, next)
+				return
 			}
+			if holders := holdingOf(r.root(parent.Birth), parent.Ordinal).GetHolders(); len(holders) > 0 {
+				found.newest = holders[len(holders)-1]
+			}
+			r.shareRoots(parent, children, fillGaps(found.carriers, enrolled.Carriers), next)
 		})
 }
 
@@ -271,13 +278,13 @@ func (r *spawner) spawnAtHome(parent ident.Carrier, children []*apiv1.CarrierSpe
 		if found.suspended != nil && errors.Is(b.err, reason.Unavailable) {
 			b.err = found.suspended
 		}
-		done(b)
+		r.completeSteps(parent, children, b, done)
 	}))
 }
 
 // proposeNaming fills the gaps in found with the children that win their names.
 func (r *spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, found born, done func(born)) {
-	carriers, layouts := found.carriers, LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
+	layouts := LayoutsOf(enrolled.Layouts, ident.Root(enroll.Root))
 	naming := &pb.Naming{Parent: enroll.Parent, Root: enroll.Root}
 	if slices.ContainsFunc(enroll.Children, isStepSpec) {
 		naming.NewestHolder = found.newest
@@ -298,13 +305,19 @@ func (r *spawner) proposeNaming(enroll *pb.Enroll, enrolled *pb.SpawnReply, foun
 			done(named)
 			return
 		}
-		for i := range carriers {
-			if carriers[i] == nil {
-				carriers[i], named.carriers = named.carriers[0], named.carriers[1:]
-			}
-		}
-		done(born{carriers: carriers})
+		done(born{carriers: fillGaps(found.carriers, named.carriers)})
 	})
+}
+
+// fillGaps returns the keys, with the next of the others in place of each nil.
+func fillGaps(keys, others [][]byte) [][]byte {
+	keys = slices.Clone(keys)
+	for i := range keys {
+		if keys[i] == nil {
+			keys[i], others = others[0], others[1:]
+		}
+	}
+	return keys
 }
 
 // enter queues children for a root's manifest, after checking them against

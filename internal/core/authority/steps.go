@@ -21,7 +21,8 @@ import (
 //
 //   - A rebind adopts the parent and its steps together, and one entry holds those whose home is the parent's.
 //   - The rebind then lists the steps again, and is answered once the others have followed.
-//   - A step of a rebound parent gets the parent's other roots before it takes its name.
+//   - A step of a rebound parent gets the parent's other roots before its spawn is answered.
+//   - A revoke that overtakes either hands the step over before it lets go (handover.go).
 //
 // The parent's home shard orders its rebinds and its steps' births. Each looks for the other after its own entry, so
 // the later one always sees the earlier. See journal/steps-move-with-their-parent.md.
@@ -48,6 +49,11 @@ func (m *machine) isLiveStep(carrier ident.Carrier) bool {
 // hasRoot reports that a carrier whose home is here was born under the root, or has been rebound to it.
 func (m *machine) hasRoot(carrier ident.Carrier, root []byte) bool {
 	return string(carrier.Birth) == string(root) || wasRebound(holdingOf(m.peek(carrier.Birth), carrier.Ordinal), root)
+}
+
+// hasRootHere is false for a carrier whose home is another shard.
+func (m *machine) hasRootHere(carrier ident.Carrier, root []byte) bool {
+	return m.group.Owns(carrier.Home()) && m.knows(carrier) && m.hasRoot(carrier, root)
 }
 
 // checkStepsParent keeps the rule of steps to one level, under a carrier that can be rebound.
@@ -102,6 +108,10 @@ func (m *machine) stepsLacking(parent ident.Carrier, root []byte) (atHome [][]by
 
 // rebindWithSteps gives each carrier that has steps a rebind of its own.
 func (r *rebinder) rebindWithSteps(request *pb.Rebind, reply func(errs []error)) {
+	if request.Tie == pb.Tie_TIE_HANDOVER {
+		r.takeHandover(request, reply)
+		return
+	}
 	if request.Tie != pb.Tie_TIE_UNSPECIFIED {
 		r.startRebind(request, nil, reply)
 		return
@@ -158,7 +168,7 @@ func (m *machine) checkFamily(a *pb.Adopt, root ident.Root, record *pb.RootRecor
 	if a.Tie != pb.Tie_TIE_FAMILY {
 		return nil
 	}
-	if missing, err := m.checkAdoption(root, record, a.Carriers[0]); !missing {
+	if missing, err := m.checkAdoption(root, record, a.Carriers[0], a.Tie); !missing {
 		return err
 	}
 	n, weight := 0, 0
@@ -181,8 +191,8 @@ func (m *machine) checkFamilyHold(command *pb.Hold) (err error) {
 	return err
 }
 
-// missedRebind reports that the parent has a newer root than when its steps' spawn began. That rebind could not list
-// them, so the root that they were entered under may be cut already, and they must not take their names.
+// missedRebind reports that the parent has a newer root than its steps were given. That rebind could not list them,
+// so they must not take their names yet.
 func missedRebind(newestHolder []byte, parent *pb.Holding) bool {
 	return newestHolder != nil && !bytes.Equal(newestHolder, parent.Holders[len(parent.Holders)-1])
 }
@@ -201,9 +211,7 @@ func preferredHolders(birth *pb.RootRecord, h *pb.Holding) [][]byte {
 	return append(older, newer...)
 }
 
-// preferBirthRoot follows the grant of an older root. A sink tries the last grant first, and a step must act under the
-// root that its parent acts under.
-func (m *machine) preferBirthRoot(carrier ident.Carrier, birth *pb.RootRecord) {
+func (m *machine) grantBirthRoot(carrier ident.Carrier, birth *pb.RootRecord) {
 	grant := &pb.Grant{Carrier: carrier.Key(), Root: []byte(carrier.Birth), Shard: uint32(m.group.ID)}
 	m.feeds.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
 }
@@ -251,75 +259,58 @@ func (r *loop) sendSteps(steps [][]byte, root []byte, tie pb.Tie, all *waitGroup
 	}
 }
 
-// shareRoots gives the steps among a rebound parent's children its other roots. A root that is suspended or full takes
-// no more carriers, and the step goes without that one. The error is REVOKED if a root or a step has ended.
-func (r *spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec, keys [][]byte, done func(error)) {
-	birth := r.root(parent.Birth)
-	roots := holdingOf(birth, parent.Ordinal).GetHolders()
-	if birth.Cut == nil {
-		roots = slices.Concat([][]byte{[]byte(parent.Birth)}, roots)
+// rootsOf returns the roots that a carrier's steps are to have, oldest first.
+func rootsOf(parent ident.Carrier, birth *pb.RootRecord) [][]byte {
+	holders := holdingOf(birth, parent.Ordinal).GetHolders()
+	if birth.Cut != nil {
+		return slices.Clone(holders)
 	}
-	var all waitGroup
-	var unsure, revoked error
+	return slices.Concat([][]byte{[]byte(parent.Birth)}, holders)
+}
+
+// sendToRoots has each step rebound to those of its parent's roots that it is not known to have.
+func (r *loop) sendToRoots(
+	steps, roots [][]byte, has func(ident.Carrier, []byte) bool, all *waitGroup, failed func([]byte, error),
+) {
 	for place, root := range roots {
 		var older, newer [][]byte
-		for i, key := range keys {
+		for _, key := range steps {
 			step := ident.CarrierFromKey(key)
 			isBirth := func(other []byte) bool { return bytes.Equal(other, []byte(step.Birth)) }
 			switch {
-			case !isStepSpec(children[i]), isBirth(root), step.Birth == parent.Birth && r.hasRoot(step, root):
+			case isBirth(root), has(step, root):
 			case slices.ContainsFunc(roots[place:], isBirth):
 				older = append(older, key)
 			default:
 				newer = append(newer, key)
 			}
 		}
-		failed := func(_ []byte, err error) {
-			switch why := reason.Of(err); {
-			case why == reason.Revoked:
-				revoked = err
-			case why != reason.Suspended && (why.Temporary() || why.Uncertain()):
-				unsure = mayLackRoot(reason.ToProto(err).Message)
-			}
-		}
-		r.sendSteps(older, root, pb.Tie_TIE_OLDER_ROOT, &all, failed)
-		r.sendSteps(newer, root, pb.Tie_TIE_NEWER_ROOT, &all, failed)
+		r.sendSteps(older, root, pb.Tie_TIE_OLDER_ROOT, all, failed)
+		r.sendSteps(newer, root, pb.Tie_TIE_NEWER_ROOT, all, failed)
 	}
-	all.then(func() { done(cmp.Or(unsure, revoked)) })
 }
 
-func mayLackRoot(why string) error {
-	return reason.OutcomeUnknown.Errorf(
-		"the steps may lack a root of their parent (%s); try again with the same names", why)
-}
-
-// prepareSteps runs before children that another root has entered take their names. Its error is REVOKED if that
-// root's cut has ended a step first. The name is then still free for a step under a root that lives.
-func (r *spawner) prepareSteps(enroll *pb.Enroll, keys [][]byte, done func(error)) {
-	if !slices.ContainsFunc(enroll.Children, isStepSpec) {
-		done(nil)
-		return
+// shareRoots gives the steps among a rebound parent's children each of its roots that is not revoked, or fails.
+func (r *spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec, keys [][]byte, done func(error)) {
+	var steps [][]byte
+	for i, key := range keys {
+		if isStepSpec(children[i]) {
+			steps = append(steps, key)
+		}
 	}
-	r.shareRoots(ident.CarrierFromKey(enroll.Parent), enroll.Children, keys, func(err error) {
-		if !errors.Is(err, reason.Revoked) {
-			done(err)
-			return
+	var all waitGroup
+	var unsure, refused error
+	r.sendToRoots(steps, rootsOf(parent, r.root(parent.Birth)), r.hasRootHere, &all, func(_ []byte, err error) {
+		switch why, text := reason.Of(err), reason.ToProto(err).Message; {
+		case why.Temporary() || why.Uncertain():
+			unsure = reason.OutcomeUnknown.Errorf(
+				"the steps may lack a root of their parent (%s); try again with the same names", text)
+		case why != reason.Revoked:
+			refused = why.Errorf("a step needs each of its parent's roots, and one refuses it (%s); "+
+				"revoke or finish the root that the parent no longer needs", text)
 		}
-		var children []ident.Carrier
-		for _, key := range keys {
-			children = append(children, ident.CarrierFromKey(key))
-		}
-		r.askStates(children, func(states []liveness) {
-			switch {
-			case slices.Contains(states, hasEnded):
-				done(err)
-			case slices.Contains(states, notKnown):
-				done(mayLackRoot("their shard did not answer"))
-			default:
-				done(nil)
-			}
-		})
 	})
+	all.then(func() { done(cmp.Or(unsure, refused)) })
 }
 
 // waitGroup calls a function once the parts of a job have all ended.

@@ -339,33 +339,6 @@ func suspend(w *coretest.World, root ident.Root) (resume func()) {
 	return func() { w.Ask(w.Shard(root), &pb.Resume{Roots: roots, Actor: "operator", Numbers: []uint32{number}}) }
 }
 
-// This is a known issue: a suspended root takes no carriers, so a step that is born meanwhile goes without it.
-func TestARepeatedRebindGivesAStepTheRootThatWasSuspended(t *testing.T) {
-	for _, suspendsOlder := range []bool{false, true} {
-		for _, repeats := range []bool{false, true} {
-			w, r, q, c := rebindWorld(t)
-			w.Must(w.Rebind(c, q))
-			stays, goes := q, r
-			if suspendsOlder {
-				stays, goes = r, q
-			}
-			resume := suspend(w, stays)
-			step := stepOf(w, c, "step")
-			resume()
-			if repeats {
-				w.Must(w.Rebind(c, stays))
-			}
-			w.Acknowledge(goes)
-			wantActsUnder(w, c, "k", stays)
-			if repeats {
-				wantActsUnder(w, step, "k", stays)
-			} else {
-				w.Want(w.Do(coretest.Commit(step, "k")).Err(), reason.Revoked)
-			}
-		}
-	}
-}
-
 // A Temporal worker of release 0.5.0 spawns each activity as a job, also one that a newer worker has begun.
 func TestASpawnOfAJobFindsTheStepOfThatName(t *testing.T) {
 	w, _, q, c := rebindWorld(t)
@@ -415,18 +388,4 @@ func TestACertificateListsAStepAsAJob(t *testing.T) {
 				"%s has %s as a %q, and certifies it as a %q", root, step, listed[step], certified[step])
 		}
 	}
-}
-
-// This is a known issue. A spawn that waited for room in the older root would never end.
-func TestAStepGoesWithoutARootThatIsFull(t *testing.T) {
-	w, r, q, c := rebindWorld(t)
-	for i := range coretest.ManifestLimit - 1 {
-		w.Carrier(r, fmt.Sprint(i), "pay")
-	}
-	w.Must(w.Rebind(c, q))
-	step := stepOf(w, c, "step")
-	wantActsUnder(w, step, "before", q)
-	w.Acknowledge(q)
-	wantActsUnder(w, c, "after", r)
-	w.Want(w.Do(coretest.Commit(step, "after")).Err(), reason.Revoked)
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// A suspension and its end travel in the feeds, as a fence does. The manifest does not grow between the two, so the
-// suspension reaches every partition where the root can act. The shard does not follow it further: the API asks
-// those partitions whether it has taken hold, and a later caller can ask again.
+// A suspension and its end travel in the feeds, as a fence does. Between the two the manifest grows only by steps
+// (suspendedadoption.go), so the suspension reaches every partition where the root can act. The shard does not follow
+// it further: the API asks those partitions whether it has taken hold, and a later caller can ask again.
 //
 // Each key has a suspension of its own, and the partitions hear of an end only when the last has ended.
 
@@ -280,9 +280,6 @@ func (r *role) changeSuspensions(
 		for _, root := range asRoots(roots) {
 			state := r.reporter.suspensionState(root)
 			adjust(root, state)
-			for _, partition := range state.Partitions {
-				r.links.to(partition) // Only a feed that has a link is delivered.
-			}
 			out.States = append(out.States, state)
 		}
 		reply(out, nil)

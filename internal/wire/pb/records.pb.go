@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// An anchored step ends only when its birth root lets it go, and not at that root's cut. Since version 6.
+type Anchor int32
+
+const (
+	Anchor_ANCHOR_UNSPECIFIED Anchor = 0
+	Anchor_ANCHOR_HOLDS       Anchor = 1
+	Anchor_ANCHOR_LET_GO      Anchor = 2
+)
+
+// Enum value maps for Anchor.
+var (
+	Anchor_name = map[int32]string{
+		0: "ANCHOR_UNSPECIFIED",
+		1: "ANCHOR_HOLDS",
+		2: "ANCHOR_LET_GO",
+	}
+	Anchor_value = map[string]int32{
+		"ANCHOR_UNSPECIFIED": 0,
+		"ANCHOR_HOLDS":       1,
+		"ANCHOR_LET_GO":      2,
+	}
+)
+
+func (x Anchor) Enum() *Anchor {
+	p := new(Anchor)
+	*p = x
+	return p
+}
+
+func (x Anchor) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Anchor) Descriptor() protoreflect.EnumDescriptor {
+	return file_rootfence_internal_v1_records_proto_enumTypes[0].Descriptor()
+}
+
+func (Anchor) Type() protoreflect.EnumType {
+	return &file_rootfence_internal_v1_records_proto_enumTypes[0]
+}
+
+func (x Anchor) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Anchor.Descriptor instead.
+func (Anchor) EnumDescriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_records_proto_rawDescGZIP(), []int{0}
+}
+
 // One entry of a shard's log.
 type ShardEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1643,6 +1693,7 @@ type Holding struct {
 	ReboundTo [][]byte `protobuf:"bytes,6,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
 	// Of a step: the roots that its parent had before the step's birth root. Since version 6.
 	OlderRoots [][]byte `protobuf:"bytes,7,rep,name=older_roots,json=olderRoots,proto3" json:"older_roots,omitempty"`
+	Anchor     Anchor   `protobuf:"varint,8,opt,name=anchor,proto3,enum=rootfence.internal.v1.Anchor" json:"anchor,omitempty"`
 	// The answer that its birth root will get when it lets go.
 	Named         *Release `protobuf:"bytes,85,opt,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1726,6 +1777,13 @@ func (x *Holding) GetOlderRoots() [][]byte {
 		return x.OlderRoots
 	}
 	return nil
+}
+
+func (x *Holding) GetAnchor() Anchor {
+	if x != nil {
+		return x.Anchor
+	}
+	return Anchor_ANCHOR_UNSPECIFIED
 }
 
 func (x *Holding) GetNamed() *Release {
@@ -2533,7 +2591,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\tSurvivors\x12\x18\n" +
 	"\arebound\x18\x01 \x01(\rR\arebound\x12$\n" +
 	"\rindeterminate\x18\x02 \x01(\rR\rindeterminate\x12,\n" +
-	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xa9\x02\n" +
+	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xe0\x02\n" +
 	"\aHolding\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\fR\aholders\x12\x16\n" +
@@ -2543,7 +2601,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"rebound_to\x18\x06 \x03(\fR\treboundTo\x12\x1f\n" +
 	"\volder_roots\x18\a \x03(\fR\n" +
-	"olderRoots\x124\n" +
+	"olderRoots\x125\n" +
+	"\x06anchor\x18\b \x01(\x0e2\x1d.rootfence.internal.v1.AnchorR\x06anchor\x124\n" +
 	"\x05named\x18U \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\x05named\"U\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x125\n" +
@@ -2602,7 +2661,11 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05admit\x18\x04 \x01(\fR\x05admit\x12\x12\n" +
-	"\x04stop\x18\x05 \x01(\fR\x04stopB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x04stop\x18\x05 \x01(\fR\x04stop*E\n" +
+	"\x06Anchor\x12\x16\n" +
+	"\x12ANCHOR_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fANCHOR_HOLDS\x10\x01\x12\x11\n" +
+	"\rANCHOR_LET_GO\x10\x02B1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_records_proto_rawDescOnce sync.Once
@@ -2616,147 +2679,150 @@ func file_rootfence_internal_v1_records_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_records_proto_rawDescData
 }
 
+var file_rootfence_internal_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_rootfence_internal_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_rootfence_internal_v1_records_proto_goTypes = []any{
-	(*ShardEntry)(nil),        // 0: rootfence.internal.v1.ShardEntry
-	(*Batch)(nil),             // 1: rootfence.internal.v1.Batch
-	(*Route)(nil),             // 2: rootfence.internal.v1.Route
-	(*RoutePartition)(nil),    // 3: rootfence.internal.v1.RoutePartition
-	(*Births)(nil),            // 4: rootfence.internal.v1.Births
-	(*Birth)(nil),             // 5: rootfence.internal.v1.Birth
-	(*Naming)(nil),            // 6: rootfence.internal.v1.Naming
-	(*Child)(nil),             // 7: rootfence.internal.v1.Child
-	(*Hold)(nil),              // 8: rootfence.internal.v1.Hold
-	(*NameHolders)(nil),       // 9: rootfence.internal.v1.NameHolders
-	(*Progress)(nil),          // 10: rootfence.internal.v1.Progress
-	(*PackedLeaves)(nil),      // 11: rootfence.internal.v1.PackedLeaves
-	(*RootRecord)(nil),        // 12: rootfence.internal.v1.RootRecord
-	(*Survivors)(nil),         // 13: rootfence.internal.v1.Survivors
-	(*Holding)(nil),           // 14: rootfence.internal.v1.Holding
-	(*Feed)(nil),              // 15: rootfence.internal.v1.Feed
-	(*Reserve)(nil),           // 16: rootfence.internal.v1.Reserve
-	(*Filing)(nil),            // 17: rootfence.internal.v1.Filing
-	(*Refile)(nil),            // 18: rootfence.internal.v1.Refile
-	(*RefiledRoot)(nil),       // 19: rootfence.internal.v1.RefiledRoot
-	(*Counter)(nil),           // 20: rootfence.internal.v1.Counter
-	(*SinkRoot)(nil),          // 21: rootfence.internal.v1.SinkRoot
-	(*Grants)(nil),            // 22: rootfence.internal.v1.Grants
-	(*PartitionRecord)(nil),   // 23: rootfence.internal.v1.PartitionRecord
-	(*PermitRecord)(nil),      // 24: rootfence.internal.v1.PermitRecord
-	nil,                       // 25: rootfence.internal.v1.Child.LayoutsEntry
-	nil,                       // 26: rootfence.internal.v1.Progress.AppliedEntry
-	nil,                       // 27: rootfence.internal.v1.RootRecord.LabelsEntry
-	nil,                       // 28: rootfence.internal.v1.RootRecord.LayoutsEntry
-	nil,                       // 29: rootfence.internal.v1.Reserve.FenceBytesEntry
-	nil,                       // 30: rootfence.internal.v1.SinkRoot.GrantsEntry
-	nil,                       // 31: rootfence.internal.v1.PartitionRecord.AppliedEntry
-	nil,                       // 32: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	(*Authorize)(nil),         // 33: rootfence.internal.v1.Authorize
-	(*Adopt)(nil),             // 34: rootfence.internal.v1.Adopt
-	(*Cut)(nil),               // 35: rootfence.internal.v1.Cut
-	(*Releases)(nil),          // 36: rootfence.internal.v1.Releases
-	(*Pin)(nil),               // 37: rootfence.internal.v1.Pin
-	(*OutboxCommand)(nil),     // 38: rootfence.internal.v1.OutboxCommand
-	(*SignalDone)(nil),        // 39: rootfence.internal.v1.SignalDone
-	(*ClaimSignal)(nil),       // 40: rootfence.internal.v1.ClaimSignal
-	(*FixSignal)(nil),         // 41: rootfence.internal.v1.FixSignal
-	(*RecordEvent)(nil),       // 42: rootfence.internal.v1.RecordEvent
-	(*MarkObserved)(nil),      // 43: rootfence.internal.v1.MarkObserved
-	(*StoreRevisions)(nil),    // 44: rootfence.internal.v1.StoreRevisions
-	(*ArchiveEntry)(nil),      // 45: rootfence.internal.v1.ArchiveEntry
-	(*Empty)(nil),             // 46: rootfence.internal.v1.Empty
-	(*RenewRoot)(nil),         // 47: rootfence.internal.v1.RenewRoot
-	(*Expire)(nil),            // 48: rootfence.internal.v1.Expire
-	(*Finish)(nil),            // 49: rootfence.internal.v1.Finish
-	(*SetBlock)(nil),          // 50: rootfence.internal.v1.SetBlock
-	(*BlockRecord)(nil),       // 51: rootfence.internal.v1.BlockRecord
-	(*Suspend)(nil),           // 52: rootfence.internal.v1.Suspend
-	(*Resume)(nil),            // 53: rootfence.internal.v1.Resume
-	(*apiv1.CarrierSpec)(nil), // 54: rootfence.v1.CarrierSpec
-	(Tie)(0),                  // 55: rootfence.internal.v1.Tie
-	(*PartitionLeaf)(nil),     // 56: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 57: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 58: rootfence.internal.v1.Adoption
-	(*SuspensionRecord)(nil),  // 59: rootfence.internal.v1.SuspensionRecord
-	(*CutRecord)(nil),         // 60: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 61: rootfence.internal.v1.Location
-	(Residence)(0),            // 62: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 63: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 64: rootfence.v1.Survivor
-	(*Release)(nil),           // 65: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 66: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 67: rootfence.internal.v1.Extent
+	(Anchor)(0),               // 0: rootfence.internal.v1.Anchor
+	(*ShardEntry)(nil),        // 1: rootfence.internal.v1.ShardEntry
+	(*Batch)(nil),             // 2: rootfence.internal.v1.Batch
+	(*Route)(nil),             // 3: rootfence.internal.v1.Route
+	(*RoutePartition)(nil),    // 4: rootfence.internal.v1.RoutePartition
+	(*Births)(nil),            // 5: rootfence.internal.v1.Births
+	(*Birth)(nil),             // 6: rootfence.internal.v1.Birth
+	(*Naming)(nil),            // 7: rootfence.internal.v1.Naming
+	(*Child)(nil),             // 8: rootfence.internal.v1.Child
+	(*Hold)(nil),              // 9: rootfence.internal.v1.Hold
+	(*NameHolders)(nil),       // 10: rootfence.internal.v1.NameHolders
+	(*Progress)(nil),          // 11: rootfence.internal.v1.Progress
+	(*PackedLeaves)(nil),      // 12: rootfence.internal.v1.PackedLeaves
+	(*RootRecord)(nil),        // 13: rootfence.internal.v1.RootRecord
+	(*Survivors)(nil),         // 14: rootfence.internal.v1.Survivors
+	(*Holding)(nil),           // 15: rootfence.internal.v1.Holding
+	(*Feed)(nil),              // 16: rootfence.internal.v1.Feed
+	(*Reserve)(nil),           // 17: rootfence.internal.v1.Reserve
+	(*Filing)(nil),            // 18: rootfence.internal.v1.Filing
+	(*Refile)(nil),            // 19: rootfence.internal.v1.Refile
+	(*RefiledRoot)(nil),       // 20: rootfence.internal.v1.RefiledRoot
+	(*Counter)(nil),           // 21: rootfence.internal.v1.Counter
+	(*SinkRoot)(nil),          // 22: rootfence.internal.v1.SinkRoot
+	(*Grants)(nil),            // 23: rootfence.internal.v1.Grants
+	(*PartitionRecord)(nil),   // 24: rootfence.internal.v1.PartitionRecord
+	(*PermitRecord)(nil),      // 25: rootfence.internal.v1.PermitRecord
+	nil,                       // 26: rootfence.internal.v1.Child.LayoutsEntry
+	nil,                       // 27: rootfence.internal.v1.Progress.AppliedEntry
+	nil,                       // 28: rootfence.internal.v1.RootRecord.LabelsEntry
+	nil,                       // 29: rootfence.internal.v1.RootRecord.LayoutsEntry
+	nil,                       // 30: rootfence.internal.v1.Reserve.FenceBytesEntry
+	nil,                       // 31: rootfence.internal.v1.SinkRoot.GrantsEntry
+	nil,                       // 32: rootfence.internal.v1.PartitionRecord.AppliedEntry
+	nil,                       // 33: rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	(*Authorize)(nil),         // 34: rootfence.internal.v1.Authorize
+	(*Adopt)(nil),             // 35: rootfence.internal.v1.Adopt
+	(*Cut)(nil),               // 36: rootfence.internal.v1.Cut
+	(*Releases)(nil),          // 37: rootfence.internal.v1.Releases
+	(*Pin)(nil),               // 38: rootfence.internal.v1.Pin
+	(*OutboxCommand)(nil),     // 39: rootfence.internal.v1.OutboxCommand
+	(*SignalDone)(nil),        // 40: rootfence.internal.v1.SignalDone
+	(*ClaimSignal)(nil),       // 41: rootfence.internal.v1.ClaimSignal
+	(*FixSignal)(nil),         // 42: rootfence.internal.v1.FixSignal
+	(*RecordEvent)(nil),       // 43: rootfence.internal.v1.RecordEvent
+	(*MarkObserved)(nil),      // 44: rootfence.internal.v1.MarkObserved
+	(*StoreRevisions)(nil),    // 45: rootfence.internal.v1.StoreRevisions
+	(*ArchiveEntry)(nil),      // 46: rootfence.internal.v1.ArchiveEntry
+	(*Empty)(nil),             // 47: rootfence.internal.v1.Empty
+	(*RenewRoot)(nil),         // 48: rootfence.internal.v1.RenewRoot
+	(*Expire)(nil),            // 49: rootfence.internal.v1.Expire
+	(*Finish)(nil),            // 50: rootfence.internal.v1.Finish
+	(*SetBlock)(nil),          // 51: rootfence.internal.v1.SetBlock
+	(*BlockRecord)(nil),       // 52: rootfence.internal.v1.BlockRecord
+	(*Suspend)(nil),           // 53: rootfence.internal.v1.Suspend
+	(*Resume)(nil),            // 54: rootfence.internal.v1.Resume
+	(*apiv1.CarrierSpec)(nil), // 55: rootfence.v1.CarrierSpec
+	(Tie)(0),                  // 56: rootfence.internal.v1.Tie
+	(*PartitionLeaf)(nil),     // 57: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 58: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 59: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 60: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 61: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 62: rootfence.internal.v1.Location
+	(Residence)(0),            // 63: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 64: rootfence.internal.v1.Loss
+	(*commonv1.Survivor)(nil), // 65: rootfence.v1.Survivor
+	(*Release)(nil),           // 66: rootfence.internal.v1.Release
+	(*FeedItem)(nil),          // 67: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 68: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
-	2,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
-	33, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
-	4,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
-	6,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
-	34, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
-	8,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
-	35, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
-	36, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
-	10, // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
-	37, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
-	38, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
-	39, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
-	40, // 12: rootfence.internal.v1.ShardEntry.claim_signal:type_name -> rootfence.internal.v1.ClaimSignal
-	41, // 13: rootfence.internal.v1.ShardEntry.fix_signal:type_name -> rootfence.internal.v1.FixSignal
-	42, // 14: rootfence.internal.v1.ShardEntry.record_event:type_name -> rootfence.internal.v1.RecordEvent
-	43, // 15: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
-	44, // 16: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
-	1,  // 17: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
-	45, // 18: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
-	46, // 19: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
-	18, // 20: rootfence.internal.v1.ShardEntry.refile:type_name -> rootfence.internal.v1.Refile
-	9,  // 21: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
-	47, // 22: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
-	48, // 23: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
-	49, // 24: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
-	50, // 25: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
-	51, // 26: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
-	52, // 27: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
-	53, // 28: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
-	0,  // 29: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	3,  // 30: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	5,  // 31: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	7,  // 32: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	54, // 33: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	25, // 34: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	55, // 35: rootfence.internal.v1.Hold.tie:type_name -> rootfence.internal.v1.Tie
-	56, // 36: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	57, // 37: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	26, // 38: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	11, // 39: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	27, // 40: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	58, // 41: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	14, // 42: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	28, // 43: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	59, // 44: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
-	60, // 45: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	13, // 46: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	61, // 47: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	62, // 48: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	63, // 49: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	64, // 50: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	57, // 51: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	65, // 52: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	66, // 53: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	29, // 54: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	19, // 55: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
-	17, // 56: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
-	12, // 57: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
-	30, // 58: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	67, // 59: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	31, // 60: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	24, // 61: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	32, // 62: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	22, // 63: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	3,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
+	34, // 1: rootfence.internal.v1.ShardEntry.authorize:type_name -> rootfence.internal.v1.Authorize
+	5,  // 2: rootfence.internal.v1.ShardEntry.births:type_name -> rootfence.internal.v1.Births
+	7,  // 3: rootfence.internal.v1.ShardEntry.naming:type_name -> rootfence.internal.v1.Naming
+	35, // 4: rootfence.internal.v1.ShardEntry.adopt:type_name -> rootfence.internal.v1.Adopt
+	9,  // 5: rootfence.internal.v1.ShardEntry.hold:type_name -> rootfence.internal.v1.Hold
+	36, // 6: rootfence.internal.v1.ShardEntry.cut:type_name -> rootfence.internal.v1.Cut
+	37, // 7: rootfence.internal.v1.ShardEntry.releases:type_name -> rootfence.internal.v1.Releases
+	11, // 8: rootfence.internal.v1.ShardEntry.progress:type_name -> rootfence.internal.v1.Progress
+	38, // 9: rootfence.internal.v1.ShardEntry.pin:type_name -> rootfence.internal.v1.Pin
+	39, // 10: rootfence.internal.v1.ShardEntry.outbox:type_name -> rootfence.internal.v1.OutboxCommand
+	40, // 11: rootfence.internal.v1.ShardEntry.signal_done:type_name -> rootfence.internal.v1.SignalDone
+	41, // 12: rootfence.internal.v1.ShardEntry.claim_signal:type_name -> rootfence.internal.v1.ClaimSignal
+	42, // 13: rootfence.internal.v1.ShardEntry.fix_signal:type_name -> rootfence.internal.v1.FixSignal
+	43, // 14: rootfence.internal.v1.ShardEntry.record_event:type_name -> rootfence.internal.v1.RecordEvent
+	44, // 15: rootfence.internal.v1.ShardEntry.mark_observed:type_name -> rootfence.internal.v1.MarkObserved
+	45, // 16: rootfence.internal.v1.ShardEntry.store_revisions:type_name -> rootfence.internal.v1.StoreRevisions
+	2,  // 17: rootfence.internal.v1.ShardEntry.batch:type_name -> rootfence.internal.v1.Batch
+	46, // 18: rootfence.internal.v1.ShardEntry.archive:type_name -> rootfence.internal.v1.ArchiveEntry
+	47, // 19: rootfence.internal.v1.ShardEntry.file_older_roots:type_name -> rootfence.internal.v1.Empty
+	19, // 20: rootfence.internal.v1.ShardEntry.refile:type_name -> rootfence.internal.v1.Refile
+	10, // 21: rootfence.internal.v1.ShardEntry.name_holders:type_name -> rootfence.internal.v1.NameHolders
+	48, // 22: rootfence.internal.v1.ShardEntry.renew_root:type_name -> rootfence.internal.v1.RenewRoot
+	49, // 23: rootfence.internal.v1.ShardEntry.expire:type_name -> rootfence.internal.v1.Expire
+	50, // 24: rootfence.internal.v1.ShardEntry.finish:type_name -> rootfence.internal.v1.Finish
+	51, // 25: rootfence.internal.v1.ShardEntry.set_block:type_name -> rootfence.internal.v1.SetBlock
+	52, // 26: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
+	53, // 27: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
+	54, // 28: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
+	1,  // 29: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	4,  // 30: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	6,  // 31: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	8,  // 32: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	55, // 33: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	26, // 34: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	56, // 35: rootfence.internal.v1.Hold.tie:type_name -> rootfence.internal.v1.Tie
+	57, // 36: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	58, // 37: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	27, // 38: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	12, // 39: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	28, // 40: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	59, // 41: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	15, // 42: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	29, // 43: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	60, // 44: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	61, // 45: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	14, // 46: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	62, // 47: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	63, // 48: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	64, // 49: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	65, // 50: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	58, // 51: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	0,  // 52: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
+	66, // 53: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	67, // 54: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	30, // 55: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	20, // 56: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	18, // 57: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	13, // 58: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	31, // 59: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	68, // 60: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	32, // 61: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	25, // 62: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	33, // 63: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	23, // 64: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2808,13 +2874,14 @@ func file_rootfence_internal_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_records_proto_rawDesc), len(file_rootfence_internal_v1_records_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_rootfence_internal_v1_records_proto_goTypes,
 		DependencyIndexes: file_rootfence_internal_v1_records_proto_depIdxs,
+		EnumInfos:         file_rootfence_internal_v1_records_proto_enumTypes,
 		MessageInfos:      file_rootfence_internal_v1_records_proto_msgTypes,
 	}.Build()
 	File_rootfence_internal_v1_records_proto = out.File

@@ -36,6 +36,8 @@ const (
 	Tie_TIE_NEWER_ROOT Tie = 2
 	// They are steps, whose parent had the root before their own birth root. They go on acting under the birth root.
 	Tie_TIE_OLDER_ROOT Tie = 3
+	// The root is revoked, and has released the one carrier, whose steps are to get the roots that it has left.
+	Tie_TIE_HANDOVER Tie = 4
 )
 
 // Enum value maps for Tie.
@@ -45,12 +47,14 @@ var (
 		1: "TIE_FAMILY",
 		2: "TIE_NEWER_ROOT",
 		3: "TIE_OLDER_ROOT",
+		4: "TIE_HANDOVER",
 	}
 	Tie_value = map[string]int32{
 		"TIE_UNSPECIFIED": 0,
 		"TIE_FAMILY":      1,
 		"TIE_NEWER_ROOT":  2,
 		"TIE_OLDER_ROOT":  3,
+		"TIE_HANDOVER":    4,
 	}
 )
 
@@ -613,12 +617,14 @@ func (x *Rebinds) GetRebinds() []*Rebind {
 }
 
 type Rebind struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Carriers      [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
-	To            []byte                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
-	Rights        *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
-	Tie           Tie                    `protobuf:"varint,5,opt,name=tie,proto3,enum=rootfence.internal.v1.Tie" json:"tie,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Carriers [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	To       []byte                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Actor    string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Rights   *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
+	Tie      Tie                    `protobuf:"varint,5,opt,name=tie,proto3,enum=rootfence.internal.v1.Tie" json:"tie,omitempty"`
+	// Only with TIE_HANDOVER. The results are theirs.
+	Steps         [][]byte `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +692,13 @@ func (x *Rebind) GetTie() Tie {
 		return x.Tie
 	}
 	return Tie_TIE_UNSPECIFIED
+}
+
+func (x *Rebind) GetSteps() [][]byte {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
 }
 
 type CarrierResultsList struct {
@@ -2318,13 +2331,14 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
 	"\aRebinds\x127\n" +
-	"\arebinds\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.RebindR\arebinds\"\xaf\x01\n" +
+	"\arebinds\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.RebindR\arebinds\"\xc5\x01\n" +
 	"\x06Rebind\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
 	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12,\n" +
-	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"U\n" +
+	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\x12\x14\n" +
+	"\x05steps\x18\x06 \x03(\fR\x05steps\"U\n" +
 	"\x12CarrierResultsList\x12?\n" +
 	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"=\n" +
 	"\x0eCarrierResults\x12+\n" +
@@ -2449,13 +2463,14 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
-	"\anumbers\x18- \x03(\x04R\anumbers*R\n" +
+	"\anumbers\x18- \x03(\x04R\anumbers*d\n" +
 	"\x03Tie\x12\x13\n" +
 	"\x0fTIE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"TIE_FAMILY\x10\x01\x12\x12\n" +
 	"\x0eTIE_NEWER_ROOT\x10\x02\x12\x12\n" +
-	"\x0eTIE_OLDER_ROOT\x10\x03B1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x0eTIE_OLDER_ROOT\x10\x03\x12\x10\n" +
+	"\fTIE_HANDOVER\x10\x04B1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_shard_proto_rawDescOnce sync.Once

@@ -53,11 +53,9 @@ type Carrier struct {
 	// children and refused have the names that it spawned, and those that were REVOKED.
 	children map[string]*Carrier
 	refused  map[string]bool
-	// askedFor has when the spawn of each name was first sent.
-	askedFor map[string]moment
 	steps    []*Carrier
-	// tie is nil unless it is a step.
-	tie *tie
+	// tiedTo is a step's parent, and nil for any other carrier.
+	tiedTo *Carrier
 	// settledBy is the first root whose certificate said that it can never act again.
 	settledBy *Root
 	settledAt time.Duration
@@ -114,7 +112,7 @@ func (c *Carrier) actUnder(root *Root) bool {
 		return true
 	}
 	if c.IsStep() {
-		return c.tie.parent.actUnder(root)
+		return c.tiedTo.actUnder(root)
 	}
 	b := c.bondTo(root)
 	b.happened = true
@@ -125,7 +123,6 @@ func newCarrier(id ident.Carrier, services []string, birth *Root) *Carrier {
 	return &Carrier{
 		ID: id, Services: services, bonds: []*bond{{root: birth, possible: 1, confirmed: moment{seen: true}}},
 		children: map[string]*Carrier{}, refused: map[string]bool{}, revokedAt: map[string]moment{},
-		askedFor: map[string]moment{},
 	}
 }
 
@@ -160,11 +157,6 @@ func (h *History) Authorize(id ident.Root, services []string) func(error) *Root 
 // Spawn records a request for children. Its answer returns them, or nil if it was refused.
 func (h *History) Spawn(parent *Carrier, specs []*apiv1.CarrierSpec) func([]ident.Carrier, error) []*Carrier {
 	sent := h.now()
-	for _, spec := range specs {
-		asked := parent.askedFor[spec.Name]
-		asked.mark(sent)
-		parent.askedFor[spec.Name] = asked
-	}
 	return func(ids []ident.Carrier, err error) (children []*Carrier) {
 		if errors.Is(err, reason.Revoked) {
 			parent.refuseFinally(h.now())
@@ -204,7 +196,7 @@ func (h *History) born(parent *Carrier, spec *apiv1.CarrierSpec, id ident.Carrie
 		child = newCarrier(id, spec.Services, birth)
 		parent.children[spec.Name], h.carriers[id.String()], h.Carriers = child, child, append(h.Carriers, child)
 		if spec.Kind == stepKind {
-			parent.addStep(child, spec.Name)
+			parent.addStep(child)
 		}
 	}
 	if child.IsStep() {

@@ -57,8 +57,6 @@ func Violate(promise Promise, format string, args ...any) {
 type History struct {
 	// AnswersExpire says that the cluster has an archive, to which no upstream's answer goes.
 	AnswersExpire bool
-	// ManifestsHaveRoom says that no manifest fills during the run.
-	ManifestsHaveRoom bool
 
 	// Roots, Carriers and Effects are in the order in which clients came to know them.
 	Roots    []*Root

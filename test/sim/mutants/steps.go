@@ -5,8 +5,8 @@ var stepMutants = []mutant{
 	{"steps-stay-behind", []edit{{shard + "steps.go", "	steps, elsewhere := r.stepsLacking(parent, root)\n",
 		"	steps, elsewhere := r.stepsLacking(parent, root)\n	steps, elsewhere = nil, nil\n"}}},
 	{"step-is-named-without-its-roots", []edit{
-		{shard + "spawn.go", "r.prepareSteps(enroll, enrolled.Carriers, next)", "next(nil)"},
+		{shard + "spawn.go", "fillGaps(found.carriers, enrolled.Carriers)", "nil"},
 	}},
-	{"ended-step-is-named", []edit{{shard + "steps.go", "case slices.Contains(states, hasEnded):", "case false:"}}},
+	{"step-ends-at-the-cut", []edit{{shard + "births.go", "if e.IsStep() && (", "if false && ("}}},
 	{"step-is-rebound-alone", []edit{{shard + "steps.go", "!m.isLiveStep(carrier) || ", "true || "}}},
 }
