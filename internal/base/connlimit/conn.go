@@ -31,6 +31,9 @@ type Conn struct {
 	greeting   Hold
 	handedOver atomic.Bool
 
+	// sending is set once writes are queued.
+	sending atomic.Pointer[sendQueue]
+
 	// mu is taken after the pool's lock, and changing these fields needs both.
 	mu     sync.Mutex
 	class  *class

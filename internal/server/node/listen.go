@@ -7,21 +7,22 @@ import (
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/port"
 )
 
 // ports is everything that a node listens on.
 type ports struct {
 	peers   net.Listener
-	clients *port
+	clients *port.Port
 	// operators is nil on a node that has no such port.
-	operators *port
+	operators *port.Port
 	// services has the ports of the services' own handlers, and serviceClients their client ports.
-	services, serviceClients map[string]*port
+	services, serviceClients map[string]*port.Port
 	all                      []net.Listener
 }
 
 func listen(c *config.Node, certificates *certificates, pools pools) (*ports, error) {
-	p := &ports{services: map[string]*port{}, serviceClients: map[string]*port{}}
+	p := &ports{services: map[string]*port.Port{}, serviceClients: map[string]*port.Port{}}
 	if err := p.open(c, certificates, pools); err != nil {
 		p.close()
 		return nil, err
@@ -59,12 +60,12 @@ func (p *ports) open(c *config.Node, certificates *certificates, pools pools) (e
 	return err
 }
 
-func (p *ports) addPort(address string, security *tls.Config, pool *connlimit.Pool) (*port, error) {
+func (p *ports) addPort(address string, security *tls.Config, pool *connlimit.Pool) (*port.Port, error) {
 	listener, err := p.add(address)
 	if err != nil {
 		return nil, err
 	}
-	return newPort(listener, security, pool), nil
+	return port.New(listener, security, pool), nil
 }
 
 func (p *ports) add(address string) (net.Listener, error) {

@@ -32,7 +32,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.collectRestorePoint(out, led)
 	c.collectNode(series{out: out})
 	c.collectScrub(series{out: out})
-	c.pools.collect(out)
+	c.pools.named().Collect(out)
 	for service, n := range c.front.Unfenced() {
 		series{out, prometheus.Labels{"service": service}}.counter("unfenced_requests_total",
 			"Requests without a token that passed in observe mode.", n)

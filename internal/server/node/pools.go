@@ -2,16 +2,13 @@ package node
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/port"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/token"
 )
@@ -51,52 +48,7 @@ func newPools(c *config.Node, files fileBudget, memory *memory) pools {
 	}
 }
 
-// usage returns each pool's state, by the name of its port.
-func (p pools) usage() map[string]connlimit.Usage {
-	return map[string]connlimit.Usage{"client": p.clients.Usage(), "operator": p.operators.Usage()}
-}
-
-func (p pools) problems(node string) (problems []string) {
-	usage := p.usage()
-	for _, port := range slices.Sorted(maps.Keys(usage)) {
-		u := usage[port]
-		if u.ShortOfConnections {
-			problems = append(problems, fmt.Sprintf(
-				"node %s is short of connections on its %s port: of %d, %d have shown a token or key and %d have not",
-				node, port, u.Limits.Connections, u.KnownConnections, u.AnonymousConnections))
-		}
-		if u.ShortOfBytes {
-			problems = append(problems, fmt.Sprintf(
-				"node %s is short of memory for calls on its %s port: callers with a token or key hold %d of %d MiB, "+
-					"and the others %d of %d", node, port,
-				u.KnownBytes>>20, u.Limits.KnownBytes>>20, u.AnonymousBytes>>20, u.Limits.AnonymousBytes>>20))
-		}
-	}
-	return problems
-}
-
-func (p pools) collect(out chan<- prometheus.Metric) {
-	for port, u := range p.usage() {
-		labelled := func(name, value string) series { return series{out, prometheus.Labels{"port": port, name: value}} }
-		callers := func(kind string, connections int, bytes, limit int64) {
-			s := labelled("callers", kind)
-			s.gauge("port_connections", "Open connections.", uint64(connections))
-			s.gauge("port_bytes", "Bytes held for open calls, unfinished requests and unread replies.", uint64(bytes))
-			s.gauge("port_bytes_limit", "The bytes past which connections are closed.", uint64(limit))
-		}
-		callers("known", u.KnownConnections, u.KnownBytes, u.Limits.KnownBytes)
-		callers("anonymous", u.AnonymousConnections, u.AnonymousBytes, u.Limits.AnonymousBytes)
-		resource := func(name string, short bool, closed uint64) {
-			s := labelled("resource", name)
-			s.flag("port_short", "Whether the port is nearly full, or has lately had to make room.", short)
-			s.counter("port_evictions_total", "Connections that were closed to make room.", closed)
-		}
-		resource("connections", u.ShortOfConnections, u.ClosedForConnections)
-		resource("memory", u.ShortOfBytes, u.ClosedForBytes)
-		series{out, prometheus.Labels{"port": port}}.gauge(
-			"port_connections_limit", "The most connections that the port keeps.", uint64(u.Limits.Connections))
-	}
-}
+func (p pools) named() port.Pools { return port.Pools{"client": p.clients, "operator": p.operators} }
 
 // clientCallers knows a caller by a key or a token. That only decides whose share a connection counts towards,
 // so the last keys known will do, and a revoked root's token is still that root's.

@@ -8,8 +8,8 @@ import (
 )
 
 func TestASmallMemoryLimitLeavesRoomForTheLargestRequest(t *testing.T) {
-	usage := newPools(&config.Node{}, fileBudget{operators: 8}, &memory{limit: 64 << 20}).usage()
-	client, operator := usage["client"].Limits, usage["operator"].Limits
+	pools := newPools(&config.Node{}, fileBudget{operators: 8}, &memory{limit: 64 << 20})
+	client, operator := pools.clients.Usage().Limits, pools.operators.Usage().Limits
 	for name, bytes := range map[string]int64{
 		"known clients": client.KnownBytes, "anonymous clients": client.AnonymousBytes,
 		"operators": operator.KnownBytes,

@@ -1,4 +1,4 @@
-package node
+package port
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,10 +39,16 @@ func servePort(
 ) (address string, stop func()) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 16 << 20, AnonymousBytes: 16 << 20})
-	p, rpc := newPort(listener, security, pool), grpc.NewServer()
+	p, rpc := New(listener, security, pool), grpc.NewServer()
 	p.timeout = timeout
 	grpc_health_v1.RegisterHealthServer(rpc, health.NewServer())
-	stop = start(func(ctx context.Context) { p.serve(ctx, handler, rpc) })
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() { p.Serve(ctx, handler, rpc) })
+	stop = func() {
+		cancel()
+		serving.Wait()
+	}
 	t.Cleanup(stop)
 	return listener.Addr().String(), stop
 }

@@ -1,4 +1,5 @@
-package node
+// Package port serves the callers of a node or an edge: it ends TLS, and tells their protocols apart.
+package port
 
 import (
 	"context"
@@ -24,11 +25,11 @@ const (
 	defaultTimeout = 10 * time.Second
 	// timeoutPerMessage times that is how long it may take to send a whole request.
 	timeoutPerMessage = 3
-	// drainTimeout is how long calls get to end when the node stops.
-	drainTimeout = 2 * time.Second
-	// effectDrainTimeout is that for a service's own port. It outlasts
+	// DrainTimeout is how long calls get to end when the process stops.
+	DrainTimeout = 2 * time.Second
+	// EffectDrainTimeout is that for a service's own port. It outlasts
 	// most calls to an upstream, since a call that is cut short leaves its permit open.
-	effectDrainTimeout = 65 * time.Second
+	EffectDrainTimeout = 65 * time.Second
 	acceptRetry        = 50 * time.Millisecond
 
 	// prefaceStart opens every HTTP/2 connection, and is no HTTP/1 method.
@@ -37,27 +38,32 @@ const (
 	alpnHTTP2    = "h2"
 )
 
-// port serves HTTP/1.1 and gRPC on one listener. It hands each connection whole
+// Port serves HTTP/1.1 and gRPC on one listener. It hands each connection whole
 // to net/http or to grpc-go, because gRPC through net/http costs several times as much.
-type port struct {
+type Port struct {
 	listener net.Listener
 	security *tls.Config
 	timeout  time.Duration
-	drain    time.Duration
-	// byKey, if set, says who has an API key.
-	byKey func(string) connlimit.Caller
-	// diskReserve, if set, is the free space that handlers must leave to the node.
-	diskReserve func() int64
+	// Drain is how long calls get to end when the port stops.
+	Drain time.Duration
+	// ByKey, if set, says who has an API key.
+	ByKey func(string) connlimit.Caller
+	// DiskReserve, if set, is the free space that handlers must leave to the node.
+	DiskReserve func() int64
+	// Hot, if set, gets each HTTP/1.1 connection on a goroutine of its own, in place of net/http. It may pass the
+	// connection on with toWeb. The port neither waits for the connections that Hot keeps, nor closes them.
+	Hot func(conn net.Conn, toWeb func(net.Conn))
 }
 
-func newPort(listener net.Listener, security *tls.Config, pool *connlimit.Pool) *port {
-	return &port{
-		listener: pool.Listener(listener), security: security.Clone(), timeout: defaultTimeout, drain: drainTimeout,
+// New returns a port whose connections are in the pool. Without security it speaks plain text.
+func New(listener net.Listener, security *tls.Config, pool *connlimit.Pool) *Port {
+	return &Port{
+		listener: pool.Listener(listener), security: security.Clone(), timeout: defaultTimeout, Drain: DrainTimeout,
 	}
 }
 
-// serve runs until ctx has ended and the calls have drained. Without a gRPC server, all is HTTP/1.1.
-func (p *port) serve(ctx context.Context, handler http.Handler, calls *grpc.Server) {
+// Serve runs until ctx has ended and the calls have drained. Without a gRPC server, all is HTTP/1.1.
+func (p *Port) Serve(ctx context.Context, handler http.Handler, calls *grpc.Server) {
 	web := &http.Server{
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -65,7 +71,7 @@ func (p *port) serve(ctx context.Context, handler http.Handler, calls *grpc.Serv
 		ReadTimeout:       timeoutPerMessage * p.timeout,
 		IdleTimeout:       rpcserver.IdleTimeout,
 		BaseContext: func(net.Listener) context.Context {
-			return diskreserve.NewContext(context.Background(), p.diskReserve)
+			return diskreserve.NewContext(context.Background(), p.DiskReserve)
 		},
 	}
 	connlimit.Watch(web, p.identify)
@@ -85,7 +91,7 @@ func (p *port) serve(ctx context.Context, handler http.Handler, calls *grpc.Serv
 	}
 	p.accept(ctx, toWeb, toRPC)
 
-	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.drain)
+	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.Drain)
 	defer cancel()
 	if calls != nil {
 		defer context.AfterFunc(draining, calls.Stop)()
@@ -96,14 +102,14 @@ func (p *port) serve(ctx context.Context, handler http.Handler, calls *grpc.Serv
 	}
 }
 
-func (p *port) identify(r *http.Request) connlimit.Caller {
-	if p.byKey == nil {
+func (p *Port) identify(r *http.Request) connlimit.Caller {
+	if p.ByKey == nil {
 		return connlimit.Caller{}
 	}
-	return p.byKey(rpc.BearerKey(r.Header.Get(rpc.KeyHeader)))
+	return p.ByKey(rpc.BearerKey(r.Header.Get(rpc.KeyHeader)))
 }
 
-func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
+func (p *Port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 	context.AfterFunc(ctx, func() { p.listener.Close() })
 	var greeting sync.WaitGroup
 	defer greeting.Wait()
@@ -127,6 +133,8 @@ func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 			case isHTTP2 && toRPC != toWeb:
 				wholeMessage := timeoutPerMessage * p.timeout
 				toRPC.give(rpcserver.Meter(&writeDeadlineConn{conn, wholeMessage}, wholeMessage))
+			case p.Hot != nil:
+				go p.Hot(&writeDeadlineConn{conn, p.timeout}, toWeb.give)
 			default:
 				toWeb.give(&writeDeadlineConn{conn, p.timeout})
 			}
@@ -135,7 +143,7 @@ func (p *port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 }
 
 // greet ends TLS, or reads the first bytes, to learn what the client speaks.
-func (p *port) greet(socket net.Conn) (conn net.Conn, isHTTP2 bool, err error) {
+func (p *Port) greet(socket net.Conn) (conn net.Conn, isHTTP2 bool, err error) {
 	if err := socket.SetDeadline(time.Now().Add(p.timeout)); err != nil {
 		return nil, false, err
 	}
@@ -183,8 +191,12 @@ func (c *writeDeadlineConn) NetConn() net.Conn { return c.Conn }
 func (c *writeDeadlineConn) Write(p []byte) (written int, err error) {
 	// Every connection may have a buffer of up to ownBuffer. More than that is a whole reply.
 	const part, ownBuffer = 256 << 10, 32 << 10
+	limited := connlimit.Of(c.Conn)
+	if limited.QueuesWrites() {
+		return c.Conn.Write(p)
+	}
 	if len(p) > ownBuffer {
-		defer connlimit.Of(c.Conn).Hold(len(p)).Release()
+		defer limited.Hold(len(p)).Release()
 	}
 	for written < len(p) && err == nil {
 		if err = c.SetWriteDeadline(time.Now().Add(c.timeout)); err == nil {

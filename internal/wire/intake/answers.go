@@ -1,0 +1,55 @@
+package intake
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// Answers passes answers to their callers. The zero value is ready. It belongs to one goroutine, which may reuse it.
+type Answers struct {
+	unflushed []Caller
+	// Under overload most refusals are the same error, so the last one's detail is kept encoded.
+	refusal         *reason.Error
+	detail, scratch []byte
+}
+
+// Give answers a call with a SinkAnswer or a SpawnAnswer that is encoded without its id. Flush must follow.
+func (a *Answers) Give(t *Ticket, answer []byte) {
+	t.Caller.Answer(t.Op, t.ID, answer)
+	if last := len(a.unflushed) - 1; last < 0 || a.unflushed[last] != t.Caller {
+		a.unflushed = append(a.unflushed, t.Caller)
+	}
+}
+
+// Refuse answers a call with an error. Flush must follow.
+func (a *Answers) Refuse(t *Ticket, err error) {
+	plain, _ := err.(*reason.Error) //nolint:errorlint // A wrapped error has another message.
+	if plain == nil || plain != a.refusal {
+		a.refusal = plain
+		a.detail, _ = rpc.Detail(err).MarshalVT() // It only writes to memory.
+	}
+	a.scratch = protowire.AppendTag(a.scratch[:0], errorField(t.Op), protowire.BytesType)
+	a.scratch = protowire.AppendBytes(a.scratch, a.detail)
+	a.Give(t, a.scratch)
+}
+
+// Flush has the answers so far sent.
+func (a *Answers) Flush() {
+	for _, caller := range a.unflushed {
+		caller.Flush()
+	}
+	clear(a.unflushed)
+	a.unflushed = a.unflushed[:0]
+}
+
+// errorField returns the number of the error's field in the answer to such a call.
+func errorField(op framing.Op) protowire.Number {
+	const ofSinkAnswer, ofSpawnAnswer = 2, 3
+	if op == framing.Spawn {
+		return ofSpawnAnswer
+	}
+	return ofSinkAnswer
+}

@@ -1,0 +1,57 @@
+// Package intake is where agents' calls enter a node or an edge, whatever their protocol.
+//
+// A protocol's server gives encoded requests to the Door. The Door refuses some, and gives the others to a Backend:
+// the Sink and Authority APIs on a node, and the forwarder on an edge. Encoded answers go back to each call's Caller.
+//
+// Invariants:
+//   - Every call gets exactly one answer.
+//   - No step waits for a caller or for the network, so one goroutine can carry the calls of many callers.
+package intake
+
+import (
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+)
+
+// Caller takes the answers for one connection, stream or request.
+// Any goroutine may call its methods, also before Door.Take has returned, and none may block.
+type Caller interface {
+	// Answer takes a SinkAnswer or a SpawnAnswer, which is encoded without its id and valid until Answer returns.
+	Answer(op framing.Op, id uint64, answer []byte)
+	// Leader follows an answer whose call was passed on to that group's leader.
+	Leader(op framing.Op, group uint32, node uint64)
+	// Flush follows one or more answers, when no more are at hand.
+	Flush()
+	// Gone reports that nobody waits for the answers any more.
+	Gone() bool
+}
+
+// Ticket is what a Backend keeps of a call, by value, in order to answer it.
+type Ticket struct {
+	Caller Caller
+	ID     uint64
+	Op     framing.Op
+}
+
+// Call is one commit, admit, check, settlement or spawn.
+type Call struct {
+	Ticket
+	// Request is the encoded message that Op takes, such as a CommitRequest. It may be malformed.
+	Request []byte
+}
+
+// Batch is calls that came together. Either all are spawns, or none is.
+type Batch struct {
+	// Conn is the connection that they came on, or nil.
+	Conn *connlimit.Conn
+	// Service and Key are the service and the API key that the caller named, if any. The strings may be kept.
+	Service, Key string
+	Calls        []Call
+}
+
+// Backend carries out calls.
+type Backend interface {
+	// Take sees that each call is answered once, through an Answers. It does not block. The batch, its calls and
+	// their requests are valid only until it returns.
+	Take(batch *Batch)
+}
