@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/keypair"
 	"github.com/rootfence/rootfence/internal/server/port"
 )
 
@@ -21,7 +22,7 @@ type ports struct {
 	all                      []net.Listener
 }
 
-func listen(c *config.Node, certificates *certificates, pools pools) (*ports, error) {
+func listen(c *config.Node, certificates *keypair.Served, pools pools) (*ports, error) {
 	p := &ports{services: map[string]*port.Port{}, serviceClients: map[string]*port.Port{}}
 	if err := p.open(c, certificates, pools); err != nil {
 		p.close()
@@ -30,11 +31,11 @@ func listen(c *config.Node, certificates *certificates, pools pools) (*ports, er
 	return p, nil
 }
 
-func (p *ports) open(c *config.Node, certificates *certificates, pools pools) (err error) {
+func (p *ports) open(c *config.Node, certificates *keypair.Served, pools pools) (err error) {
 	// Without TLS the ports speak plain text, which the configuration allows only on loopback.
 	var security *tls.Config
 	if c.TLS != nil {
-		security = certificates.forClients()
+		security = certificates.ForClients()
 	}
 	if p.clients, err = p.addPort(c.Listen, security, pools.clients); err != nil {
 		return err

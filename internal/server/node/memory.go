@@ -2,18 +2,11 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
-	"math"
-	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/rootfence/rootfence/internal/base/pause"
 )
@@ -31,8 +24,6 @@ const (
 	// A node with more groups of a kind than fullShares spreads the caches of that many over them all.
 	fullShares = 16
 
-	// collectorPercent of a container's limit is the collector's. The rest is for the program's code and the kernel.
-	collectorPercent = 85
 	// The node refuses new work from when lowPercent of the collector's limit is in use, until only roomPercent is.
 	lowPercent, roomPercent = 75, 65
 	memoryCheckInterval     = 100 * time.Millisecond
@@ -45,24 +36,6 @@ type memory struct {
 	// limit is the collector's, or 0 if there is none.
 	limit int64
 	low   atomic.Bool
-}
-
-// adoptLimit sets the collector's limit from the container's, unless the environment has set one.
-func (m *memory) adoptLimit(log *slog.Logger) {
-	if os.Getenv("GOMEMLIMIT") != "" {
-		if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
-			m.limit = limit
-		}
-		return
-	}
-	switch limit, err := memlimit.FromCgroup(); {
-	case err == nil:
-		m.limit = int64(limit / 100 * collectorPercent)
-		debug.SetMemoryLimit(m.limit)
-	case !errors.Is(err, memlimit.ErrNoLimit) && !errors.Is(err, memlimit.ErrNoCgroup) &&
-		!errors.Is(err, memlimit.ErrCgroupsNotSupported):
-		log.Warn("the container's memory limit cannot be read; set GOMEMLIMIT if it has one", "error", err)
-	}
 }
 
 // within returns a size, or that part of the limit if this is less.

@@ -159,7 +159,7 @@ func (c collector) collectNode(s series) {
 	s.flag("keys_current", "Whether this node's API keys are confirmed recently enough to be used.", c.cache.Current())
 	s.gauge("cluster_version", "The cluster version in this node's map.", uint64(c.cache.Map().RecordedVersion()))
 	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's TLS certificates expires.",
-		uint64(c.certificates.firstExpiry().Unix()))
+		uint64(c.certificates.FirstExpiry().Unix()))
 	peers := c.peers.Stats()
 	s.counter("peer_sent_bytes_total", "Bytes of frames sent to other nodes.", peers.SentBytes)
 	s.counter("peer_received_bytes_total", "Bytes of frames received from other nodes.", peers.ReceivedBytes)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/tuning"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -43,7 +44,7 @@ func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 	case settings.GCPercent > 0:
 		debug.SetGCPercent(settings.GCPercent)
 	default:
-		paceCollector(ctx)
+		tuning.PaceCollector(ctx)
 	}
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"testing"
-	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 )
@@ -26,18 +25,6 @@ func TestNeighboursShareAHost(t *testing.T) {
 	for self, want := range map[int]int{0: 2, 3: 2, 5: 1} {
 		if got := neighbours(nodes, nodes[self]); got != want {
 			t.Errorf("%s has %d neighbours, want %d", nodes[self].PeerAddress, got, want)
-		}
-	}
-}
-
-func TestOnlyABusyNodeGetsMoreHeap(t *testing.T) {
-	const mib = 1 << 20
-	for _, c := range []struct {
-		perSecond, live uint64
-		want            int
-	}{{mib, 100 * mib, 100}, {100 * mib, 50 * mib, 400}, {4000 * mib, 256 * mib, 200}, {4000 * mib, 8000 * mib, 100}} {
-		if got := gcPercentFor(c.perSecond, time.Second, c.live); got != c.want {
-			t.Errorf("%+v: got %d", c, got)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package keypair
 
 import (
 	"context"
@@ -7,45 +7,46 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/server/config"
-	"github.com/rootfence/rootfence/internal/server/keypair"
 )
 
 // A certificate is reported once it has less than expiryWarning left, and less than a tenth of its life.
 const expiryWarning = 14 * 24 * time.Hour
 
-// certificates is what a node shows to its peers and its clients. It is safe for concurrent use.
-type certificates struct {
+// Served is the certificates that a node or an edge shows. It is safe for concurrent use.
+type Served struct {
 	// identity is from keys.json, and expiry the sooner of its own and its CA's.
 	identity tls.Certificate
 	expiry   time.Time
-	issuer   string
+	// Issuer is the digest of its CA.
+	Issuer string
 	// files and pair are nil if clients are shown the identity too.
 	files *config.ClientTLS
-	pair  *keypair.Files
+	pair  *Files
 }
 
-func loadCertificates(c *config.Node) (*certificates, error) {
-	identity, _, err := c.Keys.TLS()
+// Serve loads the certificates. Without files, clients are shown the one in the keys.
+func Serve(keys *config.Keys, files *config.ClientTLS) (*Served, error) {
+	identity, _, err := keys.TLS()
 	if err != nil {
 		return nil, err
 	}
-	all := &certificates{identity: identity}
-	if all.issuer, all.expiry, err = c.Keys.Issuer(); err != nil {
+	all := &Served{identity: identity}
+	if all.Issuer, all.expiry, err = keys.Issuer(); err != nil {
 		return nil, err
 	}
-	if c.TLS == nil || c.TLS.CertificateFile == "" {
+	if files == nil || files.CertificateFile == "" {
 		return all, nil
 	}
-	all.files = c.TLS
-	if all.pair, err = keypair.Load(c.TLS.CertificateFile, c.TLS.KeyFile); err != nil {
+	all.files = files
+	if all.pair, err = Load(files.CertificateFile, files.KeyFile); err != nil {
 		return nil, fmt.Errorf("reading the client port's certificate: %w; check tls.certificateFile and tls.keyFile",
 			err)
 	}
 	return all, nil
 }
 
-// keepCurrent takes up renewed files until ctx ends.
-func (c *certificates) keepCurrent(ctx context.Context, warn func(message string, args ...any)) {
+// KeepCurrent takes up renewed files until ctx ends.
+func (c *Served) KeepCurrent(ctx context.Context, warn func(message string, args ...any)) {
 	if c.files != nil {
 		c.pair.KeepCurrent(ctx, func(err error) {
 			warn("the client port keeps its last certificate, since the files cannot be used", "error", err)
@@ -54,28 +55,29 @@ func (c *certificates) keepCurrent(ctx context.Context, warn func(message string
 }
 
 // served returns the certificate that clients are shown.
-func (c *certificates) served() *tls.Certificate {
+func (c *Served) served() *tls.Certificate {
 	if c.files == nil {
 		return &c.identity
 	}
 	return c.pair.Current()
 }
 
-func (c *certificates) forClients() *tls.Config {
+// ForClients returns the configuration of a client port.
+func (c *Served) ForClients() *tls.Config {
 	current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.served(), nil }
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: current}
 }
 
-// firstExpiry returns when the first of the certificates in use expires.
-func (c *certificates) firstExpiry() time.Time {
+// FirstExpiry returns when the first of the certificates in use expires.
+func (c *Served) FirstExpiry() time.Time {
 	if served := c.served().Leaf.NotAfter; served.Before(c.expiry) {
 		return served
 	}
 	return c.expiry
 }
 
-// problems names each certificate that has expired, or soon will.
-func (c *certificates) problems(node string, now time.Time) (problems []string) {
+// Problems names each certificate that has expired, or soon will. The process is named as in "node a1".
+func (c *Served) Problems(process string, now time.Time) (problems []string) {
 	check := func(which string, from, until time.Time, remedy string) {
 		if left := until.Sub(now); left < min(expiryWarning, until.Sub(from)/10) {
 			verb := "expires"
@@ -83,7 +85,7 @@ func (c *certificates) problems(node string, now time.Time) (problems []string) 
 				verb = "expired"
 			}
 			when := until.UTC().Format(time.RFC3339)
-			problems = append(problems, fmt.Sprintf("node %s's %s %s at %s; %s", node, which, verb, when, remedy))
+			problems = append(problems, fmt.Sprintf("%s's %s %s at %s; %s", process, which, verb, when, remedy))
 		}
 	}
 	check("certificate in keys.json", c.identity.Leaf.NotBefore, c.expiry, "run `rootfence rotate tls`")

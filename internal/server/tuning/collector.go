@@ -1,4 +1,5 @@
-package node
+// Package tuning fits the runtime of a node or an edge to its load and its machine.
+package tuning
 
 import (
 	"context"
@@ -16,9 +17,9 @@ const (
 	minGCPercent, maxGCPercent = 100, 1000
 )
 
-// paceCollector sets GOGC after each collection, until ctx ends. A leader allocates several times its live heap
+// PaceCollector sets GOGC after each collection, until ctx ends. A leader allocates several times its live heap
 // each second, and each collection slows it. So a busy node gives memory for rarer ones, and a quiet node does not.
-func paceCollector(ctx context.Context) {
+func PaceCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	lastAt, lastAllocated, percent := time.Now(), samples[0].Value.Uint64(), minGCPercent
