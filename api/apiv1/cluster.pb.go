@@ -735,7 +735,10 @@ type Group struct {
 	Added bool `protobuf:"varint,70,opt,name=added,proto3" json:"added,omitempty"`
 	// Until an added partition has had a leader: its first members, which start it from empty disks.
 	// No root is put in it before this list is gone, since from then on an empty disk is a lost one.
-	Founders      []uint64 `protobuf:"varint,71,rep,packed,name=founders,proto3" json:"founders,omitempty"`
+	Founders []uint64 `protobuf:"varint,71,rep,packed,name=founders,proto3" json:"founders,omitempty"`
+	// If set, the partition is a tenant of a shared log, and this is the id of that log's first tenant.
+	// The tenants of a log have the same members and the same leader. It never changes.
+	Log           uint32 `protobuf:"varint,72,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +841,13 @@ func (x *Group) GetFounders() []uint64 {
 		return x.Founders
 	}
 	return nil
+}
+
+func (x *Group) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
 }
 
 // One thing that a key's holder did.
@@ -2176,7 +2186,9 @@ type GroupHealth struct {
 	// Its voters are not yet its members.
 	Moving bool `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
 	// It was added to its service, and takes no roots yet.
-	Starting bool             `protobuf:"varint,70,opt,name=starting,proto3" json:"starting,omitempty"`
+	Starting bool `protobuf:"varint,70,opt,name=starting,proto3" json:"starting,omitempty"`
+	// The name of the first partition in the shared log that it is in, if it is in one.
+	Log      string           `protobuf:"bytes,72,opt,name=log,proto3" json:"log,omitempty"`
 	Replicas []*ReplicaStatus `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The leader answered with the gauges below.
 	Measured bool `protobuf:"varint,9,opt,name=measured,proto3" json:"measured,omitempty"`
@@ -2284,6 +2296,13 @@ func (x *GroupHealth) GetStarting() bool {
 		return x.Starting
 	}
 	return false
+}
+
+func (x *GroupHealth) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
 }
 
 func (x *GroupHealth) GetReplicas() []*ReplicaStatus {
@@ -3667,7 +3686,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
 	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x14\n" +
-	"\x05allow\x18\x04 \x03(\tR\x05allow\"\x88\x02\n" +
+	"\x05allow\x18\x04 \x03(\tR\x05allow\"\x9a\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3679,7 +3698,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\amembers\x18\a \x03(\x04R\amembers\x12%\n" +
 	"\x0eformer_members\x18\x14 \x03(\x04R\rformerMembers\x12\x14\n" +
 	"\x05added\x18F \x01(\bR\x05added\x12\x1a\n" +
-	"\bfounders\x18G \x03(\x04R\bfounders\"\x83\x01\n" +
+	"\bfounders\x18G \x03(\x04R\bfounders\x12\x10\n" +
+	"\x03log\x18H \x01(\rR\x03log\"\x83\x01\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
@@ -3804,7 +3824,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"restorable\x18\x05 \x01(\bR\n" +
 	"restorable\x12\x18\n" +
 	"\asuspect\x18\x0f \x01(\bR\asuspect\x12&\n" +
-	"\x0fneeds_older_key\x18\x10 \x01(\bR\rneedsOlderKey\"\xfd\x05\n" +
+	"\x0fneeds_older_key\x18\x10 \x01(\bR\rneedsOlderKey\"\x8f\x06\n" +
 	"\vGroupHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3813,7 +3833,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06moving\x18\a \x01(\bR\x06moving\x12\x1a\n" +
-	"\bstarting\x18F \x01(\bR\bstarting\x127\n" +
+	"\bstarting\x18F \x01(\bR\bstarting\x12\x10\n" +
+	"\x03log\x18H \x01(\tR\x03log\x127\n" +
 	"\breplicas\x18\b \x03(\v2\x1b.rootfence.v1.ReplicaStatusR\breplicas\x12\x1a\n" +
 	"\bmeasured\x18\t \x01(\bR\bmeasured\x12!\n" +
 	"\fview_current\x18\n" +

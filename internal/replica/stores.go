@@ -51,7 +51,9 @@ func Bootstrap(volume store.Volume, group *topology.Group) error {
 type Seed func(*topology.Group, store.DB) error
 
 // BootstrapFrom is Bootstrap for several groups, and a seed that may be nil. If the seed fails, none is created.
+// A shared log is created with all its tenants, if any of them is among the groups.
 func BootstrapFrom(volume store.Volume, groups []*topology.Group, seed Seed) error {
+	groups = firstTenants(groups)
 	for _, group := range groups {
 		s := stores{volume: volume, group: group.ID}
 		if exists, err := s.hasAny(); err != nil {
@@ -61,7 +63,7 @@ func BootstrapFrom(volume store.Volume, groups []*topology.Group, seed Seed) err
 		}
 		err := s.receive(true, firstCheckpoint(group.Members).writeTo)
 		if err == nil && seed != nil {
-			err = seed(group, s.incoming)
+			err = seed.fill(group, s.incoming)
 		}
 		if err := errors.Join(err, s.close()); err != nil {
 			return err
@@ -70,6 +72,28 @@ func BootstrapFrom(volume store.Volume, groups []*topology.Group, seed Seed) err
 	for _, group := range groups {
 		s := stores{volume: volume, group: group.ID}
 		if err := volume.Rename(s.name(storeIncoming), s.name(storeMain)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// firstTenants returns one group for each log that the groups are in: the one whose id the log has.
+func firstTenants(groups []*topology.Group) (first []*topology.Group) {
+	for _, g := range groups {
+		if !slices.Contains(first, g.Tenants()[0]) {
+			first = append(first, g.Tenants()[0])
+		}
+	}
+	return first
+}
+
+func (seed Seed) fill(group *topology.Group, db store.DB) error {
+	if !group.SharesLog() {
+		return seed(group, db)
+	}
+	for _, g := range group.Tenants() {
+		if err := seed(g, store.Tenant(g.ID).DB(db)); err != nil {
 			return err
 		}
 	}

@@ -39,7 +39,7 @@ func (n *node) holds(g *topology.Group) bool {
 	return slices.Contains(g.Members, n.id) || slices.Contains(names, storeName(g))
 }
 
-func storeName(g *topology.Group) string { return fmt.Sprintf("group-%d", g.ID) }
+func storeName(g *topology.Group) string { return fmt.Sprintf("group-%d", g.Log()) }
 
 // sureLeader returns a process that has all that the group has committed, or nil.
 func (w *world) sureLeader(g *topology.Group) *process {
@@ -188,10 +188,15 @@ func (w *world) corruptOpenStore() {
 	}
 	w.note("disk: corrupt open store", n.id, g.Name)
 	n.volume.Corrupt(storeName(g))
-	w.groups[g.ID].latent++
+	addLatent := func(stores int) {
+		for _, tenant := range g.Tenants() {
+			w.groups[tenant.ID].latent += stores
+		}
+	}
+	addLatent(1)
 	w.launch(func() {
 		w.sleep(w.between(100*time.Millisecond, 2*time.Second))
 		n.crashBriefly()
-		w.groups[g.ID].latent--
+		addLatent(-1)
 	})
 }

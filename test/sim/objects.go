@@ -32,6 +32,8 @@ type objects struct {
 	refused, slow string
 	// unlisted has every listing fail.
 	unlisted bool
+	// unlistedFor, if set, has the listings of that service's folders fail.
+	unlistedFor string
 }
 
 // change has nil data for an object that the store has forgotten.
@@ -179,7 +181,7 @@ func (o *objects) Get(name string, offset, length int64) ([]byte, error) {
 }
 
 func (o *objects) List(folder string) (names []string, err error) {
-	if o.unlisted || o.meets("down") {
+	if o.unlisted || o.unlistedFor != "" && strings.Contains(folder, o.unlistedFor) || o.meets("down") {
 		return nil, errStore
 	}
 	for name := range maps.Keys(o.data) {

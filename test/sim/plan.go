@@ -35,6 +35,8 @@ type plan struct {
 	shards     [][]uint64
 	services   []string
 	partitions map[string][][]uint64
+	// sharesLogs puts the partitions that have the same slots into one log.
+	sharesLogs bool
 
 	lease         time.Duration
 	manifestLimit uint32
@@ -150,6 +152,9 @@ func (p *plan) clusterMap() *apiv1.ClusterMap {
 		}
 		m.Services = append(m.Services, listed)
 		add(service, topology.KindSink, service, p.partitions[service]...)
+	}
+	if p.sharesLogs {
+		shareLogs(m.Groups)
 	}
 	return m
 }

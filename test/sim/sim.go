@@ -54,6 +54,8 @@ func Run(seed uint64, log io.Writer) Report {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(random)
 	switch {
+	case seed >= FirstSharingSeed:
+		drawSharing(&p, random)
 	case seed >= FirstSteppingSeed:
 		drawSteps(&p, random)
 	case seed >= FirstArchivingSeed:
@@ -161,7 +163,9 @@ func (w *world) build() {
 	for _, g := range w.layout.Groups {
 		w.groups[g.ID] = &groupFacts{renewedAt: map[topology.GroupID]time.Duration{}}
 		for _, id := range g.Members {
-			must(replica.Bootstrap(w.node(id).volume, g))
+			if g.Log() == g.ID {
+				must(replica.Bootstrap(w.node(id).volume, g))
+			}
 		}
 	}
 	for _, n := range w.nodes {

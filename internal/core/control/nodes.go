@@ -140,7 +140,11 @@ func (d *draft) moveReplica(move *apiv1.MoveReplicaRequest) (*apiv1.AuditEvent, 
 		return nil, reason.NotFound.Errorf("no group is named %.80q; `rootfence status` shows the names", move.Group)
 	case slices.Contains(g.Members, from.Id):
 		event := &apiv1.AuditEvent{Action: "move-replica", Target: g.Name, Detail: from.Name + " to " + to.Name}
-		return event, swap(g, from, to)
+		tenants := d.tenantsWith(g)
+		if len(tenants) > 1 {
+			event.Detail += fmt.Sprintf(", with all %d partitions of its log", len(tenants))
+		}
+		return event, swap(tenants, from, to)
 	case slices.Contains(g.Members, to.Id) && slices.Contains(g.FormerMembers, from.Id): // It is a repeat.
 		return nil, nil
 	}
@@ -148,14 +152,24 @@ func (d *draft) moveReplica(move *apiv1.MoveReplicaRequest) (*apiv1.AuditEvent, 
 		from.Name, g.Name)
 }
 
-// swap puts one node in a member's place, so the group keeps its size.
-func swap(g *apiv1.Group, from, to *apiv1.Node) error {
-	if slices.Contains(g.Members, to.Id) {
-		return reason.Invalid.Errorf("node %q already holds a replica of %s; choose another node", to.Name, g.Name)
+// tenantsWith returns all the groups in the group's log.
+func (d *draft) tenantsWith(g *apiv1.Group) []*apiv1.Group {
+	if g.Log == 0 {
+		return []*apiv1.Group{g}
 	}
-	g.Members[slices.Index(g.Members, from.Id)] = to.Id
-	if !slices.Contains(g.FormerMembers, from.Id) {
-		g.FormerMembers = append(g.FormerMembers, from.Id)
+	return slices.DeleteFunc(slices.Clone(d.Map.Groups), func(other *apiv1.Group) bool { return other.Log != g.Log })
+}
+
+// swap puts one node in a member's place, so each group keeps its size.
+func swap(groups []*apiv1.Group, from, to *apiv1.Node) error {
+	for _, g := range groups {
+		if slices.Contains(g.Members, to.Id) {
+			return reason.Invalid.Errorf("node %q already holds a replica of %s; choose another node", to.Name, g.Name)
+		}
+		g.Members[slices.Index(g.Members, from.Id)] = to.Id
+		if !slices.Contains(g.FormerMembers, from.Id) {
+			g.FormerMembers = append(g.FormerMembers, from.Id)
+		}
 	}
 	return nil
 }
@@ -172,10 +186,8 @@ func (d *draft) replaceNode(replace *apiv1.ReplaceNodeRequest) (*apiv1.AuditEven
 		return nil, reason.Invalid.Errorf("node %q has never held a replica, and %q holds some; "+
 			"name the old node first, or use `rootfence node remove`", from.Name, to.Name)
 	}
-	for _, g := range groups {
-		if err := swap(g, from, to); err != nil {
-			return nil, err
-		}
+	if err := swap(groups, from, to); err != nil {
+		return nil, err
 	}
 	detail := fmt.Sprintf("by %s in %d groups", to.Name, len(groups))
 	if replace.Dead && !from.Removed {

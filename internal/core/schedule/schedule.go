@@ -63,6 +63,7 @@ type Scheduler[T any] struct {
 
 	// inFlight counts the drafts too.
 	inFlight, drafts int
+	window           *Window
 }
 
 // New returns an empty scheduler. Its functions are called only by Step. Propose and shed own the slice.
@@ -71,6 +72,7 @@ type Scheduler[T any] struct {
 func New[T any](propose func(work []T, applied func()), shed func(work []T), round func() bool) *Scheduler[T] {
 	return &Scheduler[T]{
 		propose: propose, shed: shed, round: round, live: fairQueue[T]{backlogs: map[ident.Root]*backlog[T]{}},
+		window: &Window{},
 	}
 }
 
@@ -124,7 +126,14 @@ func (s *Scheduler[T]) Step(now time.Duration) (wake time.Duration) {
 			return min(due, s.live.nextSweep())
 		}
 		s.inFlight, s.hurried = s.inFlight+1, false
-		s.propose(s.take(now), func() { s.inFlight-- })
+		waiting := s.urgent.cost + s.live.cost
+		work := s.take(now)
+		cost := waiting - s.urgent.cost - s.live.cost
+		s.window.cost += cost
+		s.propose(work, func() {
+			s.inFlight--
+			s.window.cost -= cost
+		})
 	}
 	s.hurried = false
 	return never
@@ -137,7 +146,7 @@ func (s *Scheduler[T]) due(now time.Duration) time.Duration {
 		return never
 	case s.urgent.cost+s.live.ready(now) == 0 && s.inFlight > 0:
 		return never // Each entry takes some of the backlogs, which would then pass their rate.
-	case s.urgent.cost+s.live.ready(now) >= entryCost:
+	case s.urgent.cost+s.live.ready(now) >= s.window.room():
 		return 0
 	case waiting == s.patientCost:
 		due = s.patientUntil
@@ -164,14 +173,15 @@ func (s *Scheduler[T]) take(now time.Duration) []T {
 		work, s.spare = s.spare[last], s.spare[:last]
 	}
 	work = slices.Grow(work, min(s.urgent.len()+s.live.common.len(), entryCost/operationCost)+len(s.live.turns)*8)
-	room := entryCost
+	size := s.window.room()
+	room := size
 	s.patientCost = 0
-	for s.urgent.len() > 0 && room > min(live, entryCost/4) {
+	for s.urgent.len() > 0 && room > min(live, size/4) {
 		if len(work) > 0 && s.urgent.head().cost > entryCost {
 			break // So large an item shares its entry with no other urgent one.
 		}
 		room -= s.urgent.head().cost
 		work = s.urgent.moveHead(work)
 	}
-	return s.live.take(work, max(room, entryCost/4), now)
+	return s.live.take(work, max(room, size/4), now)
 }

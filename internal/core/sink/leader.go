@@ -15,6 +15,7 @@ import (
 type role struct {
 	*machine
 	leader    replica.Leader
+	neighbors *neighbors
 	view      *view
 	lists     lists
 	expiry    expiry
@@ -60,6 +61,8 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		unconfirmed: map[ident.Root]replica.Instant{},
 	}
 	r.scheduler = schedule.New(r.takeTurn, r.shedOps, leader.Round)
+	r.neighbors = replica.Common[neighbors](leader)
+	r.scheduler.Share(&r.neighbors.effects)
 	r.searcher = schedule.New(r.startSearches, r.shedOps, schedule.AtOnce)
 	r.archivist = newArchivist(r)
 	return r
@@ -85,7 +88,7 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.Ops:
 		r.takeOps(request, replica.AnswerTo(request, reply))
 	case *pb.Deliver:
-		r.deliver(request, replica.AnswerTo(request, reply))
+		r.takeDelivery(request, replica.AnswerTo(request, reply))
 	case *pb.ListAcceptances:
 		answer := replica.AnswerTo(request, reply)
 		readRows(r, ident.Root(request.Root), answer, func() bool { return r.archivist.list(request, answer) },

@@ -60,6 +60,7 @@ type attempt struct {
 }
 
 type call struct {
+	group    topology.GroupID
 	route    *route
 	request  proto.Message
 	class    Class
@@ -75,7 +76,7 @@ type call struct {
 	expected, sentAt instant
 }
 
-// route is what is known of a group's leader.
+// route is what is known of a log's leader. The tenants of a shared log have one between them.
 type route struct {
 	group  topology.GroupID
 	leader topology.NodeID
@@ -110,7 +111,7 @@ func (c *calls) unlock() {
 }
 
 func (c *calls) route(group topology.GroupID) *route {
-	if c.routes[group] == nil {
+	if group = c.router.host.Map().LogOf(group); c.routes[group] == nil {
 		c.routes[group] = &route{group: group}
 	}
 	return c.routes[group]
@@ -131,7 +132,7 @@ func (c *calls) start(group topology.GroupID, request proto.Message, options Opt
 	now := c.router.host.Now()
 	call := &call{
 		request: request, class: options.class(), gathered: options.Gathered, deadline: now + options.Timeout,
-		done: done,
+		group: group, done: done,
 	}
 	c.mu.Lock()
 	defer c.unlock()
@@ -168,7 +169,7 @@ func (c *calls) forward(call *call, now instant) {
 		return
 	}
 	c.sequence[r.leader]++
-	a, term := attempt{r.leader, r.group, c.sequence[r.leader]}, r.term
+	a, term := attempt{r.leader, call.group, c.sequence[r.leader]}, r.term
 	call.attempt, call.term, call.sentAt, call.expected = a, term, now, now
 	c.sent[a] = call
 	c.after = append(c.after, func() { c.transmit(call, a, term, now) })
@@ -309,7 +310,7 @@ func (c *calls) watch(call *call, now instant) {
 }
 
 func (c *calls) giveUp(call *call, when string) {
-	name := c.name(call.route.group)
+	name := c.name(call.group)
 	if call.attempt == (attempt{}) {
 		c.complete(call, nil,
 			reason.Unavailable.Errorf("no leader of %s was found %s; nothing was done, so try again", name, when))

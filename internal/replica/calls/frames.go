@@ -99,10 +99,10 @@ func readNamedMessage(r *codec.Reader, decode func([]byte, proto.Message) error)
 
 // transmit sends an attempt. One for this node passes the message itself.
 func (c *calls) transmit(call *call, a attempt, term uint64, now instant) {
-	group := call.route.group
+	group := call.group
 	if a.to == c.router.self {
 		c.router.host.Offer(group, &Request{
-			Message: call.request, Term: term, Class: call.class, Gathered: call.gathered,
+			Group: group, Message: call.request, Term: term, Class: call.class, Gathered: call.gathered,
 			Arrived: now, Deadline: call.deadline,
 			Reply: func(message proto.Message, err error) {
 				c.router.host.Later(func() { c.answer(a, message, err) })
@@ -130,7 +130,7 @@ func (c *calls) transmit(call *call, a attempt, term uint64, now instant) {
 
 func (n *Router) receiveRequest(from way, group topology.GroupID, body *codec.Reader) {
 	run, sequence := body.Uvarint(), body.Uvarint()
-	q := &Request{Term: body.Uvarint(), Arrived: n.host.Now()}
+	q := &Request{Group: group, Term: body.Uvarint(), Arrived: n.host.Now()}
 	q.Class = Class(min(max(body.Uvarint(), uint64(Urgent)), uint64(Background)))
 	q.Deadline = q.Arrived + time.Duration(body.Uvarint())
 	message, err := readNamedMessage(body, store.Decode)

@@ -96,6 +96,8 @@ const (
 
 // Request is a call that has reached the node that its caller believes to lead.
 type Request struct {
+	// Group is the one that was called, which may be any tenant of the replica's log.
+	Group   topology.GroupID
 	Message proto.Message
 	// Term is the leadership that it is meant for.
 	Term              uint64

@@ -16,10 +16,10 @@ type Work struct {
 	Reads         uint64
 }
 
-// Work returns the totals of this node's replica of a group.
+// Work returns the totals of this node's replica of a group. The tenants of a log share its Busy.
 func (h *Host) Work(group topology.GroupID) Work {
 	reads, reading := h.meters.of(group).Totals()
-	return Work{Busy: h.Busy(replica.ActorName(group)), Reading: reading, Reads: reads}
+	return Work{Busy: h.Busy(replica.ActorName(h.Map().LogOf(group))), Reading: reading, Reads: reads}
 }
 
 // Busy returns for how long an actor has not been waiting for events.

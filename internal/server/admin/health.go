@@ -153,6 +153,9 @@ func assemble(m *topology.Map, statuses []*apiv1.NodeStatus) *cluster {
 			Id: uint32(g.ID), Name: g.Name, Kind: g.Kind, Service: g.Service,
 			Members: names(m, g.Members), Replicas: replicas[uint32(g.ID)], Starting: g.Founders != nil,
 		}
+		if g.SharesLog() {
+			health.Log = m.Group(g.Log()).Name
+		}
 		slices.SortFunc(health.Replicas, func(a, b *apiv1.ReplicaStatus) int { return strings.Compare(a.Node, b.Node) })
 		if leader := leaderOf(health); leader != nil {
 			health.Leader = leader.Node

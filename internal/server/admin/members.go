@@ -49,8 +49,9 @@ func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceReques
 func (s *Server) MoveReplica(ctx context.Context, request *apiv1.MoveReplicaRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_MoveReplica{MoveReplica: request}}
 	return s.changeMap(ctx, change, func(c *cluster) error {
+		named := slices.IndexFunc(c.groups, func(g *apiv1.GroupHealth) bool { return g.Name == request.Group })
 		return c.checkMove(request.From, request.To, false, func(g *apiv1.GroupHealth) bool {
-			return g.Name == request.Group
+			return g.Name == request.Group || named >= 0 && g.Log != "" && g.Log == c.groups[named].Log
 		})
 	})
 }

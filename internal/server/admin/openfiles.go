@@ -23,7 +23,7 @@ const (
 func OpenFilesNeeded(m *topology.Map, node topology.NodeID) uint64 {
 	fixed := filesPerPeer * len(m.Proto.Nodes)
 	for _, g := range m.Groups {
-		if slices.Contains(g.Members, node) {
+		if g.Log() == g.ID && slices.Contains(g.Members, node) {
 			fixed += filesPerStore
 		}
 	}

@@ -225,6 +225,7 @@ func Succeed(d Description, old Predecessor) (*Plan, error) {
 		group.Members, group.FormerMembers, group.Founders = membersLike(planned, g), nil, nil
 		p.Map.Groups = append(p.Map.Groups, group)
 	}
+	p.shareLogs()
 	_, err = topology.New(p.Map)
 	return p, err
 }

@@ -58,6 +58,7 @@ func (p *Plan) place() error {
 	if err := placer.addServices(authority); err != nil {
 		return err
 	}
+	p.shareLogs()
 	for _, node := range p.Nodes {
 		node.Runtime = Runtime{TimerSlackMicros: timerSlackMicros, HugePages: len(node.Services) >= hugeHeapServices}
 		if err := node.check(); err != nil {

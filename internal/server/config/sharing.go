@@ -119,6 +119,22 @@ func (p *placer) addSharedGroups(s ServiceDescription, shared *sharedNodes) {
 	}
 }
 
+// shareLogs puts the shared services' partitions that have the same slots and members into one log. It is only for
+// a cluster that has no disks yet. A service with its own code is never shared, so slow code holds up no neighbor.
+func (p *Plan) shareLogs() {
+	shared, logs := map[string]bool{}, map[string]uint32{}
+	for _, s := range p.Description.Services {
+		shared[s.Name] = s.Shared()
+	}
+	for _, g := range p.Map.Groups {
+		if g.Log = 0; shared[g.Service] && !g.Added {
+			place := fmt.Sprint(g.FirstSlot, g.LastSlot, g.Members)
+			logs[place] = cmp.Or(logs[place], g.Id)
+			g.Log = logs[place]
+		}
+	}
+}
+
 // groupOf returns one of the count shards, or partitions of a service, without members.
 func groupOf(kind, service string, i, count int) *apiv1.Group {
 	first, last := topology.Range(i, count)

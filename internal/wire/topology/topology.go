@@ -2,7 +2,8 @@
 // slot, and which nodes hold a group.
 //
 // A Map never changes. From one version to the next, groups are only added and
-// keep their slots; only their members and founders, the nodes and the services' declarations and patterns change.
+// keep their slots and their logs; only their members and founders, the nodes and the services' declarations and
+// patterns change.
 package topology
 
 import (
@@ -48,6 +49,9 @@ type Group struct {
 	Former []NodeID
 	// Founders may start the group from empty disks. There are none once it has had a leader.
 	Founders []NodeID
+
+	// tenants is nil unless the group is in a shared log.
+	tenants []*Group
 }
 
 // HasHad reports whether the node is a member, or was one.
@@ -106,7 +110,7 @@ func New(p *apiv1.ClusterMap) (*Map, error) {
 		}
 	}
 	slices.SortFunc(m.Groups, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
-	if err := sortAndCover("the authority", m.Shards); err != nil {
+	if err := cmp.Or(m.findTenants(), sortAndCover("the authority", m.Shards)); err != nil {
 		return nil, err
 	}
 	m.services = map[string]*apiv1.Service{}

@@ -1,0 +1,14 @@
+package main
+
+const (
+	sharedRole  = "internal/replica/sharedrole.go"
+	sharedStore = "internal/replica/store/tenant.go"
+)
+
+// sharingMutants has the rules of a log that several partitions share.
+var sharingMutants = []mutant{
+	{"one-tenant-clears-the-log", []edit{{sharedRole, "if t.log.uncleared == 0 {", "if true {"}}},
+	{"two-proposals-at-one-index", []edit{{sharedRole, "if t.inNext || ", "if "}}},
+	{"tenants-share-keys", []edit{{sharedStore, "uint32(t)), key[1:]", "uint32(t)/2), key[1:]"}}},
+	{"scan-reaches-the-next-tenant", []edit{{sharedStore, "(t+1).key(", "(t+9).key("}}},
+}

@@ -1,0 +1,66 @@
+//go:build !race
+
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+func TestSeedsThatShareLogs(t *testing.T) {
+	runSeeds(t, FirstSharingSeed, fixedSeeds/5, map[string]int{
+		"payments: ok": 1000, "settled: committed": 1000, "rebind: ok": 200, "revoke: acknowledged": 200,
+		"disk: empty": 2, "disk: rolled back": 2, "moving": 2, "growing": 10, "log: installed a snapshot": 10,
+	})
+}
+
+func TestSharedLogScripts(t *testing.T) {
+	t.Parallel()
+	shared := func(s script) plan {
+		p := s.plan()
+		p.archive.after = 100 * ms
+		p.shareLogs([][]uint64{s.sinks})
+		return p
+	}
+	runScriptsOn(t, shared, []script{
+		{"the disks are rolled back, and only one tenant has lost something", three, onlyOneTenantHasLost},
+	})
+}
+
+// Mail seals no batch between the backup and the rollback, so the archive clears it.
+func onlyOneTenantHasLost(w *world) {
+	_, carrier := w.agent()
+	w.sleep(time.Second)
+	old := w.restartAll(nodes(1, 2, 3), nil)
+	ofMail := func() (objects int) {
+		for name := range w.objects.data {
+			objects += strings.Count(name, "/"+mail)
+		}
+		return objects
+	}
+	before := ofMail()
+	paid := w.history.Effect(carrier, payments, w.name("key"))
+	w.persist(paid, func() bool {
+		w.attempt(paid, "pay", habits{})
+		return paid.Receipt != nil
+	})
+	w.sleep(500 * ms)
+	if ofMail() != before {
+		history.Violate(history.Progress, "the idle tenant has sealed a batch, so the script proves nothing")
+	}
+	w.onOldDisks(nodes(1, 2, 3), old, func() {
+		// The other tenant cannot compare, and so stops no node.
+		w.objects.unlistedFor = payments
+		for range 30 {
+			answers := paid.Answers
+			if w.attempt(paid, "pay", habits{}); paid.Answers > answers {
+				history.Violate(history.P1, "a tenant serves from old disks, which its neighbor has cleared")
+			}
+			w.sleep(100 * ms)
+		}
+		w.objects.unlistedFor = ""
+	})
+}
