@@ -30,6 +30,9 @@ type sharedLog struct {
 type tenant struct {
 	id      topology.GroupID
 	machine Machine
+	// reserve is what its Machine last asked for, if reserveKnown.
+	reserve      int64
+	reserveKnown bool
 }
 
 // openMachine opens the Machine of the log that the group is in.
@@ -56,7 +59,7 @@ func (s *sharedLog) Apply(entry Entry) any {
 		if leads {
 			applied = s.role.nextApplied()
 		}
-		entry.Awaited = applied != nil
+		entry.Awaited, t.reserveKnown = applied != nil, false
 		if result := t.machine.Apply(entry); applied != nil {
 			applied(result)
 		}
@@ -75,9 +78,10 @@ func (s *sharedLog) Checkpoint() store.Checkpoint {
 // Reserve implements Reserver.
 func (s *sharedLog) Reserve() (total int64) {
 	for _, t := range s.tenants {
-		if machine, ok := t.machine.(Reserver); ok {
-			total += machine.Reserve()
+		if machine, ok := t.machine.(Reserver); ok && !t.reserveKnown {
+			t.reserve, t.reserveKnown = machine.Reserve(), true
 		}
+		total += t.reserve
 	}
 	return total
 }

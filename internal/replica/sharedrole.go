@@ -82,7 +82,7 @@ func (s *sharedLog) Lead(leader Leader) Role {
 
 func (r *sharedRole) Request(request proto.Message, reply Reply) {
 	t := r.byID[r.leader.taking.Group]
-	r.due.add(t)
+	t.stir()
 	t.role.Request(request, reply)
 }
 
@@ -102,8 +102,9 @@ func (r *sharedRole) Step() Instant {
 		}
 	}
 	r.due.drain(func(t *tenantLeader) {
-		// A Role with a log of its own has a step at every tick too.
-		t.wake = min(t.role.Step(), nextMultiple(now, tickInterval))
+		if t.wake = t.role.Step(); t.stirred {
+			t.wake, t.stirred = min(t.wake, nextMultiple(now, tickInterval)), false
+		}
 		r.wake = min(r.wake, t.wake)
 	})
 	r.proposeNext()
@@ -130,7 +131,7 @@ func (r *sharedRole) proposeNext() {
 func (r *sharedRole) nextApplied() func(any) {
 	p := r.unapplied[0]
 	r.unapplied[0], r.unapplied = proposal{}, r.unapplied[1:]
-	r.due.add(p.tenant)
+	p.tenant.stir()
 	return p.applied
 }
 
@@ -142,10 +143,18 @@ type tenantLeader struct {
 	place int
 	role  Role
 	wake  Instant
+	// stirred says that something has happened to it since its last step.
+	stirred bool
 	// inNext says that the log's next entry has one of its proposals.
 	inNext bool
 	// hasCleared says that it has called ClearSuspicion.
 	hasCleared bool
+}
+
+// stir gets the tenant a step now, and one at the next tick. After those it sleeps for as long as its Role says.
+func (t *tenantLeader) stir() {
+	t.stirred = true
+	t.log.due.add(t)
 }
 
 func (t *tenantLeader) Propose(data []byte, applied func(any)) {
@@ -189,14 +198,14 @@ func (t *tenantLeader) Offload(priority Priority, job, done func()) {
 
 func (t *tenantLeader) thenStep(callback func()) func() {
 	return func() {
-		t.log.due.add(t)
+		t.stir()
 		callback()
 	}
 }
 
 func (t *tenantLeader) Call(to topology.GroupID, request proto.Message, options CallOptions, done Reply) {
 	t.Leader.Call(to, request, options, func(message proto.Message, err error) {
-		t.log.due.add(t)
+		t.stir()
 		done(message, err)
 	})
 }

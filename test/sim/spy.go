@@ -97,6 +97,9 @@ type oneVersion struct {
 	began topology.Version
 }
 
+// Unwrap is for replica.Common.
+func (l oneVersion) Unwrap() replica.Leader { return l.Leader }
+
 func (l oneVersion) Propose(data []byte, applied func(any)) {
 	if l.began < topology.LowestVersion || l.Version() != l.began {
 		history.Violate(history.OneLog, "a Role that began at version %d proposes at version %d", l.began, l.Version())
@@ -115,8 +118,10 @@ func (r *spyRole) Request(request proto.Message, reply replica.Reply) {
 	if r.term < f.term {
 		f.staleRequestAt = max(f.staleRequestAt, now)
 	} else if renew, ok := request.(*pb.Renew); ok {
-		partition := topology.GroupID(renew.Partition)
-		f.renewedAt[partition] = max(f.renewedAt[partition], now)
+		for _, id := range append([]uint32{renew.Partition}, renew.Neighbors...) {
+			partition := topology.GroupID(id)
+			f.renewedAt[partition] = max(f.renewedAt[partition], now)
+		}
 	}
 	r.Role.Request(request, reply)
 }

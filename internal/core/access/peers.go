@@ -56,7 +56,13 @@ func (p Peers) CheckRequest(from topology.NodeID, to topology.GroupID, request p
 func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Message) bool {
 	switch request := request.(type) {
 	case *pb.Renew:
-		return p.hostsPartition(from, request.Partition)
+		// A tenant that is newer than this map must not cost the others their views. The shard passes over it.
+		m := p.Map()
+		foreign := func(neighbor uint32) bool {
+			g := m.Group(topology.GroupID(neighbor))
+			return g != nil && !p.hostsPartition(from, neighbor)
+		}
+		return p.hostsPartition(from, request.Partition) && !slices.ContainsFunc(request.Neighbors, foreign)
 	case *pb.Delivered:
 		foreign := func(leaf *pb.PartitionLeaf) bool { return !p.hostsPartition(from, leaf.Partition) }
 		return !slices.ContainsFunc(request.Leaves, foreign)

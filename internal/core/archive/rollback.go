@@ -60,7 +60,7 @@ func (w *Worker) holdsBack() bool {
 func (w *Worker) allAreCleared() bool {
 	c := &w.census
 	groups := slices.DeleteFunc(archiving(w.host.Leader.Map()), func(g *topology.Group) bool {
-		return slices.Contains(c.cleared, g.ID)
+		return g.Log() != g.ID || slices.Contains(c.cleared, g.ID) // A shared log is suspect as a whole.
 	})
 	if len(groups) == 0 || c.asking {
 		return len(groups) == 0

@@ -135,14 +135,35 @@ func (r *role) takeBlockCopy(block *pb.BlockRecord, reply replica.Answer[*pb.Blo
 // renew answers only after a majority has confirmed this leadership, or a
 // deposed leader could renew a view that lacks the fences of its successor.
 func (r *admitter) renew(request *pb.Renew, reply replica.Answer[*pb.Renewed]) {
-	partition := request.Partition
-	r.noteServing(partition)
-	delete(r.lowUntil, partition)
-	if request.LowOnDisk {
-		r.lowUntil[partition] = r.leader.Now() + lowMemory
+	r.noteRenewal(request.Partition, request.LowOnDisk)
+	m := r.leader.Map()
+	for _, partition := range request.Neighbors {
+		if m.Group(topology.GroupID(partition)) != nil {
+			r.noteRenewal(partition, request.LowOnDisk)
+		}
 	}
 	r.leader.Read(func() {
-		reserve := uint64(withSpare(r.reserve.FenceBytes[partition], spareFenceBytes))
-		reply(&pb.Renewed{Length: r.feeds.of(partition).length(), ReserveBytes: reserve}, nil)
+		answer := r.renewed(request.Partition)
+		for _, partition := range request.Neighbors {
+			if m.Group(topology.GroupID(partition)) != nil {
+				answer.Neighbors = append(answer.Neighbors, r.renewed(partition))
+			} else {
+				answer.Neighbors = append(answer.Neighbors, &pb.Renewed{Unknown: true})
+			}
+		}
+		reply(answer, nil)
 	})
+}
+
+func (r *admitter) noteRenewal(partition uint32, lowOnDisk bool) {
+	r.noteServing(partition)
+	delete(r.lowUntil, partition)
+	if lowOnDisk {
+		r.lowUntil[partition] = r.leader.Now() + lowMemory
+	}
+}
+
+func (r *admitter) renewed(partition uint32) *pb.Renewed {
+	reserve := uint64(withSpare(r.reserve.FenceBytes[partition], spareFenceBytes))
+	return &pb.Renewed{Length: r.feeds.of(partition).length(), ReserveBytes: reserve}
 }

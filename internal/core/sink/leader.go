@@ -55,13 +55,14 @@ type role struct {
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r := &role{
-		machine: m, leader: leader, view: newView(leader, m.names.Group, m.record), since: leader.Now(),
+		machine: m, leader: leader, since: leader.Now(),
 		reserved: reservations{byRoot: map[ident.Root]int{}}, keysUnderWay: map[uint64]int{},
 		fencesUnderWay: map[ident.Root]int{}, leavesUnderWay: map[ident.Root]int{},
 		unconfirmed: map[ident.Root]replica.Instant{},
 	}
 	r.scheduler = schedule.New(r.takeTurn, r.shedOps, leader.Round)
 	r.neighbors = replica.Common[neighbors](leader)
+	r.view = newView(leader, m.names.Group, m.record, &r.neighbors.renewals)
 	r.scheduler.Share(&r.neighbors.effects)
 	r.searcher = schedule.New(r.startSearches, r.shedOps, schedule.AtOnce)
 	r.archivist = newArchivist(r)
@@ -131,7 +132,7 @@ func (r *role) Step() replica.Instant {
 	}
 	r.reportDrained()
 	defer r.answerSuspended()
-	return min(r.archivist.Worker.Step(now), r.view.step(r.names.Group.ID, now), r.endDeclared(now),
+	return min(r.archivist.Worker.Step(now), r.view.step(now), r.endDeclared(now),
 		r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
 		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now))
 }

@@ -9,8 +9,9 @@ import (
 // neighbors is what the leaders of the partitions in one log have in common. They share a goroutine, so their bounds on
 // a turn's work are for all of them together.
 type neighbors struct {
-	effects schedule.Window
-	feeds   feedWindow
+	effects  schedule.Window
+	feeds    feedWindow
+	renewals renewals
 }
 
 // maxFeedItems take about 10 ms to apply, which is how long a mass revoke may keep a turn from the live effects.

@@ -11,12 +11,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-const (
-	// renewalsPerLease leaves most of the lease for an authority failover.
-	renewalsPerLease = 12
-	renewRetry       = 25 * time.Millisecond
-)
-
 // slotRanges is a set of slots: the first and last slot of each range, big-endian.
 type slotRanges []byte
 
@@ -32,22 +26,23 @@ func (rs slotRanges) contain(slot ident.Slot) bool {
 // view is a leader's knowledge that it has missed no fence older than a lease.
 // It bounds harm before an acknowledgement, and never justifies one.
 type view struct {
-	leader replica.Leader
-	record *pb.PartitionRecord
-	shards []*shardView
+	leader    replica.Leader
+	partition topology.GroupID
+	record    *pb.PartitionRecord
+	renewals  *renewals
+	shards    []*shardView
 	// granting is how many of the record's granting shards are watched.
 	granting int
 }
 
 type shardView struct {
+	of    *view
 	shard *topology.Group
 	// asOf is when the newest question that counts was sent, if confirmed.
 	asOf      replica.Instant
 	confirmed bool
 	// behind has answers that count once the feed has been applied that far.
 	behind []answer
-	// askedAt is when the last question was sent.
-	askedAt, nextAsk replica.Instant
 }
 
 type answer struct {
@@ -55,8 +50,8 @@ type answer struct {
 	length  uint64
 }
 
-func newView(leader replica.Leader, group *topology.Group, record *pb.PartitionRecord) *view {
-	v := &view{leader: leader, record: record}
+func newView(leader replica.Leader, group *topology.Group, record *pb.PartitionRecord, shared *renewals) *view {
+	v := &view{leader: leader, partition: group.ID, record: record, renewals: shared}
 	for _, shard := range leader.Map().Shards {
 		if shard.First <= group.Last && group.First <= shard.Last {
 			v.watch(shard)
@@ -67,51 +62,32 @@ func newView(leader replica.Leader, group *topology.Group, record *pb.PartitionR
 
 func (v *view) watch(shard *topology.Group) {
 	if !slices.ContainsFunc(v.shards, func(s *shardView) bool { return s.shard.ID == shard.ID }) {
-		v.shards = append(v.shards, &shardView{shard: shard, asOf: v.leader.Now()})
+		s := &shardView{of: v, shard: shard, asOf: v.leader.Now()}
+		v.shards = append(v.shards, s)
+		v.renewals.join(s)
 	}
 }
 
-// step asks the questions that are due, and returns when the next one is.
-func (v *view) step(partition topology.GroupID, now replica.Instant) replica.Instant {
+// step asks the questions that are due, and returns when it must run again.
+func (v *view) step(now replica.Instant) replica.Instant {
 	if v.granting != len(v.record.GrantingShards) {
 		for _, id := range v.record.GrantingShards {
 			v.watch(v.leader.Map().Group(topology.GroupID(id)))
 		}
 		v.granting = len(v.record.GrantingShards)
 	}
-	wake := now + time.Second
-	for _, s := range v.shards {
-		if now >= s.nextAsk {
-			v.ask(s, partition, now)
-		}
-		wake = min(wake, s.nextAsk)
-	}
-	return wake
+	return v.renewals.step(v, now)
 }
 
-// ask counts the lease from before the question left. Counting from the answer
-// would make a delayed reply look fresh.
-//
-// All of a node's partitions ask at the same moments, so that a shard confirms its leadership once for them all.
-// A question does not wait for the last one: that may be lost, and a busy shard's late answer still counts.
-func (v *view) ask(s *shardView, partition topology.GroupID, askedAt replica.Instant) {
-	lease := v.leader.Map().Lease()
-	period := lease / renewalsPerLease
-	s.askedAt, s.nextAsk = askedAt, (askedAt/period+1)*period
-	options := replica.CallOptions{Timeout: lease, Urgent: true}
-	request := &pb.Renew{Partition: uint32(partition), LowOnDisk: v.leader.LowOnDisk()}
-	replica.Call(v.leader, s.shard.ID, request, options, func(reply *pb.Renewed, err error) {
-		if err != nil {
-			if askedAt == s.askedAt {
-				s.nextAsk = min(s.nextAsk, askedAt+renewRetry)
-			}
-			return
-		}
-		s.behind = slices.DeleteFunc(s.behind, func(a answer) bool { return a.askedAt+lease <= askedAt })
-		s.behind = append(s.behind, answer{askedAt, reply.Length})
-		v.catchUp()
-		v.updateReserve(uint32(s.shard.ID), reply.ReserveBytes)
-	})
+// hear takes the shard's answer to a question.
+func (s *shardView) hear(reply *pb.Renewed, askedAt replica.Instant, lease time.Duration) {
+	if reply.Unknown {
+		return
+	}
+	s.behind = slices.DeleteFunc(s.behind, func(a answer) bool { return a.askedAt+lease <= askedAt })
+	s.behind = append(s.behind, answer{askedAt, reply.Length})
+	s.of.catchUp()
+	s.of.updateReserve(uint32(s.shard.ID), reply.ReserveBytes)
 }
 
 // catchUp counts the answers whose fences are now applied.

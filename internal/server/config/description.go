@@ -29,6 +29,7 @@ const (
 	lastPort    = 65535
 	maxNodes    = 2000
 	maxShards   = 1024
+	maxServices = 1250
 	maxCores    = 4096
 	maxMiB      = 1 << 20
 	maxManifest = 100_000
@@ -150,7 +151,7 @@ func (d *Description) check() error {
 		checkRange("leaseMs", d.LeaseMs, 200, 60_000),
 		checkRange("manifestLimit", d.ManifestLimit, 1, maxManifest),
 		checkRange("the number of machines", len(d.Machines), 1, maxNodes),
-		checkRange("the number of services", len(d.Services), 1, maxNodes/Replicas),
+		checkRange("the number of services", len(d.Services), 1, maxServices),
 	}
 	problems = append(problems, checkPath("dataDir", d.DataDir), d.Archive.check())
 	for i, m := range d.Machines[:min(len(d.Machines), maxNodes)] {

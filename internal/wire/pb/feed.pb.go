@@ -364,7 +364,9 @@ type Renew struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The partition has no room for the fences of more roots.
-	LowOnDisk     bool `protobuf:"varint,2,opt,name=low_on_disk,json=lowOnDisk,proto3" json:"low_on_disk,omitempty"`
+	LowOnDisk bool `protobuf:"varint,2,opt,name=low_on_disk,json=lowOnDisk,proto3" json:"low_on_disk,omitempty"`
+	// Other partitions in the same log, which ask the same.
+	Neighbors     []uint32 `protobuf:"varint,3,rep,packed,name=neighbors,proto3" json:"neighbors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,12 +415,23 @@ func (x *Renew) GetLowOnDisk() bool {
 	return false
 }
 
+func (x *Renew) GetNeighbors() []uint32 {
+	if x != nil {
+		return x.Neighbors
+	}
+	return nil
+}
+
 type Renewed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The length of the feed. The answer counts once the partition has applied that many items.
 	Length uint64 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
 	// The disk space that the partition needs for the fences that this shard may yet send.
-	ReserveBytes  uint64 `protobuf:"varint,2,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	ReserveBytes uint64 `protobuf:"varint,2,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// The answer for each of the request's neighbors.
+	Neighbors []*Renewed `protobuf:"bytes,3,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
+	// Only of a neighbor: the shard's map does not have it yet, so this is no answer.
+	Unknown       bool `protobuf:"varint,4,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +478,20 @@ func (x *Renewed) GetReserveBytes() uint64 {
 		return x.ReserveBytes
 	}
 	return 0
+}
+
+func (x *Renewed) GetNeighbors() []*Renewed {
+	if x != nil {
+		return x.Neighbors
+	}
+	return nil
+}
+
+func (x *Renewed) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 // Home shard to a holder's shard: enter a rebound parent's children in the manifest. Reply: SpawnReplies, with one reply.
@@ -786,13 +813,16 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\tDelivered\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12<\n" +
 	"\x06leaves\x18\x02 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x03(\rR\tconfirmed\"E\n" +
+	"\tconfirmed\x18\x03 \x03(\rR\tconfirmed\"c\n" +
 	"\x05Renew\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1e\n" +
-	"\vlow_on_disk\x18\x02 \x01(\bR\tlowOnDisk\"F\n" +
+	"\vlow_on_disk\x18\x02 \x01(\bR\tlowOnDisk\x12\x1c\n" +
+	"\tneighbors\x18\x03 \x03(\rR\tneighbors\"\x9e\x01\n" +
 	"\aRenewed\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\x04R\x06length\x12#\n" +
-	"\rreserve_bytes\x18\x02 \x01(\x04R\freserveBytes\"k\n" +
+	"\rreserve_bytes\x18\x02 \x01(\x04R\freserveBytes\x12<\n" +
+	"\tneighbors\x18\x03 \x03(\v2\x1e.rootfence.internal.v1.RenewedR\tneighbors\x12\x18\n" +
+	"\aunknown\x18\x04 \x01(\bR\aunknown\"k\n" +
 	"\x06Enroll\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x125\n" +
@@ -852,18 +882,19 @@ var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	12, // 2: rootfence.internal.v1.FeedItem.suspension:type_name -> rootfence.internal.v1.SuspensionStep
 	0,  // 3: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
 	13, // 4: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	14, // 5: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
-	9,  // 6: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
-	15, // 7: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
-	16, // 8: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
-	17, // 9: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
-	11, // 10: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	18, // 11: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 5: rootfence.internal.v1.Renewed.neighbors:type_name -> rootfence.internal.v1.Renewed
+	14, // 6: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
+	9,  // 7: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
+	15, // 8: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
+	16, // 9: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
+	17, // 10: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
+	11, // 11: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	18, // 12: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }

@@ -9,6 +9,8 @@ const (
 var sharingMutants = []mutant{
 	{"one-tenant-clears-the-log", []edit{{sharedRole, "if t.log.uncleared == 0 {", "if true {"}}},
 	{"two-proposals-at-one-index", []edit{{sharedRole, "if t.inNext || ", "if "}}},
+	{"neighbors-share-one-length", []edit{{sink + "renewals.go", "reply.Neighbors[i],", "[]*pb.Renewed{reply}[0*i],"}}},
+	{"nobody-wakes-to-renew", []edit{{sink + "renewals.go", "if rs.keeper != v {", "if true {"}}},
 	{"tenants-share-keys", []edit{{sharedStore, "uint32(t)), key[1:]", "uint32(t)/2), key[1:]"}}},
 	{"scan-reaches-the-next-tenant", []edit{{sharedStore, "(t+1).key(", "(t+9).key("}}},
 }
