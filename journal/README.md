@@ -79,6 +79,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [One road for an external effect](one-road.md)
 - [The roofline of an effect, and which design gets near it](roofline.md)
 - [Services share a sink, on fixed trios](shared-sinks.md)
+- [Services share logs](services-share-logs.md)
 - [One round for each node](one-round-for-each-node.md)
 - [Page faults](page-faults.md)
 - [The proxy's speed, and refusing excess in the client](proxy-speed-and-excess.md)

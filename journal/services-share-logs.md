@@ -1,0 +1,69 @@
+# Services share logs
+
+## The problem
+
+Each service had three Raft groups of its own, even on a shared sink. With 12 services a revoke committed 12 fences in 12 logs, each round woke
+up to 36 actors on a node, and every group sent heartbeats and renewed its view while it had nothing to do. Each group also had a store, so
+500 services on three machines needed 72,192 open files a node, and 100 idle services took 0.7 cores.
+
+## The design
+
+The partitions that have the same slots and members are *tenants* of one log. The map says so with one field, `log`, and a partition keeps its id, name,
+feed, ledger, signing key and folder in the archive. So tokens, certificates, clients, shards and restores did not change. A log's Machine holds
+one unchanged Machine for each tenant, and its Role steps only the tenants to which something has happened.
+
+| option | verdict |
+|---|---|
+| One state machine for all services, with one fence record for a root | It would save 11 of 12 fence records, and leaves are still signed for each service. It changes every stored format and the certificate. Not built |
+| Find the logs by comparing members, as a first prototype did | A move of one partition would change which log it is in. The map must say it |
+| One store for each tenant, under one log | A checkpoint and a snapshot would span stores, and the open files would stay |
+| The tenant before the key's first byte | The store keeps rows out of compactions, and builds filters, by that byte. So the tenant comes second |
+| One job for all tenants' atomic effects, and a wait of 300 µs for it, as in the prototype | One slow handler would hold up every service. Each tenant's job runs by itself |
+| Merge the logs of an existing cluster | It needs a transaction across logs. They stay as they are. A restore from the archive gives shared logs |
+
+A service with code of its own never shares a log, since a job that hangs holds up its log's checkpoints. A partition that `service grow` adds has a log
+of its own, since it is added to get more turns.
+
+## What had to be new
+
+- **Suspicion.** After all members restart, the archive must show that their disks are current. An idle tenant has lost nothing even on an old disk, and in the
+  prototype it would have cleared the whole log. Now every tenant must. The mutant `one-tenant-clears-the-log` pays twice for one key.
+- **A window for effects.** Each tenant could have three full entries under way, so twelve flooded ones would put 74,000 operations ahead of a fence. Now entries shrink
+  as the log's window fills. One flooded tenant gets what it got before, twelve get under twice that, and a quiet one always has room. Holding whole tenants back
+  was rejected: a tenant with no step neither sheds late work nor renews its view.
+- **A window for feeds.** About 3,072 items are under way in a log, whatever the number of tenants and shards. Deliveries wait before they are taken, and not after they
+  are proposed, since a leader decides ahead of its log and its proposals must keep their order.
+- **Renewals.** One question to each shard serves all of a log's tenants. An idle tenant could have stopped renewing instead, and its next effect would then have waited
+  for the authority, or failed while that was out of reach.
+
+A revoke still sends one frame to each tenant. The frames share a write, and the fences that arrive in one turn share an entry.
+
+## Measurements
+
+All are single runs on 8 cores of a shared machine with a shared disk, so the tails say little. The workload has 12 services, nine of them external, 2,000 roots
+and 62 revokes a second, for 12 s. Times are in ms, and CPU is the nodes'.
+
+| effects a second | logs | CPU, µs | certificate p99 | live p99 | busiest leader |
+|--:|---|--:|--:|--:|--:|
+| 10,000 | 36 | 395 | 56 | 48 | 6% |
+| 10,000 | 3 | 368 | 20 | 16 | 18% |
+| 10,000 | 3, with shared renewals and sleep | 335 | 36 | 27 | 19% |
+| 50,000 | 36 | 100 | 54 | 61 | 11% |
+| 50,000 | 3 | 86 | 50 | 83 | 36% |
+| 50,000 | 6 | 89 | 48 | 57 | 26% |
+
+The guess was that the cost at a low rate lay in the number of groups. It mostly does not. A node's groups already shared each message and sync, and a node with
+little to do starts its next round sooner. The profile at 10,000 is flat: 25% system calls, 13% Go's scheduler, 9% applies and 5% the tenants' steps.
+
+| 1,000 idle services, six nodes | cores | open files of a sink | its goroutines | its memory, MB |
+|---|--:|--:|--:|--:|
+| no archive | 0.32 | 113 | 251 | 660 |
+| an archive in a directory | 1.28 | 123 | 281 | 750 |
+
+## What is left
+
+- With an archive, each idle partition still uploads an empty batch every 5 s, and answers each restore point. That is the miss in the last row. The empty batches
+  date a restore that has no point, and reveal a rollback, so leaving them out needs a change to model/rollback.pml first.
+- A service with a resolver asks for due permits five times a second. None of the 1,000 had one.
+- The tenants of a log share the store's filters for absent keys, which give up at four million keys of one kind. Twelve services reach that twelve times sooner, and a root's
+  first effect then asks Pebble. Filters for each tenant would undo that.
