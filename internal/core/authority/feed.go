@@ -22,7 +22,8 @@ type feed struct {
 	// offset is how many items come before these.
 	offset uint64
 	items  []*pb.FeedItem
-	// urgent is the length of the feed up to its last fence, end or suspension.
+	// urgent is the length of the feed up to its last item that must not wait for others.
+	// Whether a fence may wait is for the leader to say.
 	urgent uint64
 
 	// runs has the stored runs, oldest first, and stored is the length at the last checkpoint.
@@ -37,7 +38,7 @@ func (f *feed) length() uint64 { return f.offset + uint64(len(f.items)) }
 
 func (f *feed) add(item *pb.FeedItem) {
 	f.items = append(f.items, item)
-	if item.Grant == nil && item.Final == nil {
+	if item.Grant == nil && item.Final == nil && item.Fence == nil {
 		f.urgent = f.length()
 	}
 }

@@ -20,6 +20,7 @@ const (
 // awaitFinal answers as soon as any of the roots is final, with what their certificates are made from.
 func (r *reporter) awaitFinal(request *pb.AwaitFinal, reply replica.Answer[*pb.RootDetails]) {
 	roots := asRoots(request.Roots)
+	r.hurry(roots...)
 	patience := time.Duration(request.WaitMs) * time.Millisecond
 	wait := func() { r.awaitAny(roots, isFinal, patience, func() { r.sendFinals(roots, reply) }) }
 	r.readAhead(replica.Normal, r.fetchRecords(roots...), func() {

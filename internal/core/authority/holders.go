@@ -64,7 +64,7 @@ func (m *machine) markSlow(root ident.Root) {
 
 // nameHoldersOf runs when the holders' shards have first answered.
 func (r *revoker) nameHoldersOf(v *revoke) {
-	worthIt := v.state == draining && v.confirmed != nil && len(r.revokes) <= maxNaming && !v.drainedEverywhere() &&
+	worthIt := v.state == draining && v.confirmed != nil && r.pressing() <= maxNaming && !v.drainedEverywhere() &&
 		!slices.ContainsFunc(v.shared, func(c sharedCarrier) bool { return c.releasing != notAsked })
 	if !worthIt || r.planHolders(v.root, v.holders.roots) == nil {
 		return

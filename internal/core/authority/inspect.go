@@ -21,6 +21,7 @@ func (r *reporter) readAndInspect(request *pb.Inspect, reply replica.Answer[*pb.
 	inspect := func() { r.takeInspect(request, reply, true) }
 	if v := r.revokes[root]; v != nil && v.state.acknowledged() && request.Evidence {
 		// Its evidence is about to be final, which spares the confirmation of the leadership.
+		r.hurry(root)
 		r.await([]ident.Root{root}, isFinal, evidenceWait, func() { r.takeInspect(request, reply, false) })
 		return
 	}
@@ -55,6 +56,9 @@ func (r *reporter) takeInspect(request *pb.Inspect, reply replica.Answer[*pb.Roo
 // inspect shows only evidence that is committed. Otherwise a carrier that one provisional certificate
 // settles could be indeterminate in the next leader's. No provisional one follows an acknowledgement.
 func (r *reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.Answer[*pb.RootDetail], mayWait bool) {
+	if request.Evidence {
+		r.hurry(root)
+	}
 	v := r.revokes[root]
 	switch {
 	case r.root(root).HasLeft():

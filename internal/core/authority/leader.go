@@ -88,10 +88,14 @@ func (r *role) wireRevokeJobs() {
 		loop: l, revokeFacts: m, submitter: b, cutForecast: b, holderAsker: r.asker,
 		feeds: m.feeds, pending: m.pending, config: &m.config, archivist: r.archivist, links: r.links,
 		evidenceWindow: window{limit: maxEvidenceBytes}, ended: r.watchFinal,
+		patient: map[ident.Root]bool{}, patientWindow: window{limit: 1},
 		revokes: map[ident.Root]*revoke{}, waiters: map[ident.Root][]*waiter{},
 	}
 	r.links.revoker = r.revoker
-	r.releaser = &releaser{loop: l, releaseState: m, submitter: b, holderAsker: r.asker, revokes: r.revoker.revokes}
+	r.releaser = &releaser{
+		loop: l, releaseState: m, submitter: b, holderAsker: r.asker, revokes: r.revoker.revokes,
+		hurry: r.revoker.hurry,
+	}
 	r.signaler = &signaler{loop: l, records: m, submitter: b, signals: m.signals, unacknowledged: m.unacknowledged}
 	r.reporter = &reporter{
 		revoker: r.revoker, reportState: m, liveSubmitter: b, expirer: r.expirer, archivist: r.archivist,

@@ -52,11 +52,16 @@ type link struct {
 	wanted, open []wantedLeaf
 	recheckAt    replica.Instant
 	watchers     []watcher
+	// patient has the leaves of patient revokes, to ask for at patientFetchAt.
+	patient        []wantedLeaf
+	patientFetchAt replica.Instant
 
 	// deliveries has the calls with items that are under way, oldest first, and fetches counts those for leaves.
 	deliveries           []*delivery
 	fetches              int
 	deliveredAt, retryAt replica.Instant
+	// refetchAt follows a fetch that brought nothing. No fence waits for it.
+	refetchAt replica.Instant
 }
 
 // delivery is a run of a feed that is on its way.
@@ -93,7 +98,9 @@ func (r *links) to(partition uint32) *link {
 	return l
 }
 
+// want has the root's fence delivered at once, and its leaf fetched.
 func (l *link) want(v *revoke, yieldsUntil replica.Instant) {
+	l.feed.urgent = l.feed.length()
 	l.wanted = append(l.wanted, wantedLeaf{v, l.feed.length(), yieldsUntil})
 }
 
@@ -126,10 +133,13 @@ func (r *links) step(now replica.Instant) replica.Instant {
 		for r.fetchDue(l) <= now {
 			r.fetchLeaves(l, now)
 		}
+		for l.patientFetchDue() <= now {
+			r.fetchPatiently(l, now)
+		}
 		if l.probeDue() <= now {
 			r.probe(l, now)
 		}
-		wake = min(wake, r.deliveryDue(l), r.fetchDue(l), l.probeDue())
+		wake = min(wake, r.deliveryDue(l), r.fetchDue(l), l.patientFetchDue(), l.probeDue())
 		if len(l.open) > 0 {
 			wake = min(wake, l.recheckAt)
 		}
@@ -154,19 +164,25 @@ func (r *links) fetchDue(l *link) replica.Instant {
 	case len(l.wanted) == 0 || l.wanted[0].fenced > l.applied || l.fetches >= maxFetches:
 		return replica.Never
 	case r.revoker.unanswered > manyRevokes && len(l.wanted) > fewLeaves:
-		return max(l.retryAt, l.wanted[0].yieldsUntil)
+		return max(l.refetchAt, l.wanted[0].yieldsUntil)
 	}
-	return l.retryAt
+	return l.refetchAt
 }
 
 // takeWanted removes the next leaves whose fences are in the feed up to that length, and returns those still missing.
-func (l *link) takeWanted(length uint64) (taken []wantedLeaf) {
-	for len(l.wanted) > 0 && l.wanted[0].fenced <= length && len(taken) < leavesPerFetch {
-		if l.wanted[0].revoke.lacksLeaf(l.partition) {
-			taken = append(taken, l.wanted[0])
+func (l *link) takeWanted(length uint64) []wantedLeaf {
+	return takeLeaves(&l.wanted, length, func(v *revoke) bool { return v.lacksLeaf(l.partition) })
+}
+
+func takeLeaves(queue *[]wantedLeaf, length uint64, stillWanted func(*revoke) bool) (taken []wantedLeaf) {
+	rest := *queue
+	for len(rest) > 0 && rest[0].fenced <= length && len(taken) < leavesPerFetch {
+		if stillWanted(rest[0].revoke) {
+			taken = append(taken, rest[0])
 		}
-		l.wanted[0], l.wanted = wantedLeaf{}, l.wanted[1:]
+		rest[0], rest = wantedLeaf{}, rest[1:]
 	}
+	*queue = rest
 	return taken
 }
 
@@ -266,7 +282,7 @@ func (r *links) fetchLeaves(l *link, now replica.Instant) {
 		l.fetches--
 		r.requeue(l, wanted)
 		if len(delivered.GetLeaves()) == 0 {
-			l.retryAt = now + retryDelay
+			l.refetchAt = now + retryDelay
 		}
 	})
 }
@@ -297,10 +313,14 @@ func (r *links) requeue(l *link, asked []wantedLeaf) {
 		case w.revoke.leaf(l.partition) == nil:
 			l.wanted = append(l.wanted, w)
 		default:
-			if len(l.open) == 0 {
-				l.recheckAt = r.leader.Now() + recheckEvery
-			}
-			l.open = append(l.open, w)
+			r.recheckLater(l, w)
 		}
 	}
+}
+
+func (r *links) recheckLater(l *link, w wantedLeaf) {
+	if len(l.open) == 0 {
+		l.recheckAt = r.leader.Now() + recheckEvery
+	}
+	l.open = append(l.open, w)
 }

@@ -19,7 +19,7 @@ func TestALeafThatAnAcknowledgementNeedsComesFirst(t *testing.T) {
 	}
 	links := g.shardOf(last).role.(*role).links
 	l := links.all[0]
-	links.revoker.unanswered, l.retryAt = manyRevokes+1, 0
+	links.revoker.unanswered, l.refetchAt = manyRevokes+1, 0
 	for i := range l.wanted {
 		l.wanted[i].yieldsUntil = g.now + maxYield
 	}

@@ -149,6 +149,7 @@ type releaser struct {
 	submitter
 	holderAsker
 	revokes map[ident.Root]*revoke
+	hurry   func(...ident.Root)
 }
 
 // takeReleases first asks other shards which of the carriers' holders are live.
@@ -161,6 +162,7 @@ func (r *releaser) takeReleases(request *pb.Releases, reply replica.Answer[*pb.R
 				"this node of %s does not know %s yet; try again", r.group.Name, carrier))
 			return
 		}
+		r.hurry(carrier.Birth) // The answer may wait for it, even if it never let the carrier be shared.
 		if !all(r.holding(carrier).GetHolders(), func(holder []byte) bool { return bytes.Equal(holder, asked.Root) }) {
 			sharedWithOthers = append(sharedWithOthers, carrier)
 		}

@@ -43,6 +43,9 @@ type revoker struct {
 	links          *links
 	// revokes has every root that is cut and not final.
 	revokes map[ident.Root]*revoke
+	// patient has those that are patient (patience.go), and patientWindow holds their evidence.
+	patient       map[ident.Root]bool
+	patientWindow window
 	// unanswered counts those that are not acknowledged.
 	unanswered int
 	// changed has the revokes with news that step has yet to act on.
@@ -139,15 +142,16 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 	if !hasAnswer(v.state) {
 		r.unanswered++
 	}
-	yieldsUntil := r.leader.Now() + maxYield
-	if inherited { // Its fences may be applied, and then only its leaves can say so.
-		yieldsUntil = 0
-	}
-	for _, partition := range v.partitions {
-		r.links.to(partition).want(v, yieldsUntil)
+	switch {
+	case inherited: // Its fences may be applied, and then only its leaves can say so.
+		r.wantLeaves(v, 0)
+	case mayBePatient(v, record):
+		r.beginPatiently(v)
+	default:
+		r.wantLeaves(v, r.leader.Now()+maxYield)
 	}
 	// Among many revokes, an answer would be too old by the time that the root has drained.
-	if len(v.shared) > len(v.Releases) && len(r.revokes) <= maxNaming {
+	if len(v.shared) > len(v.Releases) && r.pressing() <= maxNaming {
 		r.refreshLiveHolders(v, func() {
 			if !inherited {
 				r.nameHoldersOf(v)
@@ -155,6 +159,12 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 		})
 	}
 	r.touch(v)
+}
+
+func (r *revoker) wantLeaves(v *revoke, yieldsUntil replica.Instant) {
+	for _, partition := range v.partitions {
+		r.links.to(partition).want(v, yieldsUntil)
+	}
 }
 
 func (r *revoker) touch(v *revoke) {
@@ -209,11 +219,13 @@ func (r *revoker) gather(leaves []*pb.PartitionLeaf) {
 
 // step acts on the news about revokes, and submits what has become due. It returns when it has more to do.
 func (r *revoker) step(now replica.Instant) replica.Instant {
-	prompt, bulk := r.newProgress(nil), r.newProgress(&r.evidenceWindow)
+	prompt, bulk, patient := r.newProgress(nil), r.newProgress(&r.evidenceWindow), r.newProgress(&r.patientWindow)
 	for len(r.changed) > 0 {
 		v := r.changed[0]
 		r.changed[0], r.changed, v.inChanged = nil, r.changed[1:], false
-		if v.state != final {
+		if r.patient[v.root] {
+			r.advance(v, prompt, patient)
+		} else if v.state != final {
 			r.advance(v, prompt, bulk)
 		}
 	}
@@ -223,6 +235,7 @@ func (r *revoker) step(now replica.Instant) replica.Instant {
 	}
 	prompt.submit(nil)
 	bulk.submit(nil)
+	patient.submit(nil)
 	r.answerWoken()
 	return min(r.trimAt, r.askForReleases(now))
 }
@@ -230,6 +243,7 @@ func (r *revoker) step(now replica.Instant) replica.Instant {
 // end forgets a revoke that is final.
 func (r *revoker) end(v *revoke) {
 	delete(r.revokes, v.root)
+	delete(r.patient, v.root)
 	r.become(v, final)
 	r.ended(v.root)
 	v.evidence = evidence{&pb.Evidence{}}

@@ -63,7 +63,9 @@ func (r *reporter) cutAndReport(c *pb.Cut, reply replica.Answer[*pb.Revocations]
 			reply(nil, res.refusal)
 			return
 		}
-		r.report(asRoots(c.Roots), c.WaitMs, reply)
+		roots := asRoots(c.Roots)
+		r.hurry(roots...)
+		r.report(roots, c.WaitMs, reply)
 	})
 }
 

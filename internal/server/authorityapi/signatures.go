@@ -83,12 +83,14 @@ func (a *Server) signUnaskedIn(ctx context.Context, shard *topology.Group) error
 		if err != nil {
 			return err
 		}
+		var roots []ident.Root
 		for _, unsigned := range page.Certificates {
 			if _, hasKey := a.config.Signers[unsigned.KeyId]; hasKey {
-				if err := a.signOne(ctx, shard, ident.Root(unsigned.Root)); err != nil {
-					return err
-				}
+				roots = append(roots, ident.Root(unsigned.Root))
 			}
+		}
+		if err := a.signAll(ctx, shard, roots); err != nil {
+			return err
 		}
 		if err := a.storeSignatures(ctx); err != nil || !page.More {
 			return err
@@ -97,17 +99,24 @@ func (a *Server) signUnaskedIn(ctx context.Context, shard *topology.Group) error
 	return nil
 }
 
-// signOne fails only if the shard does not answer, so that one bad certificate holds up no other.
-func (a *Server) signOne(ctx context.Context, shard *topology.Group, root ident.Root) error {
-	detail, err := relay.Ask(ctx, a.config.Caller, inspectAll(epochOf(root)), inBackground(shard))
-	if err != nil {
-		return err
-	}
-	_, unstored, err := a.certifier().Render(detail, 0)
-	if err != nil {
-		a.config.Log.Error("a final certificate cannot be signed", "root", root.String(), "error", err)
-	} else if unstored != nil {
-		a.unstored.add(unstored)
+// signAll reads final roots from their shard in batches, and signs their certificates.
+// It fails only if the shard does not answer, so that one bad certificate holds up no other.
+func (a *Server) signAll(ctx context.Context, shard *topology.Group, roots []ident.Root) error {
+	for len(roots) > 0 {
+		batch, err := relay.Ask(ctx, a.config.Caller, &pb.AwaitFinal{Roots: keysOf(roots)}, inBackground(shard))
+		if err != nil || len(batch.Details) == 0 { // A deposed leader may not know them to be final.
+			return err
+		}
+		for _, detail := range batch.Details {
+			if len(detail.Revisions) > 0 {
+				continue
+			}
+			if _, err := a.render(detail, 0); err != nil {
+				a.config.Log.Error("a final certificate cannot be signed",
+					"root", spellEpoch(detail.Root.Revocation), "error", err)
+			}
+		}
+		roots = roots[len(batch.Details):]
 	}
 	return nil
 }
