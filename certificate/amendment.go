@@ -24,7 +24,7 @@ func (ev *evidence) addAmendments(in *Input) error {
 	}
 	follows, err := hex.DecodeString(in.Follows)
 	namesAnother := err == nil && len(follows) == sha256.Size && in.Revision > 0
-	if !namesAnother || len(in.Amendments) == 0 || !in.Final || in.FirstFormat {
+	if !namesAnother || len(in.Amendments) == 0 || !in.Final || in.Format == FirstFormat {
 		return errors.New("an amended certificate is final, has amendments, and names the one that it follows")
 	}
 	for i, signed := range in.Amendments {

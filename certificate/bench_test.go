@@ -15,10 +15,15 @@ import (
 
 func forEachSize(b *testing.B, run func(*testing.B, *history)) {
 	for _, size := range [][2]int{{300, 0}, {300, 3600}, {10_000, 10_000}} {
-		b.Run(fmt.Sprintf("carriers=%d/tallies=%d", size[0], size[1]), func(b *testing.B) {
-			b.ReportAllocs()
-			run(b, fleet(numberedRoot(1), size[0], size[1]))
-		})
+		for _, format := range []Format{SecondFormat, PackedFormat} {
+			name := fmt.Sprintf("carriers=%d/tallies=%d/packed=%t", size[0], size[1], format == PackedFormat)
+			b.Run(name, func(b *testing.B) {
+				b.ReportAllocs()
+				h := fleet(numberedRoot(1), size[0], size[1])
+				h.Format = format
+				run(b, h)
+			})
+		}
 	}
 }
 

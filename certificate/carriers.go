@@ -12,11 +12,15 @@ import (
 // noCarriers cannot occur inside a string, where its quotes would be escaped. As a label it has no brackets.
 const noCarriers = `"carriers":[]`
 
-// writeStatement writes the bytes that package json would. It spells the carriers itself, since they
-// are nearly all of a certificate, and reflection would take as long as the signature.
+// writeStatement writes the bytes that package json would. Unless they are packed, it spells the carriers itself,
+// since they are nearly all of a certificate, and reflection would take as long as the signature.
 func writeStatement(buffer *bytes.Buffer, s *statement) error {
 	rest, start := *s, buffer.Len()
-	rest.Predicate.Carriers = nil
+	if s.Predicate.Manifest != nil {
+		rest.Predicate.Scopes, rest.Predicate.Carriers = nil, nil
+		return json.MarshalWrite(buffer, &rest, json.Deterministic(true))
+	}
+	rest.Predicate.Carriers = []Carrier{}
 	if err := json.MarshalWrite(buffer, &rest, json.Deterministic(true)); err != nil {
 		return err
 	}

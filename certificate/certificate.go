@@ -9,7 +9,7 @@
 //     drop a carrier, change a count or settle a carrier that a sink has not.
 //   - The same input always gives the same bytes.
 //
-// To audit the verifier, read verify.go, evidence.go, leaf.go, amendment.go and bucket.go.
+// To audit the verifier, read verify.go, packedrecord.go, evidence.go, leaf.go, amendment.go and bucket.go.
 // docs/development/certificate-format.md specifies the format.
 package certificate
 
@@ -50,7 +50,7 @@ const (
 )
 
 // Certificate is the statement's predicate. The order of its fields is part of the format.
-// What the second format added is left out when empty, so one type spells both.
+// What later formats added is left out when empty, so one type spells them all.
 type Certificate struct {
 	Cluster   string            `json:"cluster"`
 	Root      string            `json:"root"`
@@ -89,10 +89,12 @@ type Certificate struct {
 	Services []string `json:"services,omitzero"`
 	// Layouts is left out unless a carrier may act at a partition that was added to its service.
 	Layouts Layouts `json:"layouts,omitzero"`
+	// Manifest stands for Scopes and Carriers in a payload of the packed format. Verify returns those in its place.
+	Manifest *ManifestRecord `json:"manifest,omitzero"`
 	// Scopes holds each distinct list of services once, in order of first use.
-	Scopes [][]string `json:"scopes"`
+	Scopes [][]string `json:"scopes,omitzero"`
 	// Carriers is the manifest, in its order, with the finding for each.
-	Carriers []Carrier       `json:"carriers"`
+	Carriers []Carrier       `json:"carriers,omitzero"`
 	Releases []ReleaseRecord `json:"releases"`
 	Leaves   []LeafRecord    `json:"leaves"`
 	// SignedAmendments is the evidence for Amendments.

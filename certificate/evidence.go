@@ -17,6 +17,8 @@ type evidence struct {
 	scopes         [][]string
 	layouts        Layouts
 	carriers       []facts
+	// packed is nil for a manifest that was cut under version 1.
+	packed *PackedManifest
 	// displaced has the carriers that are not at the position of their ordinal, such as adopted ones.
 	displaced map[ident.Carrier]*facts
 	// leaves is ascending by service, then by layout, then by slot.
@@ -53,11 +55,10 @@ func gather(in *Input, carriers []facts) (*evidence, error) {
 	if err := ev.addManifest(in.Manifest); err != nil {
 		return nil, err
 	}
-	var err error
-	if ev.manifestDigest, err = digestManifest(in); err != nil {
+	if err := ev.digestManifest(in); err != nil {
 		return nil, err
 	}
-	if err := ev.addLeaves(in.Leaves, in.FirstFormat); err != nil {
+	if err := ev.addLeaves(in.Leaves, in.Format == FirstFormat); err != nil {
 		return nil, err
 	}
 	if err := ev.addAmendments(in); err != nil {

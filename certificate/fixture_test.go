@@ -85,7 +85,7 @@ func partitionOf(service string, c ident.Carrier) string {
 
 // firstFormat makes the history one of version 1 alone.
 func (h *history) firstFormat() *history {
-	h.FirstFormat, h.chained = true, len(h.rows)
+	h.Format, h.chained = FirstFormat, len(h.rows)
 	return h
 }
 
@@ -111,7 +111,7 @@ func (h *history) amend(t testing.TB, row Row, outcome ident.Outcome, edits ...f
 	for _, edit := range edits {
 		edit(body)
 	}
-	h.Follows, h.Revision, h.FirstFormat = EnvelopeDigest(h.issue(t)), h.Revision+1, false
+	h.Follows, h.Revision, h.Format = EnvelopeDigest(h.issue(t)), h.Revision+1, SecondFormat
 	h.Amendments = append(h.Amendments, signers[row.Service].SignAmendments(body))
 }
 
@@ -159,7 +159,7 @@ func (h *history) input() *Input {
 		if h.editLeaf != nil {
 			h.editLeaf(l)
 		}
-		if h.FirstFormat || h.signsAlone {
+		if h.Format == FirstFormat || h.signsAlone {
 			in.Leaves = append(in.Leaves, signer.SignLeaf(l))
 		} else {
 			in.Leaves = append(in.Leaves, signInBatch(signer, l, max(h.batch, 3)))
@@ -376,4 +376,10 @@ func wantError(t *testing.T, err error, part string) {
 	if err == nil || !strings.Contains(err.Error(), part) {
 		t.Fatalf("got the error %v, want one with %q", err, part)
 	}
+}
+
+func digestManifest(in *Input) ([32]byte, error) {
+	var ev evidence
+	err := ev.digestManifest(in)
+	return ev.manifestDigest, err
 }

@@ -25,7 +25,7 @@ func FuzzEnvelope(f *testing.F) {
 // FuzzStatement holds that with the authority's key, a carrier that is settled is still
 // one of the real manifest with its real tally. It cannot vouch for releases.
 func FuzzStatement(f *testing.F) {
-	for _, h := range []*history{quiescent(), forced(), pending()} {
+	for _, h := range []*history{quiescent(), forced(), pending(), quiescent().packed()} {
 		f.Add(payloadOf(h.issue(f)))
 	}
 	truth := quiescent().verified(f).Carriers
@@ -60,7 +60,7 @@ func FuzzLeaf(f *testing.F) {
 		var claimed statement
 		must.Get(0, trust.openEnvelope(must.Get(Issue(&in, signers[Authority])), statementPayloadType, &claimed,
 			MaxSize))
-		if err := compare(&claimed, must.Get(derive(must.Get(claimed.Predicate.input())))); err != nil {
+		if err := compare(&claimed, must.Get(derive(must.Get(claimed.Predicate.input(SecondFormat))))); err != nil {
 			t.Fatal(err)
 		}
 		treeOf(t, &issued.Predicate)

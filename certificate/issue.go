@@ -14,14 +14,31 @@ import (
 const (
 	statementPayloadType = "application/vnd.in-toto+json"
 	statementType        = "https://in-toto.io/Statement/v1"
-	predicateType        = "https://github.com/rootfence/rootfence/certificate/v2"
-	firstPredicateType   = "https://github.com/rootfence/rootfence/certificate/v1"
 
 	cutMeaning = "The cut is this set of log positions, not a time. " +
 		"An effect is before the cut if its partition's log admitted it before that partition's fence, " +
 		"even if the authority had already retired the epoch."
 	timeLayout = "2006-01-02T15:04:05.000Z"
 )
+
+// Format is how a certificate is spelled. A final certificate keeps its format for good.
+type Format int
+
+// The formats.
+const (
+	// SecondFormat spells each carrier with its finding. Versions 2 to 5 issued it.
+	SecondFormat Format = iota
+	// FirstFormat is that of version 1.
+	FirstFormat
+	// PackedFormat has the manifest as its digest covers it, and leaves the carriers' findings to the verifier.
+	PackedFormat
+)
+
+var predicateTypes = []string{
+	FirstFormat:  "https://github.com/rootfence/rootfence/certificate/v1",
+	SecondFormat: "https://github.com/rootfence/rootfence/certificate/v2",
+	PackedFormat: "https://github.com/rootfence/rootfence/certificate/v3",
+}
 
 // Release is a home shard's answer, given once and for good, when a root lets a shared carrier go.
 type Release struct {
@@ -57,8 +74,7 @@ type Input struct {
 	Incomplete *Incomplete
 	// Observed is sorted. See Certificate.
 	Observed []string
-	// FirstFormat is for a certificate that became final under version 1, and must keep its bytes.
-	FirstFormat bool
+	Format   Format
 
 	// A certificate with amendments is final, and follows another: see Certificate.
 	Amendments []*leafv1.SignedLeaf
@@ -146,7 +162,7 @@ func deriveIn(room *workspace, in *Input) (*statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &statement{Type: statementType, PredicateType: predicateType, Predicate: Certificate{
+	s := &statement{Type: statementType, PredicateType: predicateTypes[in.Format], Predicate: Certificate{
 		Cluster: in.Cluster, Root: in.Root.Name(), Epoch: in.Root.Epoch(),
 		Issuer: in.Issuer, Labels: map[string]string{}, RevokedBy: in.RevokedBy, Reason: in.Reason,
 		RevokedAt: formatTime(in.RevokedAtMs), CertifiedAt: formatTime(in.CertifiedAtMs),
@@ -166,8 +182,8 @@ func deriveIn(room *workspace, in *Input) (*statement, error) {
 	if len(in.Observed) > 0 {
 		s.Predicate.Observed = in.Observed
 	}
-	if in.FirstFormat {
-		s.PredicateType = firstPredicateType
+	if in.Format == PackedFormat {
+		s.Predicate.Manifest = ev.packed.record()
 	}
 	s.Subject[0].Name = in.Root.String()
 	s.Subject[0].Digest.SHA256 = hex.EncodeToString(ev.manifestDigest[:])

@@ -49,6 +49,11 @@ func TestGolden(t *testing.T) {
 		}
 		golden(t, name+".tree.txt", tree.Bytes())
 	}
+	for name, h := range map[string]*history{
+		"quiescent": quiescent(), "forced": forced(), "pending": pending(), "mixed": mixed(),
+	} {
+		golden(t, name+".packed.dsse.json", h.packed().issue(t))
+	}
 	golden(t, "index.dsse.json", indexOf(quiescent().issue(t)))
 	golden(t, "format-1/index.dsse.json", indexOf(quiescent().firstFormat().issue(t)))
 }

@@ -26,23 +26,23 @@ type Entry struct {
 
 func (e *Entry) sharedUnder(root ident.Root) bool { return e.Shared || e.Carrier.Birth != root }
 
-// digestManifest returns the digest that every leaf names, so that the
+// digestManifest finds the digest that every leaf names, so that the
 // authority alone cannot drop or alter a carrier afterwards.
-func digestManifest(in *Input) ([32]byte, error) {
-	if in.Services == nil && len(in.Layouts) > 0 {
-		return [32]byte{}, errors.New("it has layouts, and lists no services of its root")
+func (ev *evidence) digestManifest(in *Input) (err error) {
+	switch {
+	case in.Services == nil && (len(in.Layouts) > 0 || in.Format == PackedFormat):
+		return errors.New("it has layouts or a packed manifest, and lists no services of its root")
+	case in.Services == nil:
+		ev.manifestDigest = ManifestDigest(in.Root, pointersTo(in.Manifest))
+		return nil
+	case in.Format == FirstFormat:
+		return errors.New("a certificate of the first format lists no services of its root")
 	}
-	if in.Services == nil {
-		return ManifestDigest(in.Root, pointersTo(in.Manifest)), nil
+	if ev.packed, err = pack(in.Root, in.Services, in.Manifest); err != nil {
+		return err
 	}
-	if in.FirstFormat {
-		return [32]byte{}, errors.New("a certificate of the first format lists no services of its root")
-	}
-	packed, err := pack(in.Root, in.Services, in.Manifest)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	return in.Layouts.Bind(packed.Digest()), in.Layouts.check()
+	ev.manifestDigest = in.Layouts.Bind(ev.packed.Digest())
+	return in.Layouts.check()
 }
 
 func pointersTo(entries []Entry) iter.Seq[*Entry] {

@@ -37,7 +37,7 @@ func TestTheAuthorityAloneCannotChangeAPackedManifest(t *testing.T) {
 		"no services":     func(in *Input) { in.Services = nil },
 		"empty services":  func(in *Input) { in.Services = []string{} },
 		"other services":  func(in *Input) { in.Services = []string{"cash", "mail", "payments"} },
-		"first format":    func(in *Input) { in.FirstFormat = true },
+		"first format":    func(in *Input) { in.Format = FirstFormat },
 		"name":            func(in *Input) { in.Manifest[idle].Name = "other" },
 		"kind":            func(in *Input) { in.Manifest[idle].Kind = "job" },
 		"unknown kind":    func(in *Input) { in.Manifest[idle].Kind = "other" },

@@ -1,9 +1,14 @@
 package certificate
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/rootfence/rootfence/ident"
 )
@@ -27,20 +32,10 @@ func verify(envelope []byte, trust *Trust) (*Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	firstFormat := claimed.PredicateType == firstPredicateType
-	if claimed.Type != statementType || claimed.PredicateType != predicateType && !firstFormat {
-		return nil, fmt.Errorf("it is a %.160q of %.160q, and this program reads only %q and the format before it",
-			claimed.Type, claimed.PredicateType, predicateType)
-	}
 	if err := trust.checkCluster(claimed.Predicate.Cluster); err != nil {
 		return nil, err
 	}
-	in, err := claimed.Predicate.input()
-	if err != nil {
-		return nil, err
-	}
-	in.FirstFormat = firstFormat
-	derived, err := derive(in)
+	derived, err := claimed.deriveAgain()
 	if err != nil {
 		return nil, err
 	}
@@ -54,14 +49,58 @@ func verify(envelope []byte, trust *Trust) (*Certificate, error) {
 			return nil, fmt.Errorf("the amendments of %.160q: %w", a.service, err)
 		}
 	}
-	if err := compare(&claimed, derived); err != nil {
+	return agreed(&claimed, derived)
+}
+
+// ReadUnverified returns what a certificate says, with the finding for each carrier.
+// It checks no signature, so anybody may have written it. To rely on a certificate, call Verify.
+func ReadUnverified(data []byte) (*Certificate, error) {
+	var e envelope
+	var claimed statement
+	if err := json.Unmarshal(data, &e); err != nil {
+		return nil, fmt.Errorf("not a DSSE envelope: %w", err)
+	}
+	if err := decodeJSON(e.Payload, MaxSize, &claimed); err != nil {
+		return nil, fmt.Errorf("not a certificate: %w", err)
+	}
+	derived, err := claimed.deriveAgain()
+	if err != nil {
 		return nil, err
 	}
+	return agreed(&claimed, derived)
+}
+
+// deriveAgain returns the statement that follows from the evidence in s.
+func (s *statement) deriveAgain() (*statement, error) {
+	format := slices.Index(predicateTypes, s.PredicateType)
+	if s.Type != statementType || format < 0 {
+		return nil, fmt.Errorf("it is a %.160q of %.160q, and this program reads only %q and the formats before it",
+			s.Type, s.PredicateType, predicateTypes[PackedFormat])
+	}
+	in, err := s.Predicate.input(Format(format))
+	if err != nil {
+		return nil, err
+	}
+	return derive(in)
+}
+
+// agreed returns the derived certificate, if the claimed one says the same.
+func agreed(claimed, derived *statement) (*Certificate, error) {
+	if c := &claimed.Predicate; derived.Predicate.Manifest != nil {
+		if c.Scopes != nil || c.Carriers != nil {
+			return nil, errors.New("it has scopes or carriers beside its packed manifest")
+		}
+		c.Scopes, c.Carriers = derived.Predicate.Scopes, derived.Predicate.Carriers
+	}
+	if err := compare(claimed, derived); err != nil {
+		return nil, err
+	}
+	derived.Predicate.Manifest = nil
 	return &derived.Predicate, nil
 }
 
 // input returns the evidence that a certificate holds, and none of its findings.
-func (c *Certificate) input() (*Input, error) {
+func (c *Certificate) input(format Format) (*Input, error) {
 	root, err := parseRoot(c.Root, c.Epoch)
 	if err != nil {
 		return nil, err
@@ -70,15 +109,13 @@ func (c *Certificate) input() (*Input, error) {
 		Cluster: c.Cluster, Root: root, Issuer: c.Issuer, Labels: c.Labels, RevokedBy: c.RevokedBy, Reason: c.Reason,
 		RevokedAtMs: parseTime(c.RevokedAt), CertifiedAtMs: parseTime(c.CertifiedAt),
 		Shard: c.Cut.Authority.Group, CutIndex: c.Cut.Authority.Index, CutTerm: c.Cut.Authority.Term,
-		Manifest: make([]Entry, len(c.Carriers)), Releases: make([]Release, len(c.Releases)),
+		Format: format, Releases: make([]Release, len(c.Releases)),
 		Services: c.Services, Layouts: c.Layouts, Final: c.Final, Revision: c.Revision, Follows: c.Follows,
 		Incomplete: c.Incomplete,
 	}
 	in.Observed = c.Observed
-	for i := range c.Carriers {
-		if in.Manifest[i], err = c.Carriers[i].entry(c.Scopes); err != nil {
-			return nil, err
-		}
+	if in.Manifest, err = c.entries(root, format); err != nil {
+		return nil, err
 	}
 	for i := range c.Releases {
 		if in.Releases[i], err = c.Releases[i].release(); err != nil {
@@ -92,6 +129,19 @@ func (c *Certificate) input() (*Input, error) {
 		in.Amendments = append(in.Amendments, c.SignedAmendments[i].signed())
 	}
 	return in, nil
+}
+
+func (c *Certificate) entries(root ident.Root, format Format) (entries []Entry, err error) {
+	if format == PackedFormat {
+		return c.Manifest.entries(root, c.Services)
+	}
+	entries = make([]Entry, len(c.Carriers))
+	for i := range c.Carriers {
+		if entries[i], err = c.Carriers[i].entry(c.Scopes); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
 }
 
 func (c *Carrier) entry(scopes [][]string) (e Entry, err error) {
@@ -143,7 +193,8 @@ func compare(claimed, derived *statement) error {
 	for i := range got.NumField() {
 		field := got.Type().Field(i)
 		if field.IsExported() && !reflect.DeepEqual(got.Field(i).Interface(), want.Field(i).Interface()) {
-			return fmt.Errorf("its field %q does not follow from the evidence", field.Tag.Get("json"))
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			return fmt.Errorf("its field %q does not follow from the evidence", name)
 		}
 	}
 	if claimed.Subject != derived.Subject {

@@ -292,7 +292,7 @@ func TestAmbiguousPayloads(t *testing.T) {
 		"a count as a string": {`"accepted":2`, `"accepted":"2"`, "malformed"},
 		"invalid UTF-8":       {`oncall`, "on\xffcall", "invalid UTF-8"},
 		"two values":          {`{"_type"`, `{}{"_type"`, "after top-level value"},
-		"a newer version":     {`certificate/v2`, `certificate/v3`, "reads only"},
+		"a newer version":     {`certificate/v2`, `certificate/v4`, "reads only"},
 		"an older version":    {`certificate/v2`, `certificate/v1`, "unknown or repeated field"},
 		"another statement":   {`Statement/v1`, `Statement/v0.1`, "reads only"},
 		"another subject":     {`"name":"run-42/2"`, `"name":"run-42/3"`, "its subject"},

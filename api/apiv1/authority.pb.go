@@ -1376,6 +1376,51 @@ func (x *GetCertificateResponse) GetMissingRows() []string {
 	return nil
 }
 
+type DescribeCertificateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The certificate's predicate, as JSON, with scopes and carriers in the place of a packed manifest.
+	Predicate     string `protobuf:"bytes,1,opt,name=predicate,proto3" json:"predicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeCertificateResponse) Reset() {
+	*x = DescribeCertificateResponse{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeCertificateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeCertificateResponse) ProtoMessage() {}
+
+func (x *DescribeCertificateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeCertificateResponse.ProtoReflect.Descriptor instead.
+func (*DescribeCertificateResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DescribeCertificateResponse) GetPredicate() string {
+	if x != nil {
+		return x.Predicate
+	}
+	return ""
+}
+
 type GetCertificateRevisionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -1388,7 +1433,7 @@ type GetCertificateRevisionRequest struct {
 
 func (x *GetCertificateRevisionRequest) Reset() {
 	*x = GetCertificateRevisionRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1445,7 @@ func (x *GetCertificateRevisionRequest) String() string {
 func (*GetCertificateRevisionRequest) ProtoMessage() {}
 
 func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1458,7 @@ func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetCertificateRevisionRequest) GetRoot() string {
@@ -1447,7 +1492,7 @@ type StreamCertificatesRequest struct {
 
 func (x *StreamCertificatesRequest) Reset() {
 	*x = StreamCertificatesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1504,7 @@ func (x *StreamCertificatesRequest) String() string {
 func (*StreamCertificatesRequest) ProtoMessage() {}
 
 func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1517,7 @@ func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*StreamCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamCertificatesRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1496,7 +1541,7 @@ type StreamedCertificate struct {
 
 func (x *StreamedCertificate) Reset() {
 	*x = StreamedCertificate{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1553,7 @@ func (x *StreamedCertificate) String() string {
 func (*StreamedCertificate) ProtoMessage() {}
 
 func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1566,7 @@ func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedCertificate.ProtoReflect.Descriptor instead.
 func (*StreamedCertificate) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamedCertificate) GetRoot() string {
@@ -1572,7 +1617,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1629,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1642,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignIndexRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1645,7 +1690,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1702,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1715,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -1691,7 +1736,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1748,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1761,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -1757,7 +1802,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1814,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1827,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
@@ -1841,7 +1886,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1898,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1911,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Root) GetRoot() string {
@@ -1968,7 +2013,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2025,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2038,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -2089,7 +2134,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2146,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2159,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -2161,7 +2206,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2218,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2231,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Carrier) GetId() string {
@@ -2240,7 +2285,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2297,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2310,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -2378,7 +2423,9 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\benvelope\x18\x01 \x01(\tR\benvelope\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\"\n" +
-	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\"e\n" +
+	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\";\n" +
+	"\x1bDescribeCertificateResponse\x12\x1c\n" +
+	"\tpredicate\x18\x01 \x01(\tR\tpredicate\"e\n" +
 	"\x1dGetCertificateRevisionRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2460,7 +2507,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xc7\x13\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xa2\x14\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2480,7 +2527,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\fAmendOutcome\x12!.rootfence.v1.AmendOutcomeRequest\x1a\x15.rootfence.v1.Receipt\x12B\n" +
 	"\rGetRevocation\x12\x17.rootfence.v1.RootEpoch\x1a\x18.rootfence.v1.Revocation\x12O\n" +
 	"\x0eGetCertificate\x12\x17.rootfence.v1.RootEpoch\x1a$.rootfence.v1.GetCertificateResponse\x12k\n" +
-	"\x16GetCertificateRevision\x12+.rootfence.v1.GetCertificateRevisionRequest\x1a$.rootfence.v1.GetCertificateResponse\x12b\n" +
+	"\x16GetCertificateRevision\x12+.rootfence.v1.GetCertificateRevisionRequest\x1a$.rootfence.v1.GetCertificateResponse\x12Y\n" +
+	"\x13DescribeCertificate\x12\x17.rootfence.v1.RootEpoch\x1a).rootfence.v1.DescribeCertificateResponse\x12b\n" +
 	"\x12StreamCertificates\x12'.rootfence.v1.StreamCertificatesRequest\x1a!.rootfence.v1.StreamedCertificate0\x01\x12L\n" +
 	"\tSignIndex\x12\x1e.rootfence.v1.SignIndexRequest\x1a\x1f.rootfence.v1.SignIndexResponse\x12^\n" +
 	"\x0fListAcceptances\x12$.rootfence.v1.ListAcceptancesRequest\x1a%.rootfence.v1.ListAcceptancesResponse\x126\n" +
@@ -2509,7 +2557,7 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*CreateRootRequest)(nil),             // 0: rootfence.v1.CreateRootRequest
 	(*ReauthorizeRequest)(nil),            // 1: rootfence.v1.ReauthorizeRequest
@@ -2534,144 +2582,147 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*AbandonPermitsRequest)(nil),         // 20: rootfence.v1.AbandonPermitsRequest
 	(*AbandonPermitsResponse)(nil),        // 21: rootfence.v1.AbandonPermitsResponse
 	(*GetCertificateResponse)(nil),        // 22: rootfence.v1.GetCertificateResponse
-	(*GetCertificateRevisionRequest)(nil), // 23: rootfence.v1.GetCertificateRevisionRequest
-	(*StreamCertificatesRequest)(nil),     // 24: rootfence.v1.StreamCertificatesRequest
-	(*StreamedCertificate)(nil),           // 25: rootfence.v1.StreamedCertificate
-	(*SignIndexRequest)(nil),              // 26: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),             // 27: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),        // 28: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil),       // 29: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                          // 30: rootfence.v1.Root
-	(*ListRootsRequest)(nil),              // 31: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),             // 32: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                       // 33: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),          // 34: rootfence.v1.ListCarriersResponse
-	nil,                                   // 35: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                                   // 36: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                                   // 37: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                                   // 38: rootfence.v1.Root.LabelsEntry
-	nil,                                   // 39: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*commonv1.Error)(nil),                // 40: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),            // 41: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),           // 42: rootfence.v1.Revocation
-	(*commonv1.Receipt)(nil),              // 43: rootfence.v1.Receipt
-	(*RenewRequest)(nil),                  // 44: rootfence.v1.RenewRequest
-	(*FinishRequest)(nil),                 // 45: rootfence.v1.FinishRequest
-	(*UnblockRequest)(nil),                // 46: rootfence.v1.UnblockRequest
-	(*SuspendRequest)(nil),                // 47: rootfence.v1.SuspendRequest
-	(*ResumeRequest)(nil),                 // 48: rootfence.v1.ResumeRequest
-	(*ListBlocksRequest)(nil),             // 49: rootfence.v1.ListBlocksRequest
-	(*commonv1.ListPermitsRequest)(nil),   // 50: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 51: rootfence.v1.GetActivityRequest
-	(*GetStopReportRequest)(nil),          // 52: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 53: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 54: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 55: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 56: rootfence.v1.RenewResponse
-	(*UnblockResponse)(nil),               // 57: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 58: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 59: rootfence.v1.ResumeResponse
-	(*ListBlocksResponse)(nil),            // 60: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 61: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 62: rootfence.v1.Activity
-	(*StopReport)(nil),                    // 63: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 64: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 65: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 66: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 67: rootfence.v1.GetBundleResponse
+	(*DescribeCertificateResponse)(nil),   // 23: rootfence.v1.DescribeCertificateResponse
+	(*GetCertificateRevisionRequest)(nil), // 24: rootfence.v1.GetCertificateRevisionRequest
+	(*StreamCertificatesRequest)(nil),     // 25: rootfence.v1.StreamCertificatesRequest
+	(*StreamedCertificate)(nil),           // 26: rootfence.v1.StreamedCertificate
+	(*SignIndexRequest)(nil),              // 27: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),             // 28: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),        // 29: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil),       // 30: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                          // 31: rootfence.v1.Root
+	(*ListRootsRequest)(nil),              // 32: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),             // 33: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                       // 34: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),          // 35: rootfence.v1.ListCarriersResponse
+	nil,                                   // 36: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                                   // 37: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                                   // 38: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                                   // 39: rootfence.v1.Root.LabelsEntry
+	nil,                                   // 40: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*commonv1.Error)(nil),                // 41: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 42: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 43: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 44: rootfence.v1.Receipt
+	(*RenewRequest)(nil),                  // 45: rootfence.v1.RenewRequest
+	(*FinishRequest)(nil),                 // 46: rootfence.v1.FinishRequest
+	(*UnblockRequest)(nil),                // 47: rootfence.v1.UnblockRequest
+	(*SuspendRequest)(nil),                // 48: rootfence.v1.SuspendRequest
+	(*ResumeRequest)(nil),                 // 49: rootfence.v1.ResumeRequest
+	(*ListBlocksRequest)(nil),             // 50: rootfence.v1.ListBlocksRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 51: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 52: rootfence.v1.GetActivityRequest
+	(*GetStopReportRequest)(nil),          // 53: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 54: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 55: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 56: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 57: rootfence.v1.RenewResponse
+	(*UnblockResponse)(nil),               // 58: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 59: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 60: rootfence.v1.ResumeResponse
+	(*ListBlocksResponse)(nil),            // 61: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 62: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 63: rootfence.v1.Activity
+	(*StopReport)(nil),                    // 64: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 65: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 66: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 67: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 68: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	35, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	36, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
 	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
 	5,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
 	4,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
 	7,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
 	5,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	40, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	41, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
 	9,  // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	36, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	37, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
 	11, // 9: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
 	15, // 10: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
-	40, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
-	41, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	37, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	42, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	43, // 15: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	41, // 16: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
-	41, // 17: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	43, // 18: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	38, // 19: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	42, // 20: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	39, // 21: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	41, // 22: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
-	30, // 23: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	33, // 24: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	41, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
+	42, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	38, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	43, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	44, // 15: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	42, // 16: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
+	42, // 17: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	44, // 18: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	39, // 19: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	43, // 20: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	40, // 21: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	42, // 22: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
+	31, // 23: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	34, // 24: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
 	0,  // 25: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
 	1,  // 26: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	44, // 27: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
-	45, // 28: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
+	45, // 27: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
+	46, // 28: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
 	4,  // 29: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
 	8,  // 30: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
 	11, // 31: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
 	13, // 32: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
 	16, // 33: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	46, // 34: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
-	47, // 35: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
-	48, // 36: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	47, // 34: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	48, // 35: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	49, // 36: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
 	20, // 37: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
 	18, // 38: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
 	19, // 39: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	41, // 40: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	41, // 41: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	23, // 42: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	24, // 43: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	26, // 44: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	28, // 45: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	41, // 46: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	31, // 47: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	49, // 48: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	41, // 49: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	50, // 50: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	51, // 51: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	52, // 52: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	53, // 53: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	54, // 54: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	55, // 55: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	26, // 56: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 57: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 58: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	56, // 59: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 60: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	6,  // 61: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 62: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 63: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 64: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 65: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	57, // 66: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	58, // 67: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	59, // 68: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	21, // 69: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	43, // 70: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	43, // 71: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	42, // 72: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 73: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 74: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 75: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	27, // 76: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	29, // 77: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	30, // 78: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	32, // 79: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	60, // 80: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	34, // 81: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	61, // 82: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	62, // 83: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	63, // 84: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	64, // 85: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	65, // 86: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	66, // 87: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	67, // 88: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	57, // [57:89] is the sub-list for method output_type
-	25, // [25:57] is the sub-list for method input_type
+	42, // 40: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	42, // 41: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	24, // 42: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	42, // 43: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
+	25, // 44: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	27, // 45: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	29, // 46: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	42, // 47: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	32, // 48: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	50, // 49: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	42, // 50: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	51, // 51: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	52, // 52: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	53, // 53: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	54, // 54: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	55, // 55: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	56, // 56: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	27, // 57: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 58: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 59: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	57, // 60: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 61: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	6,  // 62: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 63: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 64: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 65: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 66: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	58, // 67: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	59, // 68: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	60, // 69: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	21, // 70: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	44, // 71: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	44, // 72: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	43, // 73: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	22, // 74: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	22, // 75: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	23, // 76: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	26, // 77: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	28, // 78: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	30, // 79: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	31, // 80: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	33, // 81: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	61, // 82: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	35, // 83: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	62, // 84: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	63, // 85: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	64, // 86: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	65, // 87: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	66, // 88: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	67, // 89: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	68, // 90: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	58, // [58:91] is the sub-list for method output_type
+	25, // [25:58] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2691,7 +2742,7 @@ func file_rootfence_v1_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,7 @@ const (
 	Authority_GetRevocation_FullMethodName          = "/rootfence.v1.Authority/GetRevocation"
 	Authority_GetCertificate_FullMethodName         = "/rootfence.v1.Authority/GetCertificate"
 	Authority_GetCertificateRevision_FullMethodName = "/rootfence.v1.Authority/GetCertificateRevision"
+	Authority_DescribeCertificate_FullMethodName    = "/rootfence.v1.Authority/DescribeCertificate"
 	Authority_StreamCertificates_FullMethodName     = "/rootfence.v1.Authority/StreamCertificates"
 	Authority_SignIndex_FullMethodName              = "/rootfence.v1.Authority/SignIndex"
 	Authority_ListAcceptances_FullMethodName        = "/rootfence.v1.Authority/ListAcceptances"
@@ -94,6 +95,8 @@ type AuthorityClient interface {
 	// Returns the newest certificate. Only an amendment makes one that follows a final one.
 	GetCertificate(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*GetCertificateResponse, error)
 	GetCertificateRevision(ctx context.Context, in *GetCertificateRevisionRequest, opts ...grpc.CallOption) (*GetCertificateResponse, error)
+	// Returns what the newest certificate says, with each carrier spelled out. It is for display, and is not signed.
+	DescribeCertificate(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*DescribeCertificateResponse, error)
 	// Sends the final certificate of each epoch once, as they become final, and then ends. gRPC only.
 	StreamCertificates(ctx context.Context, in *StreamCertificatesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StreamedCertificate], error)
 	// Signs the list of an incident's final certificates, for an evidence bundle.
@@ -308,6 +311,16 @@ func (c *authorityClient) GetCertificateRevision(ctx context.Context, in *GetCer
 	return out, nil
 }
 
+func (c *authorityClient) DescribeCertificate(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*DescribeCertificateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DescribeCertificateResponse)
+	err := c.cc.Invoke(ctx, Authority_DescribeCertificate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) StreamCertificates(ctx context.Context, in *StreamCertificatesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StreamedCertificate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Authority_ServiceDesc.Streams[1], Authority_StreamCertificates_FullMethodName, cOpts...)
@@ -497,6 +510,8 @@ type AuthorityServer interface {
 	// Returns the newest certificate. Only an amendment makes one that follows a final one.
 	GetCertificate(context.Context, *commonv1.RootEpoch) (*GetCertificateResponse, error)
 	GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error)
+	// Returns what the newest certificate says, with each carrier spelled out. It is for display, and is not signed.
+	DescribeCertificate(context.Context, *commonv1.RootEpoch) (*DescribeCertificateResponse, error)
 	// Sends the final certificate of each epoch once, as they become final, and then ends. gRPC only.
 	StreamCertificates(*StreamCertificatesRequest, grpc.ServerStreamingServer[StreamedCertificate]) error
 	// Signs the list of an incident's final certificates, for an evidence bundle.
@@ -581,6 +596,9 @@ func (UnimplementedAuthorityServer) GetCertificate(context.Context, *commonv1.Ro
 }
 func (UnimplementedAuthorityServer) GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCertificateRevision not implemented")
+}
+func (UnimplementedAuthorityServer) DescribeCertificate(context.Context, *commonv1.RootEpoch) (*DescribeCertificateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeCertificate not implemented")
 }
 func (UnimplementedAuthorityServer) StreamCertificates(*StreamCertificatesRequest, grpc.ServerStreamingServer[StreamedCertificate]) error {
 	return status.Error(codes.Unimplemented, "method StreamCertificates not implemented")
@@ -958,6 +976,24 @@ func _Authority_GetCertificateRevision_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_DescribeCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(commonv1.RootEpoch)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).DescribeCertificate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_DescribeCertificate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).DescribeCertificate(ctx, req.(*commonv1.RootEpoch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_StreamCertificates_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(StreamCertificatesRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1277,6 +1313,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCertificateRevision",
 			Handler:    _Authority_GetCertificateRevision_Handler,
+		},
+		{
+			MethodName: "DescribeCertificate",
+			Handler:    _Authority_DescribeCertificate_Handler,
 		},
 		{
 			MethodName: "SignIndex",

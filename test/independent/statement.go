@@ -56,6 +56,8 @@ type statement struct {
 	Layouts                            map[string]map[string]uint32
 	Scopes                             [][]string
 	Carriers                           []entry
+	Manifest                           *packedManifest
+	Releases                           []releaseRecord
 	Leaves, SignedAmendments           []signedBody
 
 	got     instant
@@ -118,12 +120,17 @@ func (t *trust) open(text string) (*statement, error) {
 	}
 	s := &payload.Predicate
 	s.bytes, s.signers = sha256.Sum256([]byte(text)), []string{envelope.Signatures[0].KeyID}
-	if payload.PredicateType != "https://github.com/rootfence/rootfence/certificate/v2" || s.Cluster != t.Cluster ||
+	format := "v2"
+	if s.Manifest != nil {
+		format = "v3"
+		s.unpack()
+	}
+	if payload.PredicateType != "https://github.com/rootfence/rootfence/certificate/"+format || s.Cluster != t.Cluster ||
 		payload.Subject[0].Digest.SHA256 != hex.EncodeToString(manifestDigest(s)) {
 		return nil, errors.New("its type, cluster or subject is wrong")
 	}
 	err := t.checkEvidence(s)
-	s.Leaves, s.SignedAmendments, s.Services, s.Scopes = nil, nil, nil, nil
+	s.Leaves, s.SignedAmendments, s.Services, s.Scopes, s.Manifest = nil, nil, nil, nil, nil
 	return s, err
 }
 
@@ -143,6 +150,7 @@ type evidence struct {
 	sums map[string]*counts
 	// services is by partition.
 	services map[string]string
+	read     []*leafv1.Leaf
 }
 
 func (e *evidence) readLeaves(manifest []byte) error {
@@ -166,7 +174,7 @@ func (e *evidence) readLeaves(manifest []byte) error {
 		case e.Final && len(leaf.Open) > 0:
 			return fmt.Errorf("it is final, and %s has an open permit", leaf.Partition)
 		}
-		e.services[leaf.Partition] = leaf.Service
+		e.services[leaf.Partition], e.read = leaf.Service, append(e.read, &leaf)
 		addOnce(&e.signers, signed.KeyID)
 		if len(leaf.RowsDigest) == sha256.Size {
 			e.digests[partition{leaf.Service, leaf.Partition}] = [32]byte(leaf.RowsDigest)
@@ -247,7 +255,11 @@ func (e *evidence) compare() error {
 		bucketAccepted: &all.AcceptedBeforeCut, bucketRejected: &all.Rejected,
 		bucketRebound: &all.Rebound, bucketIndeterminate: &all.Indeterminate,
 	}
-	for _, c := range e.Carriers {
+	for i := range e.Carriers {
+		c := &e.Carriers[i]
+		if e.Manifest != nil {
+			e.place(c)
+		}
 		if c.counts != *e.sums[c.ID] || buckets[c.Bucket] == nil {
 			return fmt.Errorf("it has %+v, and the leaves %+v", c, *e.sums[c.ID])
 		}

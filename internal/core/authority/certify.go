@@ -10,11 +10,34 @@ import (
 	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-// certificateFormat is what this version's leaders make final. Evidence that names none is of the first format.
-const certificateFormat = 2
+// The formats of certificates, as evidence names them. Final evidence that names none is of the first format.
+const secondFormat, packedFormat = 2, 3
+
+// certificateFormatAt returns the format of new certificates. Every node must be able to render it.
+func certificateFormatAt(version topology.Version) uint32 {
+	if version < topology.SixthVersion {
+		return secondFormat
+	}
+	return packedFormat
+}
+
+func formatOf(d *pb.RootDetail, in *certificate.Input) certificate.Format {
+	named := d.ProvisionalFormat
+	if d.Evidence.GetFinal() {
+		named = d.Evidence.CertificateFormat
+	}
+	switch {
+	case named == packedFormat && in.Services != nil:
+		return certificate.PackedFormat
+	case named == 0 && d.Evidence.GetFinal() && in.Revision == 0:
+		return certificate.FirstFormat
+	}
+	return certificate.SecondFormat
+}
 
 // Certifier renders certificates from RootDetails that have their manifests and evidence. It runs outside the shard.
 type Certifier struct {
@@ -122,8 +145,7 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 		Cluster: cmp.Or(d.Cluster, c.Cluster), Root: rootOfDetail(d), Issuer: d.Root.Issuer, Labels: d.Root.Labels,
 		RevokedBy: d.Cut.Actor, Reason: d.Cut.Reason, RevokedAtMs: d.Cut.TimeMs, CertifiedAtMs: e.GetTimeMs(),
 		Shard: d.Shard, CutIndex: d.Cut.Index, CutTerm: d.Cut.Term,
-		Final: e.GetFinal(), FirstFormat: e.GetFinal() && e.CertificateFormat == 0,
-		Layouts: manifestLayouts(rootOfDetail(d), d.Layouts, d.Adopted),
+		Final: e.GetFinal(), Layouts: manifestLayouts(rootOfDetail(d), d.Layouts, d.Adopted),
 	}
 	room := cmp.Or(c.Room, new([]certificate.Entry))
 	clear(*room)
@@ -145,8 +167,9 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 	for number, revision := range revisions {
 		for _, a := range revision.Amendments {
 			in.Amendments = append(in.Amendments, a.Signed)
-			in.Revision, in.Follows, in.CertifiedAtMs, in.FirstFormat = number, revision.Follows, revision.TimeMs, false
+			in.Revision, in.Follows, in.CertifiedAtMs = number, revision.Follows, revision.TimeMs
 		}
 	}
+	in.Format = formatOf(d, in)
 	return in
 }

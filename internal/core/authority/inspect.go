@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -110,6 +111,9 @@ func (r *reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDeta
 	}
 	if request.Evidence {
 		d.Evidence = r.evidence.Get(string(root))
+		if !record.Final && r.leader.Version() >= topology.SixthVersion {
+			d.ProvisionalFormat = packedFormat
+		}
 		// A new certificate is in memory as unsigned, which spares a read of the store.
 		if r.unsigned.Get(string(root)) == nil {
 			d.Revisions = revisions.WithLastUnknowns(r.revisions.Get(string(root)).GetRevisions())

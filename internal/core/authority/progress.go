@@ -93,7 +93,7 @@ func (p *progress) submit(then func()) {
 		panic("authority: a shard that may be on old disks is about to commit the progress of a revoke")
 	}
 	*p = *r.newProgress(p.window)
-	sent.KeyId, sent.CertificateFormat = r.config.SigningKeyID, certificateFormat
+	sent.KeyId, sent.CertificateFormat = r.config.SigningKeyID, certificateFormatAt(r.leader.Version())
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_Progress{Progress: sent.Progress}}
 	sent.window.admit(sent.size, func(leave func()) {
 		r.submitNow(entry, len(sent.Roots), func(result) {

@@ -213,7 +213,7 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 	m.save(root, record)
 	m.evidence.Put(string(root), &pb.Evidence{
 		Final: true, Forced: true, TimeMs: from.RestoredMs, KeyId: m.config.SigningKeyID,
-		CertificateFormat: certificateFormat,
+		CertificateFormat: certificateFormatAt(version),
 	})
 	announce(m.outbox, root, record, 0, from.RestoredMs)
 	m.addUnsigned(root, m.config.SigningKeyID)

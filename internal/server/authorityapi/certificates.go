@@ -4,11 +4,15 @@ import (
 	"context"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/revisions"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -37,6 +41,24 @@ func (a *Server) GetCertificate(
 		return nil, err
 	}
 	return a.withMissingRows(ctx, detail, response), nil
+}
+
+// DescribeCertificate implements apiv1.AuthorityServer.
+func (a *Server) DescribeCertificate(
+	ctx context.Context, r *apiv1.RootEpoch,
+) (*apiv1.DescribeCertificateResponse, error) {
+	issued, err := a.GetCertificate(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	room := <-a.renders
+	defer func() { a.renders <- room }()
+	c, err := certificate.ReadUnverified(codec.BytesOf(issued.Envelope))
+	if err != nil {
+		return nil, err
+	}
+	predicate, err := json.Marshal(c, json.Deterministic(true))
+	return &apiv1.DescribeCertificateResponse{Predicate: codec.View(predicate)}, err
 }
 
 // GetCertificateRevision implements apiv1.AuthorityServer.

@@ -1418,9 +1418,11 @@ type RootDetail struct {
 	Loss       *Loss  `protobuf:"bytes,57,opt,name=loss,proto3" json:"loss,omitempty"`
 	// Never stored. The archive lacks the newest certificate, and gets it only once the partitions have been asked
 	// for amendments again.
-	CopyWillAsk   bool `protobuf:"varint,58,opt,name=copy_will_ask,json=copyWillAsk,proto3" json:"copy_will_ask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CopyWillAsk bool `protobuf:"varint,58,opt,name=copy_will_ask,json=copyWillAsk,proto3" json:"copy_will_ask,omitempty"`
+	// The format of its certificate while the evidence is not final. Since version 6.
+	ProvisionalFormat uint32 `protobuf:"varint,390,opt,name=provisional_format,json=provisionalFormat,proto3" json:"provisional_format,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RootDetail) Reset() {
@@ -1549,6 +1551,13 @@ func (x *RootDetail) GetCopyWillAsk() bool {
 		return x.CopyWillAsk
 	}
 	return false
+}
+
+func (x *RootDetail) GetProvisionalFormat() uint32 {
+	if x != nil {
+		return x.ProvisionalFormat
+	}
+	return 0
 }
 
 // Since version 3. Waits until any of the epochs is final, which must all be cut. Reply: RootDetails.
@@ -2382,7 +2391,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aInspect\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\bR\bmanifest\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\bR\bevidence\"\x9e\x05\n" +
+	"\bevidence\x18\x03 \x01(\bR\bevidence\"\xce\x05\n" +
 	"\n" +
 	"RootDetail\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.rootfence.v1.RootR\x04root\x12\x1e\n" +
@@ -2402,7 +2411,8 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"generation\x188 \x01(\rR\n" +
 	"generation\x12/\n" +
 	"\x04loss\x189 \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x12\"\n" +
-	"\rcopy_will_ask\x18: \x01(\bR\vcopyWillAsk\x1a:\n" +
+	"\rcopy_will_ask\x18: \x01(\bR\vcopyWillAsk\x12.\n" +
+	"\x12provisional_format\x18\x86\x03 \x01(\rR\x11provisionalFormat\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\";\n" +

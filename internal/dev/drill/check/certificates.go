@@ -7,17 +7,19 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 )
 
 // claims is the documented part of a certificate. The checker reads it for
 // itself, as any outside auditor would.
 type claims struct {
-	Root     string  `json:"root"`
-	Epoch    uint32  `json:"epoch"`
-	Final    bool    `json:"final"`
-	Verdict  string  `json:"verdict"`
-	Carriers []entry `json:"carriers"`
+	Root     string    `json:"root"`
+	Epoch    uint32    `json:"epoch"`
+	Final    bool      `json:"final"`
+	Verdict  string    `json:"verdict"`
+	Carriers []entry   `json:"carriers"`
+	Manifest *struct{} `json:"manifest"`
 }
 
 type entry struct {
@@ -49,7 +51,19 @@ func readClaims(envelope string) (*claims, error) {
 	if err := json.Unmarshal([]byte(envelope), &outer); err != nil {
 		return nil, err
 	}
-	return &statement.Predicate, json.Unmarshal(outer.Payload, &statement)
+	if err := json.Unmarshal(outer.Payload, &statement); err != nil || statement.Predicate.Manifest == nil {
+		return &statement.Predicate, err
+	}
+	// A packed certificate says of each carrier what the verifier derives.
+	derived, err := certificate.ReadUnverified([]byte(envelope))
+	if err != nil {
+		return nil, err
+	}
+	spelled, err := json.Marshal(derived)
+	if err != nil {
+		return nil, err
+	}
+	return &statement.Predicate, json.Unmarshal(spelled, &statement.Predicate)
 }
 
 // tally counts one carrier's rows in one root's ledger.

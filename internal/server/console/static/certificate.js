@@ -21,13 +21,13 @@ const VERDICTS = {
 /** An indeterminate carrier may go on under another root too. @param {Carrier} carrier */
 const isRebound = ({ id, bucket }) => bucket === "rebound" || (bucket === "indeterminate" && Boolean(keeperOf(id)));
 
-/** @param {string} envelope @returns {Predicate} */
-export function predicateOf(envelope) {
+/** Its carriers may be packed. @param {string} envelope @returns {Omit<Predicate, "carriers">} */
+function predicateOf(envelope) {
   const bytes = fromBase64(JSON.parse(envelope).payload);
   return JSON.parse(new TextDecoder().decode(bytes)).predicate;
 }
 
-/** The name is safe to paste into a shell, and is no other root's. @param {Predicate} predicate */
+/** The name is safe to paste into a shell, and is no other root's. @param {Omit<Predicate, "carriers">} predicate */
 async function fileName({ root, epoch, final }) {
   let stem = root.replace(/^-|[^A-Za-z0-9-]/gu, "_");
   if (stem !== root) {

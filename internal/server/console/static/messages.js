@@ -72,6 +72,7 @@
  *   "Authority/Unblock": [{labels: Record<string, string>, requestId: string}, {}],
  *   "Authority/GetRoot": [RootEpoch, Root],
  *   "Authority/ListCarriers": [RootEpoch, {carriers: Carrier[]}],
+ *   "Authority/DescribeCertificate": [RootEpoch, {predicate: string}],
  *   "Authority/GetCertificate": [RootEpoch, {envelope: string}],
  *   "Authority/Revoke": [{roots: RootEpoch[], dryRun: true, explainWaits: boolean} |
  *     {roots: RootEpoch[], reason: string, waitMs: number} |

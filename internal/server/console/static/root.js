@@ -4,7 +4,7 @@
 /** @import {Child} from "./dom.js" */
 import { activityView } from "./activity.js";
 import { call, hasReason, session } from "./api.js";
-import { certificateView, predicateOf } from "./certificate.js";
+import { certificateView } from "./certificate.js";
 import { el, fill, refill } from "./dom.js";
 import { time } from "./format.js";
 import { address, epochParameters, readEpochs } from "./links.js";
@@ -69,7 +69,8 @@ export async function rootPage(page, signal, query) {
           refill(manifest, el("h2", {}, "Carriers"), showTree(carriers));
           refill(evidence, manifest);
         } else {
-          const predicate = predicateOf(await fetchEnvelope());
+          /** @type {import("./messages.js").Predicate} */
+          const predicate = JSON.parse((await call("Authority/DescribeCertificate", wanted, signal)).predicate);
           ({ carriers } = predicate);
           refill(evidence, await showCertificate(predicate));
         }
