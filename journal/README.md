@@ -19,6 +19,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [Tokens carry one MAC for each service](tokens.md)
 - [The certificate's format](certificate-format.md)
 - [The certificate's second format](second-format.md)
+- [A certificate packs its manifest](packed-certificates.md)
+- [The revoke of a finished run is patient](finished-runs.md)
 - [The control group, and how a revoked API key stays revoked](control-group.md)
 - [A revoke is one state machine](revoke-states.md)
 - [Growing a service without moving anything](growing.md)
