@@ -146,14 +146,18 @@ func homeOf(request *apiv1.RebindRequest) string {
 // If the request needs a RequestId and has none, Revoke sets one in it. Passing
 // the same request again then means the same set of epochs.
 func (c *Client) Revoke(ctx context.Context, request *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
+	c.ensureRequestID(request)
+	u := c.toShardOf(firstRoot(request.GetRoots()))
+	u.reads, u.wait = request.GetDryRun(), time.Duration(request.GetWaitMs())*time.Millisecond
+	return apiv1.NewAuthorityClient(u).Revoke(ctx, request)
+}
+
+func (c *Client) ensureRequestID(request *apiv1.RevokeRequest) {
 	roots := request.GetRoots()
 	fixed := len(roots) > 0 && !slices.ContainsFunc(roots, func(r *apiv1.RootEpoch) bool { return r.GetEpoch() == 0 })
 	if request != nil && request.RequestId == "" && !request.DryRun && !fixed {
 		request.RequestId = c.idBeside(firstRoot(roots), func(id string) string { return id })
 	}
-	u := c.toShardOf(firstRoot(roots))
-	u.reads, u.wait = request.GetDryRun(), time.Duration(request.GetWaitMs())*time.Millisecond
-	return apiv1.NewAuthorityClient(u).Revoke(ctx, request)
 }
 
 // RevokeAndWait is Revoke, asked again while it is PENDING. If ctx ends first, it

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -11,17 +13,21 @@ import (
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
 
 const (
 	// streamSilence is how long a stream of certificates may send nothing before its node is given up.
 	streamSilence = 4 * limits.StreamHeartbeat
+	// revokeSilence is the same for a revoke, whose roots may still be live. It is shorter than an election.
+	revokeSilence = limits.StreamHeartbeat * 3 / 2
 	// singleFetches is how many certificates are asked for one by one after a stream has failed.
 	singleFetches = 64
 )
@@ -80,40 +86,69 @@ func (m missingCertificates) first(limit int) (epochs []*apiv1.RootEpoch) {
 func (m missingCertificates) stream(
 	ctx context.Context, shard *group, take func(*apiv1.StreamedCertificate) error,
 ) error {
+	request := &apiv1.StreamCertificatesRequest{Roots: m.first(limits.RootsPerRevoke)}
+	takeIfMissing := func(next *apiv1.StreamedCertificate) error {
+		root := ident.NewRoot(next.Root, next.Epoch)
+		if !m.has(root) {
+			return nil
+		}
+		delete(m, root)
+		return take(next)
+	}
+	_, err := receiveAll(ctx, shard, apiv1.AuthorityClient.StreamCertificates, request, streamSilence, takeIfMissing)
+	return err
+}
+
+// streamMethod is a call of the Authority API that answers with a stream.
+type streamMethod[Request, Message any] = func(
+	apiv1.AuthorityClient, context.Context, Request, ...grpc.CallOption,
+) (grpc.ServerStreamingClient[Message], error)
+
+// receiveAll makes one attempt at a call, at the shard's likely leader, and passes each message to take.
+// It returns how the stream ended, or else take's error.
+func receiveAll[Request, Message any](
+	ctx context.Context, shard *group, open streamMethod[Request, Message], request Request,
+	maxSilence time.Duration, take func(*Message) error,
+) (ended, takeErr error) {
 	shard.mu.Lock()
 	n := shard.choose(&call{})
 	shard.mu.Unlock()
-	if n.unusable != nil {
-		return nil
+	if n.unusable != nil || ctx.Err() != nil {
+		return reason.Unavailable.Errorf("the call was not sent"), nil
 	}
 	keyed, cancel := context.WithCancel(shard.client.life)
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
-	silence := time.AfterFunc(streamSilence, cancel)
+	authority := apiv1.NewAuthorityClient(n.keyedConn(keyed))
+	silence := time.AfterFunc(maxSilence, cancel)
 	defer silence.Stop()
-	request := &apiv1.StreamCertificatesRequest{Roots: m.first(limits.RootsPerRevoke)}
-	stream, failure := apiv1.NewAuthorityClient(n.keyedConn(keyed)).StreamCertificates(keyed, request,
-		grpc.ForceCodecV2(certificateCodec{encoding.GetCodecV2(grpcproto.Name)}))
-	for failure == nil && len(m) > 0 {
-		var next *apiv1.StreamedCertificate
-		next, failure = stream.Recv()
-		silence.Stop()
-		if root := ident.NewRoot(next.GetRoot(), next.GetEpoch()); m.has(root) {
-			delete(m, root)
-			if err := take(next); err != nil {
-				return err
-			}
-		}
-		silence.Reset(streamSilence)
+	codec := grpc.ForceCodecV2(certificateCodec{encoding.GetCodecV2(grpcproto.Name)})
+	stream, err := open(authority, keyed, request, codec)
+	if err != nil {
+		return rpc.FromGRPC(err), nil
 	}
-	return nil
+	for ; ; silence.Reset(maxSilence) {
+		next, err := stream.Recv()
+		silence.Stop()
+		if errors.Is(err, io.EOF) {
+			return nil, nil
+		} else if err != nil {
+			return rpc.FromGRPC(err), nil
+		}
+		if err := take(next); err != nil {
+			return nil, err
+		}
+	}
 }
 
-// certificateCodec copies an envelope once. The usual codec would clear a MiB for each, and copy it twice.
+// certificateCodec takes no buffer from gRPC's pool, which would clear a MiB for each large envelope.
 type certificateCodec struct{ encoding.CodecV2 }
 
 func (certificateCodec) Unmarshal(data mem.BufferSlice, into any) error {
-	return into.(*apiv1.StreamedCertificate).UnmarshalVTUnsafe(data.Materialize())
+	if certificate, ok := into.(*apiv1.StreamedCertificate); ok {
+		return certificate.UnmarshalVTUnsafe(data.Materialize())
+	}
+	return proto.Unmarshal(data.Materialize(), into.(proto.Message))
 }
 
 func (m missingCertificates) has(root ident.Root) bool {

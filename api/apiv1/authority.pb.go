@@ -1032,6 +1032,59 @@ func (x *RevokeResponse) GetRevocations() []*commonv1.Revocation {
 	return nil
 }
 
+// It has one of its fields. One with neither comes four times a second, and only shows that the node is alive.
+type RevokeEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revocations   []*commonv1.Revocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Certificate   *StreamedCertificate   `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeEvent) Reset() {
+	*x = RevokeEvent{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeEvent) ProtoMessage() {}
+
+func (x *RevokeEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeEvent.ProtoReflect.Descriptor instead.
+func (*RevokeEvent) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RevokeEvent) GetRevocations() []*commonv1.Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *RevokeEvent) GetCertificate() *StreamedCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type SettlePermitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A permit, or the id of an open attempt.
@@ -1050,7 +1103,7 @@ type SettlePermitRequest struct {
 
 func (x *SettlePermitRequest) Reset() {
 	*x = SettlePermitRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1115,7 @@ func (x *SettlePermitRequest) String() string {
 func (*SettlePermitRequest) ProtoMessage() {}
 
 func (x *SettlePermitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1128,7 @@ func (x *SettlePermitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlePermitRequest.ProtoReflect.Descriptor instead.
 func (*SettlePermitRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SettlePermitRequest) GetPermit() string {
@@ -1136,7 +1189,7 @@ type AmendOutcomeRequest struct {
 
 func (x *AmendOutcomeRequest) Reset() {
 	*x = AmendOutcomeRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1201,7 @@ func (x *AmendOutcomeRequest) String() string {
 func (*AmendOutcomeRequest) ProtoMessage() {}
 
 func (x *AmendOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1214,7 @@ func (x *AmendOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*AmendOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AmendOutcomeRequest) GetService() string {
@@ -1218,7 +1271,7 @@ type AbandonPermitsRequest struct {
 
 func (x *AbandonPermitsRequest) Reset() {
 	*x = AbandonPermitsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1283,7 @@ func (x *AbandonPermitsRequest) String() string {
 func (*AbandonPermitsRequest) ProtoMessage() {}
 
 func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1296,7 @@ func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsRequest.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbandonPermitsRequest) GetPermits() []string {
@@ -1270,7 +1323,7 @@ type AbandonPermitsResponse struct {
 
 func (x *AbandonPermitsResponse) Reset() {
 	*x = AbandonPermitsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1335,7 @@ func (x *AbandonPermitsResponse) String() string {
 func (*AbandonPermitsResponse) ProtoMessage() {}
 
 func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1348,7 @@ func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsResponse.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AbandonPermitsResponse) GetReceipts() []*commonv1.Receipt {
@@ -1320,7 +1373,7 @@ type GetCertificateResponse struct {
 
 func (x *GetCertificateResponse) Reset() {
 	*x = GetCertificateResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1385,7 @@ func (x *GetCertificateResponse) String() string {
 func (*GetCertificateResponse) ProtoMessage() {}
 
 func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1398,7 @@ func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateResponse.ProtoReflect.Descriptor instead.
 func (*GetCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetCertificateResponse) GetEnvelope() string {
@@ -1386,7 +1439,7 @@ type DescribeCertificateResponse struct {
 
 func (x *DescribeCertificateResponse) Reset() {
 	*x = DescribeCertificateResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1451,7 @@ func (x *DescribeCertificateResponse) String() string {
 func (*DescribeCertificateResponse) ProtoMessage() {}
 
 func (x *DescribeCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1464,7 @@ func (x *DescribeCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCertificateResponse.ProtoReflect.Descriptor instead.
 func (*DescribeCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DescribeCertificateResponse) GetPredicate() string {
@@ -1433,7 +1486,7 @@ type GetCertificateRevisionRequest struct {
 
 func (x *GetCertificateRevisionRequest) Reset() {
 	*x = GetCertificateRevisionRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1498,7 @@ func (x *GetCertificateRevisionRequest) String() string {
 func (*GetCertificateRevisionRequest) ProtoMessage() {}
 
 func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1511,7 @@ func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetCertificateRevisionRequest) GetRoot() string {
@@ -1492,7 +1545,7 @@ type StreamCertificatesRequest struct {
 
 func (x *StreamCertificatesRequest) Reset() {
 	*x = StreamCertificatesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1557,7 @@ func (x *StreamCertificatesRequest) String() string {
 func (*StreamCertificatesRequest) ProtoMessage() {}
 
 func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1570,7 @@ func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*StreamCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamCertificatesRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1541,7 +1594,7 @@ type StreamedCertificate struct {
 
 func (x *StreamedCertificate) Reset() {
 	*x = StreamedCertificate{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1606,7 @@ func (x *StreamedCertificate) String() string {
 func (*StreamedCertificate) ProtoMessage() {}
 
 func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1619,7 @@ func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedCertificate.ProtoReflect.Descriptor instead.
 func (*StreamedCertificate) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamedCertificate) GetRoot() string {
@@ -1617,7 +1670,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1682,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1695,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignIndexRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1690,7 +1743,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1755,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1768,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -1736,7 +1789,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1801,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1814,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -1802,7 +1855,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1867,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1880,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
@@ -1886,7 +1939,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1951,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1964,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Root) GetRoot() string {
@@ -2013,7 +2066,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2078,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2091,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -2134,7 +2187,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2199,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2212,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -2206,7 +2259,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2271,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2284,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Carrier) GetId() string {
@@ -2285,7 +2338,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2350,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2363,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -2399,7 +2452,10 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\n" +
 	"\b_wait_ms\"L\n" +
 	"\x0eRevokeResponse\x12:\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"\xc3\x01\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"\x8e\x01\n" +
+	"\vRevokeEvent\x12:\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12C\n" +
+	"\vcertificate\x18\x02 \x01(\v2!.rootfence.v1.StreamedCertificateR\vcertificate\"\xc3\x01\n" +
 	"\x13SettlePermitRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x12\n" +
@@ -2507,7 +2563,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xa2\x14\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf0\x14\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2518,7 +2574,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\vSpawnStream\x12\x18.rootfence.v1.SpawnBatch\x1a\x1a.rootfence.v1.SpawnAnswers(\x010\x01\x12C\n" +
 	"\x06Rebind\x12\x1b.rootfence.v1.RebindRequest\x1a\x1c.rootfence.v1.RebindResponse\x12R\n" +
 	"\vRebindBatch\x12 .rootfence.v1.RebindBatchRequest\x1a!.rootfence.v1.RebindBatchResponse\x12C\n" +
-	"\x06Revoke\x12\x1b.rootfence.v1.RevokeRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12F\n" +
+	"\x06Revoke\x12\x1b.rootfence.v1.RevokeRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12L\n" +
+	"\x10RevokeAndCertify\x12\x1b.rootfence.v1.RevokeRequest\x1a\x19.rootfence.v1.RevokeEvent0\x01\x12F\n" +
 	"\aUnblock\x12\x1c.rootfence.v1.UnblockRequest\x1a\x1d.rootfence.v1.UnblockResponse\x12F\n" +
 	"\aSuspend\x12\x1c.rootfence.v1.SuspendRequest\x1a\x1d.rootfence.v1.SuspendResponse\x12C\n" +
 	"\x06Resume\x12\x1b.rootfence.v1.ResumeRequest\x1a\x1c.rootfence.v1.ResumeResponse\x12[\n" +
@@ -2557,7 +2614,7 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*CreateRootRequest)(nil),             // 0: rootfence.v1.CreateRootRequest
 	(*ReauthorizeRequest)(nil),            // 1: rootfence.v1.ReauthorizeRequest
@@ -2577,155 +2634,160 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*RebindAnswer)(nil),                  // 15: rootfence.v1.RebindAnswer
 	(*RevokeRequest)(nil),                 // 16: rootfence.v1.RevokeRequest
 	(*RevokeResponse)(nil),                // 17: rootfence.v1.RevokeResponse
-	(*SettlePermitRequest)(nil),           // 18: rootfence.v1.SettlePermitRequest
-	(*AmendOutcomeRequest)(nil),           // 19: rootfence.v1.AmendOutcomeRequest
-	(*AbandonPermitsRequest)(nil),         // 20: rootfence.v1.AbandonPermitsRequest
-	(*AbandonPermitsResponse)(nil),        // 21: rootfence.v1.AbandonPermitsResponse
-	(*GetCertificateResponse)(nil),        // 22: rootfence.v1.GetCertificateResponse
-	(*DescribeCertificateResponse)(nil),   // 23: rootfence.v1.DescribeCertificateResponse
-	(*GetCertificateRevisionRequest)(nil), // 24: rootfence.v1.GetCertificateRevisionRequest
-	(*StreamCertificatesRequest)(nil),     // 25: rootfence.v1.StreamCertificatesRequest
-	(*StreamedCertificate)(nil),           // 26: rootfence.v1.StreamedCertificate
-	(*SignIndexRequest)(nil),              // 27: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),             // 28: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),        // 29: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil),       // 30: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                          // 31: rootfence.v1.Root
-	(*ListRootsRequest)(nil),              // 32: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),             // 33: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                       // 34: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),          // 35: rootfence.v1.ListCarriersResponse
-	nil,                                   // 36: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                                   // 37: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                                   // 38: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                                   // 39: rootfence.v1.Root.LabelsEntry
-	nil,                                   // 40: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*commonv1.Error)(nil),                // 41: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),            // 42: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),           // 43: rootfence.v1.Revocation
-	(*commonv1.Receipt)(nil),              // 44: rootfence.v1.Receipt
-	(*RenewRequest)(nil),                  // 45: rootfence.v1.RenewRequest
-	(*FinishRequest)(nil),                 // 46: rootfence.v1.FinishRequest
-	(*UnblockRequest)(nil),                // 47: rootfence.v1.UnblockRequest
-	(*SuspendRequest)(nil),                // 48: rootfence.v1.SuspendRequest
-	(*ResumeRequest)(nil),                 // 49: rootfence.v1.ResumeRequest
-	(*ListBlocksRequest)(nil),             // 50: rootfence.v1.ListBlocksRequest
-	(*commonv1.ListPermitsRequest)(nil),   // 51: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 52: rootfence.v1.GetActivityRequest
-	(*GetStopReportRequest)(nil),          // 53: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 54: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 55: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 56: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 57: rootfence.v1.RenewResponse
-	(*UnblockResponse)(nil),               // 58: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 59: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 60: rootfence.v1.ResumeResponse
-	(*ListBlocksResponse)(nil),            // 61: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 62: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 63: rootfence.v1.Activity
-	(*StopReport)(nil),                    // 64: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 65: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 66: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 67: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 68: rootfence.v1.GetBundleResponse
+	(*RevokeEvent)(nil),                   // 18: rootfence.v1.RevokeEvent
+	(*SettlePermitRequest)(nil),           // 19: rootfence.v1.SettlePermitRequest
+	(*AmendOutcomeRequest)(nil),           // 20: rootfence.v1.AmendOutcomeRequest
+	(*AbandonPermitsRequest)(nil),         // 21: rootfence.v1.AbandonPermitsRequest
+	(*AbandonPermitsResponse)(nil),        // 22: rootfence.v1.AbandonPermitsResponse
+	(*GetCertificateResponse)(nil),        // 23: rootfence.v1.GetCertificateResponse
+	(*DescribeCertificateResponse)(nil),   // 24: rootfence.v1.DescribeCertificateResponse
+	(*GetCertificateRevisionRequest)(nil), // 25: rootfence.v1.GetCertificateRevisionRequest
+	(*StreamCertificatesRequest)(nil),     // 26: rootfence.v1.StreamCertificatesRequest
+	(*StreamedCertificate)(nil),           // 27: rootfence.v1.StreamedCertificate
+	(*SignIndexRequest)(nil),              // 28: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),             // 29: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),        // 30: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil),       // 31: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                          // 32: rootfence.v1.Root
+	(*ListRootsRequest)(nil),              // 33: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),             // 34: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                       // 35: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),          // 36: rootfence.v1.ListCarriersResponse
+	nil,                                   // 37: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                                   // 38: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                                   // 39: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                                   // 40: rootfence.v1.Root.LabelsEntry
+	nil,                                   // 41: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*commonv1.Error)(nil),                // 42: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 43: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 44: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 45: rootfence.v1.Receipt
+	(*RenewRequest)(nil),                  // 46: rootfence.v1.RenewRequest
+	(*FinishRequest)(nil),                 // 47: rootfence.v1.FinishRequest
+	(*UnblockRequest)(nil),                // 48: rootfence.v1.UnblockRequest
+	(*SuspendRequest)(nil),                // 49: rootfence.v1.SuspendRequest
+	(*ResumeRequest)(nil),                 // 50: rootfence.v1.ResumeRequest
+	(*ListBlocksRequest)(nil),             // 51: rootfence.v1.ListBlocksRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 52: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 53: rootfence.v1.GetActivityRequest
+	(*GetStopReportRequest)(nil),          // 54: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 55: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 56: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 57: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 58: rootfence.v1.RenewResponse
+	(*UnblockResponse)(nil),               // 59: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 60: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 61: rootfence.v1.ResumeResponse
+	(*ListBlocksResponse)(nil),            // 62: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 63: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 64: rootfence.v1.Activity
+	(*StopReport)(nil),                    // 65: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 66: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 67: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 68: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 69: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	36, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	37, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
 	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
 	5,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
 	4,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
 	7,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
 	5,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	41, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	42, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
 	9,  // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	37, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	38, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
 	11, // 9: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
 	15, // 10: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
-	41, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
-	42, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	38, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	43, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	44, // 15: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	42, // 16: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
-	42, // 17: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	44, // 18: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	39, // 19: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	43, // 20: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	40, // 21: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	42, // 22: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
-	31, // 23: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	34, // 24: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
-	0,  // 25: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
-	1,  // 26: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	45, // 27: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
-	46, // 28: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
-	4,  // 29: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	8,  // 30: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	11, // 31: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	13, // 32: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
-	16, // 33: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	47, // 34: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
-	48, // 35: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
-	49, // 36: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
-	20, // 37: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	18, // 38: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	19, // 39: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	42, // 40: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	42, // 41: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	24, // 42: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	42, // 43: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
-	25, // 44: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	27, // 45: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	29, // 46: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	42, // 47: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	32, // 48: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	50, // 49: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	42, // 50: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	51, // 51: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	52, // 52: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	53, // 53: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	54, // 54: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	55, // 55: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	56, // 56: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	27, // 57: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 58: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 59: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	57, // 60: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 61: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	6,  // 62: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 63: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 64: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 65: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 66: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	58, // 67: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	59, // 68: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	60, // 69: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	21, // 70: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	44, // 71: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	44, // 72: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	43, // 73: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	22, // 74: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	22, // 75: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	23, // 76: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
-	26, // 77: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	28, // 78: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	30, // 79: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	31, // 80: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	33, // 81: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	61, // 82: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	35, // 83: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	62, // 84: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	63, // 85: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	64, // 86: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	65, // 87: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	66, // 88: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	67, // 89: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	68, // 90: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	58, // [58:91] is the sub-list for method output_type
-	25, // [25:58] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	42, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
+	43, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	39, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	44, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	44, // 15: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
+	27, // 16: rootfence.v1.RevokeEvent.certificate:type_name -> rootfence.v1.StreamedCertificate
+	45, // 17: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	43, // 18: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
+	43, // 19: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	45, // 20: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	40, // 21: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	44, // 22: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	41, // 23: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	43, // 24: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
+	32, // 25: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	35, // 26: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	0,  // 27: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
+	1,  // 28: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
+	46, // 29: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
+	47, // 30: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
+	4,  // 31: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	8,  // 32: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	11, // 33: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	13, // 34: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	16, // 35: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	16, // 36: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
+	48, // 37: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	49, // 38: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	50, // 39: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	21, // 40: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	19, // 41: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	20, // 42: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	43, // 43: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	43, // 44: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	25, // 45: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	43, // 46: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
+	26, // 47: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	28, // 48: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	30, // 49: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	43, // 50: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	33, // 51: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	51, // 52: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	43, // 53: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	52, // 54: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	53, // 55: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	54, // 56: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	55, // 57: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	56, // 58: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	57, // 59: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	28, // 60: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 61: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 62: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	58, // 63: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 64: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	6,  // 65: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 66: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 67: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 68: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 69: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	18, // 70: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
+	59, // 71: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	60, // 72: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	61, // 73: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	22, // 74: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	45, // 75: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	45, // 76: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	44, // 77: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	23, // 78: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	23, // 79: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	24, // 80: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	27, // 81: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	29, // 82: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	31, // 83: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	32, // 84: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	34, // 85: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	62, // 86: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	36, // 87: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	63, // 88: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	64, // 89: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	65, // 90: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	66, // 91: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	67, // 92: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	68, // 93: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	69, // 94: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	61, // [61:95] is the sub-list for method output_type
+	27, // [27:61] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_authority_proto_init() }
@@ -2742,7 +2804,7 @@ func file_rootfence_v1_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Authority_Rebind_FullMethodName                 = "/rootfence.v1.Authority/Rebind"
 	Authority_RebindBatch_FullMethodName            = "/rootfence.v1.Authority/RebindBatch"
 	Authority_Revoke_FullMethodName                 = "/rootfence.v1.Authority/Revoke"
+	Authority_RevokeAndCertify_FullMethodName       = "/rootfence.v1.Authority/RevokeAndCertify"
 	Authority_Unblock_FullMethodName                = "/rootfence.v1.Authority/Unblock"
 	Authority_Suspend_FullMethodName                = "/rootfence.v1.Authority/Suspend"
 	Authority_Resume_FullMethodName                 = "/rootfence.v1.Authority/Resume"
@@ -78,6 +79,9 @@ type AuthorityClient interface {
 	RebindBatch(ctx context.Context, in *RebindBatchRequest, opts ...grpc.CallOption) (*RebindBatchResponse, error)
 	// Needs the revoker role.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
+	// Revoke, which sends each epoch's state once it is acknowledged or forced, and then its final certificate. It ends
+	// as Revoke does, and also with PENDING if a certificate is not final within wait_ms. gRPC only.
+	RevokeAndCertify(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RevokeEvent], error)
 	// Lifts a block that a Revoke has set. Needs the revoker role.
 	Unblock(ctx context.Context, in *UnblockRequest, opts ...grpc.CallOption) (*UnblockResponse, error)
 	// Succeeds once nothing can commit under the roots until they are resumed. Needs the revoker role.
@@ -221,6 +225,25 @@ func (c *authorityClient) Revoke(ctx context.Context, in *RevokeRequest, opts ..
 	return out, nil
 }
 
+func (c *authorityClient) RevokeAndCertify(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RevokeEvent], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Authority_ServiceDesc.Streams[1], Authority_RevokeAndCertify_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RevokeRequest, RevokeEvent]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Authority_RevokeAndCertifyClient = grpc.ServerStreamingClient[RevokeEvent]
+
 func (c *authorityClient) Unblock(ctx context.Context, in *UnblockRequest, opts ...grpc.CallOption) (*UnblockResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(UnblockResponse)
@@ -323,7 +346,7 @@ func (c *authorityClient) DescribeCertificate(ctx context.Context, in *commonv1.
 
 func (c *authorityClient) StreamCertificates(ctx context.Context, in *StreamCertificatesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StreamedCertificate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Authority_ServiceDesc.Streams[1], Authority_StreamCertificates_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Authority_ServiceDesc.Streams[2], Authority_StreamCertificates_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -493,6 +516,9 @@ type AuthorityServer interface {
 	RebindBatch(context.Context, *RebindBatchRequest) (*RebindBatchResponse, error)
 	// Needs the revoker role.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Revoke, which sends each epoch's state once it is acknowledged or forced, and then its final certificate. It ends
+	// as Revoke does, and also with PENDING if a certificate is not final within wait_ms. gRPC only.
+	RevokeAndCertify(*RevokeRequest, grpc.ServerStreamingServer[RevokeEvent]) error
 	// Lifts a block that a Revoke has set. Needs the revoker role.
 	Unblock(context.Context, *UnblockRequest) (*UnblockResponse, error)
 	// Succeeds once nothing can commit under the roots until they are resumed. Needs the revoker role.
@@ -569,6 +595,9 @@ func (UnimplementedAuthorityServer) RebindBatch(context.Context, *RebindBatchReq
 }
 func (UnimplementedAuthorityServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedAuthorityServer) RevokeAndCertify(*RevokeRequest, grpc.ServerStreamingServer[RevokeEvent]) error {
+	return status.Error(codes.Unimplemented, "method RevokeAndCertify not implemented")
 }
 func (UnimplementedAuthorityServer) Unblock(context.Context, *UnblockRequest) (*UnblockResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unblock not implemented")
@@ -813,6 +842,17 @@ func _Authority_Revoke_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Authority_RevokeAndCertify_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(RevokeRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AuthorityServer).RevokeAndCertify(m, &grpc.GenericServerStream[RevokeRequest, RevokeEvent]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Authority_RevokeAndCertifyServer = grpc.ServerStreamingServer[RevokeEvent]
 
 func _Authority_Unblock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(UnblockRequest)
@@ -1377,6 +1417,11 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Authority_SpawnStream_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "RevokeAndCertify",
+			Handler:       _Authority_RevokeAndCertify_Handler,
+			ServerStreams: true,
 		},
 		{
 			StreamName:    "StreamCertificates",

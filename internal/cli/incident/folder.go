@@ -121,6 +121,8 @@ type Folder struct {
 	Dir   string
 	Trust *certificate.Trust
 	saved map[Ref]*Saved
+	// received has the final certificates that came with the last Revoke.
+	received map[Ref][]byte
 }
 
 // Save fetches, verifies and writes the certificates of epochs that are cut, except the final ones that it has
@@ -139,15 +141,20 @@ func (f *Folder) Save(ctx context.Context, c *client.Client, set Epochs) error {
 		written = append(written, saved)
 		return err
 	}
-	pending := due.Where(IsPending)
-	err := streamEnvelopes(ctx, c, due.Where(IsFinal), save)
+	received := func(r *apiv1.Revocation) []byte { return f.received[Ref{r.Root, r.Epoch}] }
+	streamed := due.Where(func(r *apiv1.Revocation) bool { return IsFinal(r) && received(r) == nil })
+	others := due.Where(func(r *apiv1.Revocation) bool { return IsPending(r) || received(r) != nil })
+	err := streamEnvelopes(ctx, c, streamed, save)
 	if err == nil {
-		err = each(ctx, len(pending), func(ctx context.Context, i int) error {
-			envelope, err := fetchEnvelope(ctx, c, pending[i])
+		err = each(ctx, len(others), func(ctx context.Context, i int) (err error) {
+			envelope := received(others[i])
+			if envelope == nil {
+				envelope, err = fetchEnvelope(ctx, c, others[i])
+			}
 			if err != nil {
 				return err
 			}
-			return save(pending[i], envelope)
+			return save(others[i], envelope)
 		})
 	}
 	if f.saved == nil {

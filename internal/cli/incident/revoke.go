@@ -23,9 +23,42 @@ const rootsPerCall = 500
 // Revoke cuts the epochs that are not yet final, waits for up to wait, and updates their states in the set.
 // Being pending or forced is a state, not an error. A call that fails stops no other.
 func Revoke(ctx context.Context, c *client.Client, set Epochs, why string, wait time.Duration) error {
-	// One that finished or expired is sent too, so that the incident has it. A brief state does not say.
-	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || revocation.Unattended(r) || r.Brief })
-	return set.change(c, open, func(part Epochs) (Epochs, error) { return revokePart(ctx, c, part, why, wait) })
+	return set.change(c, set.Where(needsRevoke), func(part Epochs) (Epochs, error) {
+		response, err := Patiently(ctx, c.Revoke, revokeRequest(part, why, wait))
+		if err != nil {
+			return statesIn(err)
+		}
+		return response.Revocations, nil
+	})
+}
+
+// needsRevoke includes an epoch that finished or expired, so that the incident has it. A brief state does not say.
+func needsRevoke(r *apiv1.Revocation) bool { return !IsFinal(r) || revocation.Unattended(r) || r.Brief }
+
+// Revoke is the package's Revoke, and keeps for Save the certificates that come in the same calls.
+// It leaves those of a large set for Save to fetch, since they might not fit in memory.
+func (f *Folder) Revoke(ctx context.Context, c *client.Client, set Epochs, why string, wait time.Duration) error {
+	open := set.Where(needsRevoke)
+	if f.Dir == "" || len(open) > callsAtOnce {
+		return Revoke(ctx, c, set, why, wait)
+	}
+	var mu sync.Mutex
+	f.received = map[Ref][]byte{}
+	return set.change(c, open, func(part Epochs) (states Epochs, _ error) {
+		ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+		defer cancel()
+		err := c.RevokeAndCertify(ctx, revokeRequest(part, why, wait), func(e *apiv1.RevokeEvent) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if got := e.Certificate; got != nil {
+				f.received[Ref{got.Root, got.Epoch}] = got.Envelope
+			}
+			states = append(states, e.Revocations...)
+			return nil
+		})
+		rest, err := statesIn(err)
+		return append(rest, states...), err
+	})
 }
 
 // Suspend is Revoke for a suspension. It is sent once, since each request begins a new one.
@@ -89,18 +122,13 @@ func (e Epochs) update(places map[ident.Root]int, states Epochs) {
 
 // statesIn returns the states that an error has. Being pending or forced is then no error.
 func statesIn(err error) (Epochs, error) {
-	states := reason.ToProto(err).Revocations
+	states := reason.ToProto(err).GetRevocations()
 	if r := reason.Of(err); r == reason.Pending || r == reason.Forced {
 		err = nil
 	}
 	return states, err
 }
 
-func revokePart(ctx context.Context, c *client.Client, part Epochs, why string, wait time.Duration) (Epochs, error) {
-	response, err := Patiently(ctx, c.Revoke, &apiv1.RevokeRequest{Roots: part.refs(), Reason: why,
-		WaitMs: proto.Uint32(uint32(wait.Milliseconds()))})
-	if err != nil {
-		return statesIn(err)
-	}
-	return response.Revocations, nil
+func revokeRequest(part Epochs, why string, wait time.Duration) *apiv1.RevokeRequest {
+	return &apiv1.RevokeRequest{Roots: part.refs(), Reason: why, WaitMs: proto.Uint32(uint32(wait.Milliseconds()))}
 }

@@ -67,7 +67,7 @@ func (r *reporter) finishAndReport(f *pb.Finish, reply replica.Answer[*pb.Revoca
 			reply(nil, res.refusal)
 			return
 		}
-		r.report([]ident.Root{root}, f.WaitMs, reply)
+		r.report([]ident.Root{root}, f.WaitMs, false, reply)
 	}
 	decide(r.loop, func() (result, bool) { return r.planFinish(f) }, done, func() {
 		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Finish{Finish: &pb.Finish{Root: f.Root}}}

@@ -67,7 +67,7 @@ func (r *reporter) readAndReport(request *pb.Await, reply replica.Answer[*pb.Rev
 				return
 			}
 		}
-		r.report(roots, request.WaitMs, reply)
+		r.report(roots, request.WaitMs, request.UntilFirst, reply)
 	})
 }
 

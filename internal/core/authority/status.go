@@ -65,13 +65,17 @@ func (r *reporter) cutAndReport(c *pb.Cut, reply replica.Answer[*pb.Revocations]
 		}
 		roots := asRoots(c.Roots)
 		r.hurry(roots...)
-		r.report(roots, c.WaitMs, reply)
+		r.report(roots, c.WaitMs, c.UntilFirst, reply)
 	})
 }
 
-// report answers once all the roots are acknowledged or forced, or after the wait.
-func (r *reporter) report(roots []ident.Root, waitMs uint32, reply replica.Answer[*pb.Revocations]) {
-	r.await(roots, hasAnswer, time.Duration(waitMs)*time.Millisecond, func() {
+// report answers once all the roots, or the first, are acknowledged or forced, or after the wait.
+func (r *reporter) report(roots []ident.Root, waitMs uint32, untilFirst bool, reply replica.Answer[*pb.Revocations]) {
+	await := r.await
+	if untilFirst {
+		await = r.awaitAny
+	}
+	await(roots, hasAnswer, time.Duration(waitMs)*time.Millisecond, func() {
 		out := &pb.Revocations{}
 		for _, root := range roots {
 			out.Revocations = append(out.Revocations, r.revocation(root, r.peek(root)))

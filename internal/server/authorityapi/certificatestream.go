@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,80 +38,112 @@ func (a *Server) StreamCertificates(
 	if !allHaveEpochs(r.Roots) {
 		return errNoEpoch
 	}
-	m := a.config.Caller.Map()
-	ctx, cancel := context.WithCancel(s.Context())
-	defer context.AfterFunc(a.config.Life, cancel)()
-	var heartbeats sync.WaitGroup
-	defer heartbeats.Wait()
-	defer cancel()
-
-	stream := &certificateStream{Server: a, out: s}
-	end := func(err error) error {
-		if err != nil {
-			stream.failure.Do(func() { stream.err = err })
-			cancel()
-			return stream.err
-		}
-		return nil
-	}
-	heartbeats.Go(func() {
-		pause.Every(ctx, limits.StreamHeartbeat, func() { _ = end(stream.send(&apiv1.StreamedCertificate{})) })
+	stream := a.openStream(s.Context(), func(e *apiv1.RevokeEvent) error {
+		return s.Send(cmp.Or(e.Certificate, &apiv1.StreamedCertificate{}))
 	})
+	defer stream.close()
 	roots := distinct(rootsOf(r.Roots))
-	return eachChunk(m, roots, ident.Root.Slot, len(roots), func(c chunk[ident.Root]) error {
-		return end(stream.follow(ctx, c.shard, c.items))
+	return eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, len(roots), func(c chunk[ident.Root]) error {
+		return stream.end(stream.follow(c.shard, &rootQueue{roots: c.items}))
 	})
 }
 
+// certificateStream sends certificates and heartbeats to one caller.
 type certificateStream struct {
 	*Server
+	// ctx has the caller's key. It ends with the call, the node or the stream.
+	ctx    context.Context
+	cancel func()
+	// close returns once no heartbeat can be sent any more.
+	close func()
+	// until, if set, is when the stream stops waiting for certificates that are not final.
+	until time.Time
+
 	sending sync.Mutex
-	out     apiv1.Authority_StreamCertificatesServer
-	// err is the first failure, which causes the others.
-	failure sync.Once
-	err     error
+	write   func(*apiv1.RevokeEvent) error
+	// first is the first failure, which may cause others.
+	first atomic.Pointer[error]
 }
 
 var (
 	errNoEpoch = reason.Invalid.Errorf(
 		"roots is empty, or one has no epoch; name each root with the epoch that was revoked")
 	errStreamEnded = reason.Unavailable.Errorf("the stream ended early; ask again for the missing certificates")
+	errNotYetFinal = reason.Pending.Errorf("their evidence is still being gathered; ask for them again")
 )
 
+func (a *Server) openStream(ctx context.Context, write func(*apiv1.RevokeEvent) error) *certificateStream {
+	s := &certificateStream{Server: a, write: write}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	detach := context.AfterFunc(a.config.Life, s.cancel)
+	var heartbeats sync.WaitGroup
+	heartbeats.Go(func() {
+		pause.Every(s.ctx, limits.StreamHeartbeat, func() { _ = s.end(s.send(&apiv1.RevokeEvent{})) })
+	})
+	s.close = func() {
+		detach()
+		s.cancel()
+		heartbeats.Wait()
+	}
+	return s
+}
+
+// fail notes that something will not be sent, unless err is nil.
+func (s *certificateStream) fail(err error) {
+	if err != nil {
+		s.first.CompareAndSwap(nil, &err)
+	}
+}
+
+func (s *certificateStream) failure() error { return *cmp.Or(s.first.Load(), new(error)) }
+
+// end stops the whole stream and returns its first failure, unless err is nil.
+func (s *certificateStream) end(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.fail(err)
+	s.cancel()
+	return s.failure()
+}
+
 // send checks the key each time, so that revoking it reaches open streams.
-func (s *certificateStream) send(c *apiv1.StreamedCertificate) error {
+func (s *certificateStream) send(e *apiv1.RevokeEvent) error {
 	s.sending.Lock()
 	defer s.sending.Unlock()
-	if err := s.checkKey(s.out.Context()); err != nil {
+	if err := s.checkKey(s.ctx); err != nil {
 		return err
 	}
-	if s.out.Send(c) != nil {
+	if s.write(e) != nil {
 		return errStreamEnded
 	}
 	return nil
 }
 
 // follow sends the certificates of one shard's roots. It asks for more only as the caller reads.
-func (s *certificateStream) follow(ctx context.Context, shard *topology.Group, roots []ident.Root) error {
-	renders, ctx := errgroup.WithContext(ctx)
+func (s *certificateStream) follow(shard *topology.Group, queue *rootQueue) error {
+	renders, ctx := errgroup.WithContext(s.ctx)
 	renders.SetLimit(rendersPerStream)
-	for len(roots) > 0 {
-		asked, wait := roots[:min(len(roots), rootsPerChunk)], waitSlice
-		if len(asked) < len(roots) {
+	for asked, more := queue.take(nil); len(asked) > 0; asked, more = queue.take(asked) {
+		wait := waitSlice
+		if more {
 			wait = shortWait
 		}
 		request := &pb.AwaitFinal{Roots: keysOf(asked), WaitMs: uint32(wait.Milliseconds())}
-		reply, err := relay.Ask(ctx, s.config.Caller, request, &relay.Call{To: shard, Background: true, Holds: wait})
+		call := &relay.Call{To: shard, Background: len(asked) > rendersPerStream, Holds: wait}
+		reply, err := relay.Ask(ctx, s.config.Caller, request, call)
+		if err == nil && len(reply.Details) == 0 && !s.until.IsZero() && time.Now().After(s.until) {
+			err = errNotYetFinal
+		}
 		if err != nil {
 			return cmp.Or(renders.Wait(), err)
 		}
 		final := rootsOf(detailRoots(reply.Details))
-		left := slices.DeleteFunc(slices.Clone(asked), func(r ident.Root) bool { return slices.Contains(final, r) })
+		asked = slices.DeleteFunc(asked, func(r ident.Root) bool { return slices.Contains(final, r) })
 		// Roots become final in about the order of their cuts, so the rest come next, unless none was.
-		if roots = roots[len(final):]; len(final) > 0 {
-			copy(roots, left)
-		} else {
-			roots = append(roots[len(left):], left...)
+		if len(final) == 0 {
+			queue.add(asked)
+			asked = nil
 		}
 		for _, detail := range reply.Details {
 			renders.Go(func() error { return s.renderAndSend(ctx, detail) })
@@ -131,7 +164,7 @@ func (s *certificateStream) renderAndSend(ctx context.Context, detail *pb.RootDe
 	if err != nil {
 		return err
 	}
-	return s.send(&apiv1.StreamedCertificate{
+	return s.send(&apiv1.RevokeEvent{Certificate: &apiv1.StreamedCertificate{
 		Root: detail.Root.Root, Epoch: detail.Root.Epoch, Revision: c.Revision, Envelope: codec.BytesOf(c.Envelope),
-	})
+	}})
 }

@@ -44,7 +44,7 @@ func (a *Server) StopReport(ctx context.Context, roots []ident.Root, wait time.D
 	states, err := a.look(ctx, roots)
 	if err == nil && wait > 0 {
 		err = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
-			a.follow(ctx, c, states, until)
+			a.follow(ctx, c, states, until, nil)
 			return nil
 		})
 	}

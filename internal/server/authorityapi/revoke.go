@@ -39,6 +39,19 @@ const (
 
 // Revoke implements apiv1.AuthorityServer.
 func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {
+	return a.revoke(ctx, r, nil)
+}
+
+// listener is told, on several goroutines at once, of the states of a shard's epochs as they become final.
+type listener func(shard *topology.Group, states []*apiv1.Revocation)
+
+// hearsEach reports that a shard should answer for the first of several roots, so that the listener hears of it.
+func (a *Server) hearsEach(l listener) bool {
+	return l != nil && a.config.Caller.Map().ClusterVersion() >= topology.SixthVersion
+}
+
+// revoke takes a nil listener too.
+func (a *Server) revoke(ctx context.Context, r *apiv1.RevokeRequest, tell listener) (*apiv1.RevokeResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	if err := cmp.Or(err, checkRevoke(r)); err != nil {
 		return nil, err
@@ -63,12 +76,12 @@ func (a *Server) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.Rev
 	}
 	states := make([]*apiv1.Revocation, len(roots))
 	err = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
-		cut, err := a.cut(c, actor, revocation.Reason(r.Reason), until)
+		cut, err := a.cut(c, actor, revocation.Reason(r.Reason), until, a.hearsEach(tell))
 		if err == nil {
 			for i, place := range c.places {
 				states[place] = cut[i]
 			}
-			a.follow(ctx, c, states, until)
+			a.follow(ctx, c, states, until, tell)
 		}
 		return err
 	})
@@ -99,9 +112,13 @@ func nextWait(until time.Time) time.Duration {
 }
 
 // cut ignores the caller's context: a revoke that has begun must not stop halfway because its caller hung up.
-func (a *Server) cut(c chunk[ident.Root], actor, why string, until time.Time) ([]*apiv1.Revocation, error) {
+func (a *Server) cut(
+	c chunk[ident.Root], actor, why string, until time.Time, untilFirst bool,
+) ([]*apiv1.Revocation, error) {
 	wait := nextWait(until)
-	request := &pb.Cut{Roots: keysOf(c.items), Actor: actor, Reason: why, WaitMs: uint32(wait.Milliseconds())}
+	request := &pb.Cut{
+		Roots: keysOf(c.items), Actor: actor, Reason: why, WaitMs: uint32(wait.Milliseconds()), UntilFirst: untilFirst,
+	}
 	call := &relay.Call{To: c.shard, Writes: true, Holds: wait}
 	return a.revocations(context.Background(), request, call, len(c.items))
 }
@@ -127,10 +144,19 @@ func (a *Server) revocations(
 // follow keeps the chunk's states up to date until all are final or the time is up.
 // When the shard does not answer, the last states stand: they are true, only old.
 func (a *Server) follow(
-	ctx context.Context, c chunk[ident.Root], states []*apiv1.Revocation, until time.Time,
+	ctx context.Context, c chunk[ident.Root], states []*apiv1.Revocation, until time.Time, tell listener,
 ) {
 	for places := slices.Clone(c.places); ; {
-		places = slices.DeleteFunc(places, func(place int) bool { return isFinal(states[place]) })
+		var final []*apiv1.Revocation
+		places = slices.DeleteFunc(places, func(place int) bool {
+			if isFinal(states[place]) {
+				final = append(final, states[place])
+			}
+			return isFinal(states[place])
+		})
+		if tell != nil && len(final) > 0 {
+			tell(c.shard, final)
+		}
 		wait := nextWait(until)
 		if len(places) == 0 || wait == 0 || ctx.Err() != nil || a.config.Life.Err() != nil {
 			return
@@ -140,7 +166,8 @@ func (a *Server) follow(
 			roots[i] = &apiv1.RootEpoch{Root: states[place].Root, Epoch: states[place].Epoch}
 		}
 		bounded, cancel := context.WithDeadline(ctx, until.Add(replyMargin/2))
-		fresh, err := a.await(bounded, c.shard, roots, wait)
+		request := &pb.Await{Roots: roots, WaitMs: uint32(wait.Milliseconds()), UntilFirst: a.hearsEach(tell)}
+		fresh, err := a.revocations(bounded, request, &relay.Call{To: c.shard, Holds: wait}, len(roots))
 		cancel()
 		if err != nil && !reason.Of(err).Temporary() {
 			return

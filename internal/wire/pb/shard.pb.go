@@ -793,11 +793,13 @@ func (x *CarrierResults) GetErrors() []*commonv1.Error {
 
 // Cuts the epochs, or none if one is unknown. Reply: Revocations, as for Await.
 type Cut struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roots         [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
-	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Roots  [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	Actor  string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	WaitMs uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The wait ends with the first acknowledgement, and not the last. Since version 6.
+	UntilFirst    bool `protobuf:"varint,390,opt,name=until_first,json=untilFirst,proto3" json:"until_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,12 +862,21 @@ func (x *Cut) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *Cut) GetUntilFirst() bool {
+	if x != nil {
+		return x.UntilFirst
+	}
+	return false
+}
+
 // A linearizable read. Reply: Revocations, when all are final or wait_ms has passed.
 // Epoch 0 means the newest. An unknown root or epoch fails the whole request with NOT_FOUND.
 type Await struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roots         []*commonv1.RootEpoch  `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Roots  []*commonv1.RootEpoch  `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	WaitMs uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// As in Cut.
+	UntilFirst    bool `protobuf:"varint,390,opt,name=until_first,json=untilFirst,proto3" json:"until_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +923,13 @@ func (x *Await) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *Await) GetUntilFirst() bool {
+	if x != nil {
+		return x.UntilFirst
+	}
+	return false
 }
 
 // Fails with NOT_FOUND unless every epoch exists. Reply: Empty.
@@ -2351,15 +2369,19 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x12CarrierResultsList\x12?\n" +
 	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"=\n" +
 	"\x0eCarrierResults\x12+\n" +
-	"\x06errors\x18\x01 \x03(\v2\x13.rootfence.v1.ErrorR\x06errors\"b\n" +
+	"\x06errors\x18\x01 \x03(\v2\x13.rootfence.v1.ErrorR\x06errors\"\x84\x01\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"O\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n" +
+	"\vuntil_first\x18\x86\x03 \x01(\bR\n" +
+	"untilFirst\"q\n" +
 	"\x05Await\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\"\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12 \n" +
+	"\vuntil_first\x18\x86\x03 \x01(\bR\n" +
+	"untilFirst\"\"\n" +
 	"\n" +
 	"CheckRoots\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\"I\n" +

@@ -15,6 +15,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -29,6 +30,8 @@ const (
 	betweenCalls  = 20 * time.Millisecond
 	// A fetch is repeated for up to fetchPatience, with fetchTimeout for each attempt.
 	fetchTimeout, fetchPatience = 10 * time.Second, 90 * time.Second
+	// checkedOneIn of the roots have their certificates fetched a second time.
+	checkedOneIn = 16
 )
 
 // Order is one call's worth of roots to revoke.
@@ -103,30 +106,24 @@ func (t *task) run(ctx context.Context) {
 	t.tell(Done, 0, "")
 }
 
-// revoke asks until every root is acknowledged, and fetches each certificate as soon as it exists.
+// revoke asks until every root is acknowledged. It fetches the certificates that do not come in the same call.
 func (t *task) revoke(ctx context.Context, open []int) {
 	wantsProvisional := !t.Repeat
 	for wait := firstWait; len(open) > 0 && ctx.Err() == nil; {
-		states, err := t.ask(ctx, open, wait)
-		now, pending := t.now(), errors.Is(err, reason.Pending)
+		heard, err := t.ask(ctx, open, wait)
+		pending := errors.Is(err, reason.Pending)
 		if err != nil && !pending && !worthRepeating(err) {
 			t.tell(Refused, 0, err.Error())
 			return
 		}
-		var acknowledged []int
-		open = slices.DeleteFunc(open, func(root int) bool {
-			state := states[t.Roots[root]]
-			if err == nil || state.GetAcknowledged() {
-				acknowledged = append(acknowledged, root)
-				t.report(Event{Kind: Acknowledged, At: now, Root: root})
-				return true
+		for _, state := range reason.ToProto(err).GetRevocations() {
+			if root, ours := t.positions[state.Root]; ours && len(state.WaitingOn) > 0 {
+				t.tell(Held, root, "")
 			}
-			if len(state.GetWaitingOn()) > 0 {
-				t.report(Event{Kind: Held, At: now, Root: root})
-			}
-			return false
-		})
-		t.certify(ctx, acknowledged)
+		}
+		uncertified := slices.DeleteFunc(slices.Clone(open), func(root int) bool { return heard[root] != Acknowledged })
+		t.certify(ctx, uncertified)
+		open = slices.DeleteFunc(open, func(root int) bool { return heard[root] != 0 })
 		if pending && len(open) == 1 {
 			wait = laterWait
 			wantsProvisional = wantsProvisional && !t.fetchProvisional(ctx, open[0])
@@ -141,21 +138,44 @@ func worthRepeating(err error) bool {
 	return why.Temporary() || why.Uncertain()
 }
 
-func (t *task) ask(ctx context.Context, roots []int, wait time.Duration) (map[string]*apiv1.Revocation, error) {
-	ctx, cancel := context.WithTimeout(ctx, wait+answerTimeout)
+// ask makes one call, and reports its acknowledgements and certificates. It returns each root's last event.
+func (t *task) ask(ctx context.Context, roots []int, wait time.Duration) (heard map[int]Kind, _ error) {
+	call, cancel := context.WithTimeout(ctx, wait+answerTimeout)
 	defer cancel()
-	_, err := t.client.Revoke(ctx, &apiv1.RevokeRequest{
-		Roots: t.epochs(roots), Reason: "drill storm", WaitMs: new(uint32(wait.Milliseconds())),
-	})
-	states := map[string]*apiv1.Revocation{}
-	if refusal, ok := errors.AsType[*reason.Error](err); ok {
-		for _, state := range refusal.Revocations {
-			if state.Epoch == record.Epoch {
-				states[state.Root] = state
+	heard = map[int]Kind{}
+	hear := func(kind Kind, name string, epoch uint32, text string) {
+		if root, ours := t.positions[name]; ours && epoch == record.Epoch {
+			heard[root] = kind
+			t.tell(kind, root, text)
+			if kind == Acknowledged && ident.SlotOf(name)%checkedOneIn == 0 {
+				t.fetches.Go(func() { t.checkFinal(ctx, root) })
 			}
 		}
 	}
-	return states, err
+	request := &apiv1.RevokeRequest{
+		Roots: t.epochs(roots), Reason: "drill storm", WaitMs: new(uint32(wait.Milliseconds())),
+	}
+	return heard, t.client.RevokeAndCertify(call, request, func(e *apiv1.RevokeEvent) error {
+		for _, state := range e.Revocations {
+			if state.Acknowledged {
+				hear(Acknowledged, state.Root, state.Epoch, "")
+			}
+		}
+		if c := e.Certificate; c != nil {
+			hear(Final, c.Root, c.Epoch, codec.View(c.Envelope))
+		}
+		return nil
+	})
+}
+
+// checkFinal asks for the certificate of a root that has just been acknowledged. A stream waits for the final one,
+// so only such a call could show one that is wrongly provisional.
+func (t *task) checkFinal(ctx context.Context, root int) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	if response, err := t.client.GetCertificate(ctx, t.epochs([]int{root})[0]); err == nil && !response.Final {
+		t.tell(FetchFailed, 0, fmt.Sprintf("%s is acknowledged, and its certificate is provisional", t.Roots[root]))
+	}
 }
 
 // fetchProvisional gets a certificate of a revoke that is held up, for the checker to hold against the final one.
