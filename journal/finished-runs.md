@@ -29,4 +29,12 @@ A root with a shared carrier is never patient, since an operator's revoke of ano
 
 ## What it gains by itself
 
-FIGURES
+All runs are on 8 cores of a shared machine whose other cores were busy, in alternation. The drill had 4,000 roots of 100 carriers, 12 services, and 30,000 one-shot effects a second, so 300 runs finished each second.
+
+| | before | patient |
+|---|---|---|
+| CPU for an effect, µs | 155, 139 | 146, 140 |
+| the same, with 85 revokes a second | 175, 162, 164 | 168, 157, 157 |
+| those revokes' certificate p99, ms | 34, 43, 50 | 41, 34, 43 |
+| `Finish` p99 beside them, ms | 25, 32, 42 | 93, 91, 95 |
+
