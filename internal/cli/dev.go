@@ -29,8 +29,8 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a cluster on this machine",
-		Long: `Run three authority processes, and three sinks that the services share, on
-loopback ports, until SIGINT or SIGTERM. DIR/cluster.json appears once the
+		Long: `Run three authority processes, three sinks that the services share and an edge,
+on loopback ports, until SIGINT or SIGTERM. DIR/cluster.json appears once the
 cluster is ready. On a DIR that has a cluster, it brings that one back.
 
 The name of a stand-in gets that stand-in. Any other name is an external service
@@ -50,6 +50,9 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 				for _, name := range services {
 					spec.Services = append(spec.Services, local.StandIn(name))
 				}
+			}
+			if !command.Flags().Changed("edges") && local.Exists(spec.Dir) {
+				spec.Edges = 0
 			}
 			if err := proxies.addTo(&spec); err != nil {
 				return err
@@ -71,6 +74,7 @@ A node that dies is not restarted. Running its argv from cluster.json does that.
 	flags.IntVar(&spec.Partitions, "partitions", 0,
 		fmt.Sprintf("partitions of each service (default %d, %d for a lone service, or 1 with --isolate)",
 			config.PartitionsPerTrio, config.PartitionsOfALoneService))
+	flags.IntVar(&spec.Edges, "edges", 1, "edges, which each serve every call at one URL")
 	flags.BoolVar(&spec.Isolate, "isolate", false, isolateUsage)
 	flags.StringVar(&spec.Archive, "archive", "", "a `DIR` or s3:// URL that history leaves the nodes for")
 	flags.DurationVar(&spec.ArchiveAfter, "archive-after", 0, archiveAfterUsage)
@@ -108,6 +112,9 @@ func printLocalCluster(w io.Writer, cluster *local.Cluster) error {
 	nodes := newTable(w, "NODE", "SERVICE", "PID", "URL")
 	for _, n := range cluster.File.Nodes {
 		nodes.row(n.Name, n.Service, n.PID, n.URL)
+	}
+	for _, e := range cluster.File.Edges {
+		nodes.row(e.Name, e.Service, e.PID, e.URL)
 	}
 	err := nodes.flush()
 	say(w, "")

@@ -106,6 +106,12 @@ func printPlan(w io.Writer, plan *config.Plan, dir string) error {
 	say(w, "Copy each %s to its machine, and there run:", filepath.Dir(config.SettingsPath(dir, "NODE")))
 	say(w, "  rootfence bootstrap --config NODE/node.json    # only this once")
 	say(w, "  rootfence serve --config NODE/node.json")
+	if len(plan.Edges) > 0 {
+		say(w, "Agents call the edges. Copy each %s too:", filepath.Dir(config.EdgePath(dir, "EDGE")))
+		for _, e := range plan.Edges {
+			say(w, "  rootfence edge --config %s/edge.json    # serves %s", e.Name, e.URL())
+		}
+	}
 	say(w, "Then, here: rootfence status --cluster %s", config.ClusterFilePath(dir))
 	say(w, "Keep %s safe, and off the nodes. It has every key of the cluster.", filepath.Join(dir, config.SecretsDir))
 	return err

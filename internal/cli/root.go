@@ -110,6 +110,7 @@ func newRootCommand() *cobra.Command {
 		newBootstrapCommand(),
 		newAdoptCommand(),
 		newServeCommand(),
+		newEdgeCommand(),
 		newMCPCommand(),
 		newDemoCommand(),
 		newDrillCommand(),

@@ -24,6 +24,8 @@ type rotation struct {
 	then              map[config.Step]string
 	// checkRetire, if set, says whether the cluster can do without the older keys.
 	checkRetire func(*config.Plan, *apiv1.Health) error
+	// reachesEdges says that edges hold these keys too.
+	reachesEdges bool
 }
 
 var rotations = []rotation{{
@@ -50,7 +52,8 @@ restore from the archive no longer needs the old keys.`,
 	},
 }, {
 	name: "tls", short: "Rotate the CA, and every node's certificate", take: (*config.Plan).RotateTLS,
-	long: "After retire, a certificate of the old CA, such as a removed node's, opens no connection.",
+	long:         "After retire, a certificate of the old CA, such as a removed node's, opens no connection.",
+	reachesEdges: true,
 	then: map[config.Step]string{
 		config.StepAdd: "Give the new ca.pem to clients that use it, " +
 			"and restart them. Then run `rootfence rotate tls use`.",
@@ -74,6 +77,8 @@ type rotated struct {
 	Revision uint64 `json:"revision"`
 	// Restart has the nodes that are not known to run with that revision.
 	Restart []string `json:"restart"`
+	// RestartEdges has the edges that are not known to run with the current CAs.
+	RestartEdges []string `json:"restartEdges,omitempty"`
 }
 
 func newRotateCommand() *cobra.Command {
@@ -110,11 +115,23 @@ func (r rotation) step(ctx context.Context, e *keyEdit, step config.Step) (*rota
 	if err != nil {
 		return nil, err
 	}
+	var edges []edgeHealth
+	if r.reachesEdges {
+		if edges, err = e.cluster.askEdges(ctx); err != nil {
+			return nil, err
+		}
+	}
+	lateEdges, _ := edgesBehind(edges, plan.AuthorityStage())
 	changed, err := r.take(plan, step)
 	if err != nil {
 		return nil, err
 	}
 	if changed {
+		// An edge that is not running loses nothing, and may never be started.
+		if len(lateEdges) > 0 && step != config.StepAdd {
+			return nil, fmt.Errorf("these edges run without the last step's CAs; "+
+				"give them their keys.json and restart them first: %s", strings.Join(lateEdges, ", "))
+		}
 		// A key that nobody uses yet can harm no node, so adding one never has to wait.
 		if late := behind(health, plan.Secrets.Revision); len(late) > 0 && step != config.StepAdd {
 			return nil, fmt.Errorf("not every node is known to run with revision %d of the secrets; "+
@@ -144,7 +161,8 @@ func (r rotation) step(ctx context.Context, e *keyEdit, step config.Step) (*rota
 		Revision: plan.Secrets.Revision,
 		Restart:  behind(health, plan.Secrets.Revision),
 	}
-	if len(result.Restart) == 0 {
+	result.RestartEdges = slices.Concat(edgesBehind(edges, plan.AuthorityStage()))
+	if len(result.Restart)+len(lateEdges) == 0 {
 		return result, nil
 	}
 	// A repeated step writes too, in case the first was interrupted.
@@ -225,6 +243,10 @@ func (r *rotated) write(w io.Writer, then string) error {
 		say(w, "Give each of these its nodes/NAME/keys.json, "+
 			"and restart it once `rootfence node safe-to-restart` agrees:")
 		writeList(w, r.Restart)
+	}
+	if len(r.RestartEdges) > 0 {
+		say(w, "Give each of these edges its edges/NAME/keys.json, and restart it:")
+		writeList(w, r.RestartEdges)
 	}
 	if then != "" {
 		say(w, "%s", then)

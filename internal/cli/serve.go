@@ -39,9 +39,13 @@ first, and one that has lost its disk catches up from its peers.`,
 		},
 	}
 	addConfigFlag(command, &configPath)
-	command.Flags().TextVar(&level, "log-level", slog.LevelInfo,
-		"the least `level` that is logged: debug, info, warn or error")
+	addLogLevelFlag(command, &level)
 	return command
+}
+
+func addLogLevelFlag(command *cobra.Command, level *slog.Level) {
+	command.Flags().TextVar(level, "log-level", slog.LevelInfo,
+		"the least `level` that is logged: debug, info, warn or error")
 }
 
 func addConfigFlag(command *cobra.Command, path *string) {

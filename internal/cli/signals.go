@@ -13,7 +13,7 @@ import (
 )
 
 // servers ignore SIGHUP. Log rotation signals every machine at about the same time, so a clean stop would be an outage.
-var servers = []string{"rootfence serve", "rootfence mcp"}
+var servers = []string{"rootfence serve", "rootfence edge", "rootfence mcp"}
 
 // untilStopped returns a context that ends at the first signal that stops the command. After that, SIGINT or SIGTERM
 // ends the process at once. SIGHUP never does, since a terminal that closes sends it more than once.

@@ -21,7 +21,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show each node and group, and what needs attention",
 		Long: `Show each node and group, and what needs attention. It works while the authority is down.
 
-It exits 0 if the cluster is healthy, 3 if it lists problems, and 1 if it could not ask.`,
+It exits 0 if the cluster is healthy, 3 if it lists problems, and 1 if it could not ask.
+It shows the edges too, but only "rootfence edge status" fails for one that is down.`,
 		Example: `  rootfence status --cluster dev/cluster.json
   rootfence status --json | jq -r '.problems[]'`,
 		Args: cobra.NoArgs,
@@ -32,7 +33,13 @@ It exits 0 if the cluster is healthy, 3 if it lists problems, and 1 if it could 
 		if err != nil {
 			return err
 		}
-		if err := output.print(command, health, func(w io.Writer) error { return writeHealth(w, health) }); err != nil {
+		edges, err := cluster.askEdges(command.Context())
+		if err != nil {
+			return err
+		}
+		health.Problems = append(health.Problems, edgeProblems(edges)...)
+		write := func(w io.Writer) error { return writeHealth(w, health, edges) }
+		if err := output.print(command, health, write); err != nil {
 			return err
 		}
 		if len(health.Problems) > 0 {
@@ -43,7 +50,7 @@ It exits 0 if the cluster is healthy, 3 if it lists problems, and 1 if it could 
 	return command
 }
 
-func writeHealth(w io.Writer, health *apiv1.Health) error {
+func writeHealth(w io.Writer, health *apiv1.Health, edges []edgeHealth) error {
 	nodes := newTable(w, "NODE", "URL", "ZONE", "STATE", "SECRETS", "GROUPS", "KNOWS")
 	for _, n := range health.Nodes {
 		state, secrets, knows := "silent", "", ""
@@ -57,6 +64,9 @@ func writeHealth(w io.Writer, health *apiv1.Health) error {
 		return err
 	}
 	fmt.Fprintln(w)
+	if err := writeEdges(w, edges); err != nil {
+		return err
+	}
 	groups := newTable(w, "GROUP", "LEADER", "MEMBERS", "READY", "LAG", "STATE")
 	for _, g := range health.Groups {
 		var ready int

@@ -21,7 +21,9 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/priority"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/edge"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
@@ -33,7 +35,7 @@ const (
 )
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
-// They take the name of a node, or "SERVICE-upstream".
+// They take the name of a node or an edge, or "SERVICE-upstream".
 type Cluster struct {
 	// File is cluster.json as it was first written, and never changes. PID has a process's current id.
 	File *client.ClusterFile
@@ -89,6 +91,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.addEdges(plan); err != nil {
+		return err
+	}
 	if c.reaper, err = startReaper(); err != nil {
 		return err
 	}
@@ -123,6 +128,9 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := c.runEdges(ctx, plan); err != nil {
+		return err
+	}
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
@@ -154,6 +162,10 @@ func (c *Cluster) currentFile() *client.ClusterFile {
 	file.Nodes, file.Upstreams = slices.Clone(file.Nodes), slices.Clone(file.Upstreams)
 	for i, node := range file.Nodes {
 		file.Nodes[i].PID = c.processes[node.Name].command.Process.Pid
+	}
+	file.Edges = slices.Clone(file.Edges)
+	for i, edge := range file.Edges {
+		file.Edges[i].PID = c.processes[edge.Name].command.Process.Pid
 	}
 	for i, upstream := range file.Upstreams {
 		file.Upstreams[i].PID = c.processes[upstreamName(upstream.Service)].command.Process.Pid
@@ -255,10 +267,20 @@ func (c *Cluster) runAgain(name, program string) error {
 }
 
 // GiveWay lowers the priority of every running process, so that a caller which needs a core gets one.
-func (c *Cluster) GiveWay() error {
-	const niceness = 10
-	// Linux keeps a priority for each thread, and only a process group names them all.
-	return syscall.Setpriority(syscall.PRIO_PGRP, c.reaper.command.Process.Pid, niceness)
+// Edges stay below the nodes.
+func (c *Cluster) GiveWay() (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for name, p := range c.processes {
+		niceness := 10
+		if slices.ContainsFunc(c.File.Edges, func(e client.ClusterEdge) bool { return e.Name == name }) {
+			niceness += edge.Niceness
+		}
+		if p.running() {
+			err = errors.Join(err, priority.LowerTo(p.command.Process.Pid, niceness))
+		}
+	}
+	return err
 }
 
 // Crashes returns an error for each process that has ended without being told to, with the end of its log.

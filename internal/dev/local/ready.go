@@ -34,6 +34,11 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, edge := range c.File.Edges {
+		if err := c.await(ctx, edge.Name, func() error { return probeNode(web, edge.URL) }); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

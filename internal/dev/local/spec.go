@@ -35,6 +35,8 @@ type Spec struct {
 	// Partitions is for each service that does not set its own.
 	Shards, Partitions, SinksPerService int
 	AuthorityNodes                      int
+	// Edges is how many edges the services share, at least. Each isolated service gets as many. They run Binary.
+	Edges int
 	// Colocate has three processes host every group.
 	Colocate bool
 	// Isolate gives every service processes and keys of its own.
@@ -60,7 +62,7 @@ type Spec struct {
 	Webhook string
 	// TLS protects the client ports.
 	TLS bool
-	// PeerProxy is an HTTP CONNECT proxy through which nodes dial each other, so that a test can cut them off.
+	// PeerProxy is an HTTP CONNECT proxy through which nodes and edges dial nodes, so that a test can cut them off.
 	PeerProxy string
 }
 
@@ -125,7 +127,7 @@ func (s *Spec) ports() int {
 	// A sink has at most this many for each service, and an authority node with Colocate one more.
 	const perNode = 4
 	authority := (perNode + len(s.Services)) * max(config.Replicas, s.AuthorityNodes)
-	return authority + len(s.Services)*(1+perNode*max(config.Replicas, s.SinksPerService))
+	return authority + s.Edges + len(s.Services)*(1+s.Edges+perNode*max(config.Replicas, s.SinksPerService))
 }
 
 // nodeProgram returns the program that nodes start with.
@@ -144,6 +146,9 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		LeaseMs:         int(s.Lease.Milliseconds()),
 		ManifestLimit:   s.ManifestLimit,
 		LedgerMemoryMiB: int((s.LedgerMemory + 1<<20 - 1) >> 20),
+	}
+	if s.Release == "" {
+		d.Edges = &s.Edges
 	}
 	upstreams := map[string]string{}
 	for _, service := range s.Services {
@@ -169,7 +174,7 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		case s.Colocate:
 			described.Isolated = s.Isolate
 		case isolated || s.Release != "" && sinks > config.Replicas:
-			described.Nodes = sinks
+			described.Nodes, described.Isolated = sinks, s.Release == "" && (s.Isolate || service.Isolated)
 		case sinks > config.Replicas:
 			d.SinkNodes = sinks
 		}

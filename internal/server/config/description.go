@@ -52,6 +52,10 @@ type Description struct {
 	Services       []ServiceDescription `json:"services"`
 	// SinkNodes counts the processes that the services share.
 	SinkNodes int `json:"sinkNodes,omitzero"`
+	// Edges counts the edges that the services share, and those of each isolated one. The default is one a machine.
+	Edges *int `json:"edges,omitzero"`
+	// EdgeURL is that of a load balancer in front of the shared edges.
+	EdgeURL string `json:"edgeUrl,omitempty"`
 	// Colocate puts every partition on the authority's nodes, so that three processes make a cluster. The storm then
 	// took 72 µs an effect, where three processes for each service took 78. It is off since the process that agents
 	// flood would hold the keys that mint tokens. Turn it on for a trial or a small cluster whose services all trust

@@ -183,6 +183,11 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 // CheckPorts refuses newcomers that would listen where another node does. The map is the cluster's, since only
 // that knows of every removal.
 func (p *Plan) CheckPorts(m *apiv1.ClusterMap, newcomers ...Newcomer) error {
+	for _, n := range newcomers {
+		if err := p.checkAgainstEdges(n.Placement); err != nil {
+			return err
+		}
+	}
 	for _, other := range p.Nodes {
 		if entry, err := control.FindNode(m, other.Name); err != nil || entry.Removed {
 			continue
@@ -307,7 +312,7 @@ func (p *Plan) Follow(dir string, m *apiv1.ClusterMap, newcomers ...Newcomer) er
 			return err
 		}
 	}
-	return p.relist(dir)
+	return cmp.Or(p.relist(dir), p.writeEdges(dir))
 }
 
 // relist updates the nodes in cluster.json, and keeps all else that it says, such as a newer operator key.
@@ -322,6 +327,11 @@ func (p *Plan) relist(dir string) error {
 			planned.Nodes[i] = file.Nodes[at]
 		}
 	}
-	file.Nodes = planned.Nodes
+	for i, e := range planned.Edges {
+		if at := slices.IndexFunc(file.Edges, func(old client.ClusterEdge) bool { return old.Name == e.Name }); at >= 0 {
+			planned.Edges[i] = file.Edges[at]
+		}
+	}
+	file.Nodes, file.Edges = planned.Nodes, planned.Edges
 	return WriteClusterFile(dir, file)
 }

@@ -38,24 +38,36 @@ func newAuthority(clusterID string) (KeyPair, error) {
 }
 
 // issue makes a certificate that names the node and what it hosts to its peers, and its machine to clients.
-// It names loopback too, for an operator who comes through a forwarded port.
 func issue(ca KeyPair, clusterID string, node *Placement) (KeyPair, error) {
+	template := serverTemplate(node.Name, peer.ServerName, node.Host)
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
+	template.URIs = peer.URIs(clusterID, node.ID, node.owners())
+	return issueFrom(ca, template)
+}
+
+// serverTemplate names the hosts to clients. It names loopback too, for an operator who comes through a forwarded port.
+func serverTemplate(name string, hosts ...string) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: name},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		DNSNames:    []string{"localhost"},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+func issueFrom(ca KeyPair, template *x509.Certificate) (KeyPair, error) {
 	issuer, err := ca.parse()
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("the active CA is unusable: %w", err)
-	}
-	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: node.Name},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-		DNSNames:    []string{peer.ServerName, "localhost"},
-		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
-		URIs:        peer.URIs(clusterID, node.ID, node.owners()),
-	}
-	if ip := net.ParseIP(node.Host); ip != nil {
-		template.IPAddresses = append(template.IPAddresses, ip)
-	} else {
-		template.DNSNames = append(template.DNSNames, node.Host)
 	}
 	return certify(template, &issuer)
 }

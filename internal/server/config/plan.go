@@ -40,6 +40,7 @@ type Plan struct {
 	// Description has its defaults filled in.
 	Description Description       `json:"description"`
 	Nodes       []*Placement      `json:"nodes"`
+	Edges       []*EdgePlacement  `json:"edges,omitempty"`
 	Map         *apiv1.ClusterMap `json:"map"`
 	Secrets     *Secrets          `json:"-"`
 
@@ -90,6 +91,9 @@ func Generate(d Description) (*Plan, error) {
 	if _, err := topology.New(plan.Map); err != nil {
 		return nil, err
 	}
+	if err := plan.PlaceEdges(d.Edges); err != nil {
+		return nil, err
+	}
 	return plan, nil
 }
 
@@ -111,6 +115,7 @@ func Outputs(dir string) []string {
 	return []string{
 		filepath.Join(dir, SecretsDir),
 		filepath.Join(dir, nodesDir),
+		filepath.Join(dir, edgesDir),
 		filepath.Join(dir, trustFile),
 		filepath.Join(dir, caFile),
 	}
@@ -160,7 +165,7 @@ func (p *Plan) Write(dir string) error {
 			return err
 		}
 	}
-	return nil
+	return p.writeEdges(dir)
 }
 
 // Save writes the secrets, the plan, the trust file and the CA certificates.
@@ -212,6 +217,7 @@ func (p *Plan) ClusterFile(dir string) *client.ClusterFile {
 		Version:     client.ClusterFileVersion,
 		OperatorKey: p.Secrets.OperatorKey,
 		TrustFile:   filepath.Join(dir, trustFile),
+		Edges:       p.clusterEdges(dir),
 	}
 	for _, node := range p.Nodes {
 		if node.TLS != nil {

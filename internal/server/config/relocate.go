@@ -107,6 +107,11 @@ func (p *Plan) portsOn(host string, except *Placement) (ports []int) {
 			ports = append(ports, n.ports()...)
 		}
 	}
+	for _, e := range p.Edges {
+		if e.Host == host {
+			ports = append(ports, e.port().ports()...)
+		}
+	}
 	return ports
 }
 

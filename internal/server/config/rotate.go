@@ -147,6 +147,11 @@ func (p *Plan) SaveKeys(dir string) error {
 			return err
 		}
 	}
+	for _, edge := range p.Edges {
+		if err := p.writeEdgeKeys(dir, edge); err != nil {
+			return err
+		}
+	}
 	return p.removeFormerKeys(dir)
 }
 

@@ -222,13 +222,10 @@ func (s *Settings) check() error {
 	if s.ID == 0 || s.Name == "" || s.DataDir == "" {
 		return errors.New("id, name or dataDir is missing; set all three")
 	}
-	if s.TLS != nil && (s.TLS.CertificateFile == "") != (s.TLS.KeyFile == "") {
-		return errors.New("tls has only one of certificateFile and keyFile; set both, or neither")
-	}
 	problems := []error{
 		checkPath("dataDir", s.DataDir),
 		s.Archive.check(),
-		s.checkClientAddress("listen", s.Listen),
+		s.checkPort(),
 		checkAddress("peerListen", s.PeerListen),
 		checkRange("ledgerMemoryMiB", s.LedgerMemoryMiB, 1, maxMiB),
 		checkRange("scrubMiBPerSecond", s.ScrubMiBPerSecond, 0, 10_000),
@@ -236,22 +233,8 @@ func (s *Settings) check() error {
 		checkRange("runtime.gcPercent", s.Runtime.GCPercent, 0, 10_000),
 		checkRange("runtime.timerSlackMicros", s.Runtime.TimerSlackMicros, 0, 10_000),
 	}
-	if s.TLS != nil {
-		problems = append(problems,
-			checkPath("tls.certificateFile", s.TLS.CertificateFile), checkPath("tls.keyFile", s.TLS.KeyFile))
-	}
 	if s.OperatorListen != "" {
 		problems = append(problems, s.checkClientAddress("operatorListen", s.OperatorListen))
-	}
-	if s.ClientConnections != 0 {
-		problems = append(problems,
-			checkRange("clientConnections", s.ClientConnections, minConnections, maxConnections))
-	}
-	if s.ClientMemoryMiB != 0 {
-		problems = append(problems, checkRange("clientMemoryMiB", s.ClientMemoryMiB, minClientMiB, maxMiB))
-	}
-	if s.PeerProxy != "" {
-		problems = append(problems, checkAddress("peerProxy", s.PeerProxy))
 	}
 	for _, move := range s.MovedPeers {
 		problems = append(problems, checkAddress("the new address of "+move.Node+" in movedPeers", move.To))
@@ -266,6 +249,29 @@ func (s *Settings) check() error {
 		}
 	}
 	return errors.Join(append(problems, checkServiceNames(s.ServiceNames()))...)
+}
+
+// checkPort checks the settings that an edge has too.
+func (s *Settings) checkPort() error {
+	if s.TLS != nil && (s.TLS.CertificateFile == "") != (s.TLS.KeyFile == "") {
+		return errors.New("tls has only one of certificateFile and keyFile; set both, or neither")
+	}
+	problems := []error{s.checkClientAddress("listen", s.Listen)}
+	if s.TLS != nil {
+		problems = append(problems,
+			checkPath("tls.certificateFile", s.TLS.CertificateFile), checkPath("tls.keyFile", s.TLS.KeyFile))
+	}
+	if s.ClientConnections != 0 {
+		problems = append(problems,
+			checkRange("clientConnections", s.ClientConnections, minConnections, maxConnections))
+	}
+	if s.ClientMemoryMiB != 0 {
+		problems = append(problems, checkRange("clientMemoryMiB", s.ClientMemoryMiB, minClientMiB, maxMiB))
+	}
+	if s.PeerProxy != "" {
+		problems = append(problems, checkAddress("peerProxy", s.PeerProxy))
+	}
+	return errors.Join(problems...)
 }
 
 func (s *Settings) checkClientAddress(field, address string) error {

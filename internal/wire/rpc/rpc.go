@@ -19,8 +19,6 @@ import (
 const (
 	// ServiceHeader names the service that a Sink call is for, on a node that hosts several.
 	ServiceHeader = "Rootfence-Service"
-	// NodeHeader names the node to which an edge passes a unary call.
-	NodeHeader = "Rootfence-Node"
 	// KeyHeader carries "Bearer KEY".
 	KeyHeader = "Authorization"
 

@@ -82,6 +82,9 @@ func Start(t testing.TB, spec local.Spec) *local.Cluster {
 			for _, node := range cluster.File.Processes() {
 				t.Logf("the log of %s ends with:\n%s", node.Name, local.Tail(cluster.LogPath(node.Name)))
 			}
+			for _, edge := range cluster.File.Edges {
+				t.Logf("the log of %s ends with:\n%s", edge.Name, local.Tail(cluster.LogPath(edge.Name)))
+			}
 		}
 		if err := errors.Join(cluster.Crashes(), cluster.Stop()); err != nil {
 			t.Error(err)

@@ -1,0 +1,72 @@
+package edge
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/server/port"
+	"github.com/rootfence/rootfence/internal/wire/rpcserver"
+)
+
+// These have the methods that an edge does not pass on one call at a time.
+type (
+	authority struct {
+		apiv1.UnimplementedAuthorityServer
+		*edge
+	}
+	sink struct {
+		apiv1.UnimplementedSinkServer
+		*edge
+	}
+	cluster struct {
+		apiv1.UnimplementedClusterServer
+		*edge
+	}
+)
+
+// serve returns once ctx has ended and the calls have drained.
+func (e *edge) serve(ctx context.Context, p *port.Port) {
+	counted := port.NewCallCounter()
+	calls := rpcserver.NewGRPCServer(counted.Observe, rpcserver.Callers{})
+	web := rpcserver.NewConnectServer(counted.Observe, rpcserver.Callers{})
+	e.register(calls)
+	e.register(web)
+	p.Serve(ctx, e.routes(web, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect))), calls.Server)
+}
+
+func (e *edge) register(server grpc.ServiceRegistrar) {
+	server.RegisterService(
+		e.relaying(apiv1.Authority_ServiceDesc, apiv1.Authority_Spawn_FullMethodName), authority{edge: e})
+	server.RegisterService(e.relaying(apiv1.Sink_ServiceDesc), sink{edge: e})
+	server.RegisterService(e.relaying(apiv1.Cluster_ServiceDesc, apiv1.Cluster_GetMap_FullMethodName), cluster{edge: e})
+}
+
+func (e *edge) routes(api http.Handler, metrics *prometheus.Registry) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", withOrigin(api))
+	mux.HandleFunc("GET "+readyPath, e.serveReadiness)
+	mux.HandleFunc("GET "+healthPath, e.serveHealth)
+	port.HandleInsight(mux, metrics, e.requireOperator)
+	return mux
+}
+
+// requireOperator makes a call that only an operator may, since the edge itself cannot check a key.
+func (e *edge) requireOperator(ctx context.Context, key string) error {
+	_, err := apiv1.NewClusterClient(e.uplink.Relay("", key, "")).ListProviders(ctx, &apiv1.ListProvidersRequest{})
+	return err
+}
+
+func (e *edge) collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value float64) {
+		described := prometheus.NewDesc("rootfence_"+name, help, nil, nil)
+		out <- prometheus.MustNewConstMetric(described, prometheus.GaugeValue, value)
+	}
+	gauge("edge_silence_seconds", "How long ago a node last answered the edge.", e.uplink.silence().Seconds())
+	gauge("certificate_expiry_timestamp_seconds", "When the first of this edge's TLS certificates expires.",
+		float64(e.certificates.FirstExpiry().Unix()))
+	e.pools().Collect(out)
+}
