@@ -11,37 +11,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/rootfence/rootfence/guard/httpguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/hosting"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/sinknode"
 )
-
-func implementProxy(s sinknode.Service) (sinknode.Implementation, error) {
-	if !s.External || !s.Listens {
-		return sinknode.Implementation{}, errors.New(`a proxy is external and has a port of its own; ` +
-			`set "external" and "listener" in the cluster's description`)
-	}
-	proxy, err := newProxy(s)
-	if err != nil {
-		return sinknode.Implementation{}, err
-	}
-	return sinknode.Implementation{
-		HTTP: proxy.Handler, Resolver: proxy.Resolver, CheckSettings: proxy.Check, Hear: proxy.Hear,
-		Ready: proxy.Ready, Problems: proxy.Problems,
-	}, nil
-}
-
-func newProxy(s sinknode.Service) (*httpguard.Proxy, error) {
-	settings := cmp.Or(s.Proxy, &config.Proxy{})
-	return httpguard.New(httpguard.Config{
-		Service: s.Name, Settings: s.Settings, Current: s.Current, Edited: s.Edited, Held: s.Held, Peers: s.Peers,
-		Store: s.Store, Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver,
-		AllowHeaders: settings.AllowHeaders, VaryingHeaders: settings.VaryingHeaders,
-		AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL,
-	})
-}
 
 // registerProxyFlags adds the proxy's settings to a command that is about one service.
 func registerProxyFlags(command *cobra.Command, settings *config.Proxy) {
@@ -120,7 +94,8 @@ func (f *protectFlags) addTo(spec *local.Spec) error {
 		return err
 	}
 	for _, s := range services {
-		_, err := newProxy(sinknode.Service{
+		_, err := hosting.Proxy(hosting.Service{
+			External: true,
 			Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver, Proxy: s.Proxy,
 		})
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/hosting"
 	"github.com/rootfence/rootfence/internal/server/node"
 	"github.com/rootfence/rootfence/sinknode"
 )
@@ -58,7 +59,7 @@ func addConfigFlag(command *cobra.Command, path *string) {
 func implementBuiltIn(s sinknode.Service) (sinknode.Implementation, error) {
 	switch {
 	case s.Handler == local.HandlerHTTP:
-		return implementProxy(s)
+		return hosting.Proxy(s)
 	case s.Handler == "":
 		return sinknode.Implementation{}, nil
 	case standin.CallsUpstream(s.Handler) && s.Upstream == "":

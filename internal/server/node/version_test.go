@@ -15,9 +15,9 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/hosting"
 	"github.com/rootfence/rootfence/internal/server/node"
 	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/service"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -26,8 +26,10 @@ const nextVersion = topology.HighestVersion + 1
 // runClaiming runs a node in this process, as a program that knows versions up to the given one.
 func runClaiming(ctx context.Context, c *config.Node, highest topology.Version) error {
 	c.HighestVersion, c.Runtime = highest, config.Runtime{}
-	services := node.Services{Atomic: map[string]service.Atomic{"tickets": standin.Atomic("tickets")}}
-	return node.Run(ctx, c, services, slog.New(slog.DiscardHandler))
+	implement := func(s hosting.Service) (hosting.Implementation, error) {
+		return hosting.Implementation{Atomic: standin.Atomic(s.Handler)}, nil
+	}
+	return node.Run(ctx, c, implement, slog.New(slog.DiscardHandler))
 }
 
 // upgrade replaces a node's process with the next release. Stop returns once that has ended.

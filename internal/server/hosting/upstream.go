@@ -1,4 +1,4 @@
-package sinknode
+package hosting
 
 import (
 	"cmp"
@@ -54,25 +54,25 @@ func (u *configuredUpstream) stamp(path string) string {
 	return ""
 }
 
-func (u *configuredUpstream) first(cache *control.Cache) string {
-	if noted := control.FindFirstUpstream(cache.State(), u.service.Name); noted != "" {
+func (u *configuredUpstream) first(state *pb.ControlState) string {
+	if noted := control.FindFirstUpstream(state, u.service.Name); noted != "" {
 		return noted
 	}
 	return u.stamped()
 }
 
-// isEdited is false until the node runs, and has a cache.
-func (u *configuredUpstream) isEdited(cache *control.Cache) bool {
-	return cache != nil && u.service.Upstream != "" && u.first(cache) != u.digest
+// isEdited is false until the process has a state.
+func (u *configuredUpstream) isEdited(state *pb.ControlState) bool {
+	return state != nil && u.service.Upstream != "" && u.first(state) != u.digest
 }
 
-func (u *configuredUpstream) describe(cache *control.Cache) *pb.ConfiguredProxy {
+func (u *configuredUpstream) describe(state *pb.ControlState) *pb.ConfiguredProxy {
 	lists := cmp.Or(u.service.Proxy, &config.Proxy{})
 	return &pb.ConfiguredProxy{
 		Headers: &pb.ConfiguredHeaders{
 			Service: u.service.Name, AllowHeaders: lists.AllowHeaders, VaryingHeaders: lists.VaryingHeaders,
 		},
-		First:  &pb.FirstUpstream{Service: u.service.Name, Digest: u.first(cache)},
-		Edited: u.isEdited(cache), Host: u.host, HasCredentialFile: u.service.CredentialFile != "",
+		First:  &pb.FirstUpstream{Service: u.service.Name, Digest: u.first(state)},
+		Edited: u.isEdited(state), Host: u.host, HasCredentialFile: u.service.CredentialFile != "",
 	}
 }

@@ -1,6 +1,7 @@
-package node
+package hosting
 
 import (
+	"log/slog"
 	"path/filepath"
 
 	"github.com/rootfence/rootfence/guard"
@@ -10,14 +11,11 @@ import (
 // holderLockFile is in the data directory. Unlike the directory's own lock, it is held until the process dies.
 const holderLockFile = "HOLDER"
 
-// holderLock returns nil if the node holds no permits itself, or cannot have the lock.
-func (n *node) holderLock(services Services) *guard.Lock {
-	if len(services.Handlers)+len(services.Upstreams) == 0 {
-		return nil
-	}
-	name, err := lockfile.Take(filepath.Join(n.config.DataDir, holderLockFile))
+// Lock takes the lock that all of a process's guards run under. It returns nil if it cannot have the lock.
+func Lock(dataDir string, log *slog.Logger) *guard.Lock {
+	name, err := lockfile.Take(filepath.Join(dataDir, holderLockFile))
 	if err != nil {
-		n.log.Warn(
+		log.Warn(
 			"permits that this process or the last one leaves open will need a resolver or a person", "error", err)
 		return nil
 	}
