@@ -266,6 +266,6 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 		m.addUnsigned(root, e.KeyId)
 	}
 	if !e.Forced {
-		m.unacknowledged.remove(root)
+		m.unacknowledged.remove(root, record)
 	}
 }

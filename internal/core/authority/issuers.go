@@ -60,6 +60,7 @@ func (m *machine) isNewIssuer(c caller, record *pb.RootRecord) bool {
 func (m *machine) addIssuer(c caller, root ident.Root, record *pb.RootRecord, timeMs int64, how string) {
 	record.OtherIssuers = append(record.OtherIssuers, c.GetActor())
 	m.save(root, record)
+	m.unacknowledged.file(root, record)
 	if m.version >= topology.FifthVersion {
 		m.mover.NoteRecord(root, record)
 	}

@@ -64,7 +64,8 @@ type machine struct {
 	// counters has each root id's newest epoch, under its epoch 0, the number of live roots, and the clock.
 	counters *store.Table[*pb.Counter]
 	// unacknowledged has the live, pending and forced roots. The pending ones are cut and not final.
-	unacknowledged, pending *rootSet
+	unacknowledged *indexedSet
+	pending        *rootSet
 
 	manifests *manifest.Store
 	// children maps a rebound parent and a name to a child that was born under another root.
@@ -112,7 +113,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		group:          group,
 		roots:          roots.Weighed(weighRoot),
 		counters:       openRecords[pb.Counter](state, 'n', cachedSmallBytes),
-		unacknowledged: openRootSet(state, 'u'),
+		unacknowledged: openIndexedSet(state, 'u'),
 		pending:        openRootSet(state, 'w'),
 		manifests:      manifest.NewStore(state, 'm'),
 		children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),

@@ -20,7 +20,7 @@ func (m *machine) fetchRecords(roots ...ident.Root) []store.Fetch {
 	return m.roots.Fetch(nil, keys...)
 }
 
-// loadLiveRoots reads the live roots that follow the given one, a few at a time. A replica that has just
+// loadLiveRoots reads and files the live roots that follow the given one, a few at a time. A replica that has just
 // started has none in memory, and a spawn or a cut would wait for the disk, and all else behind it.
 func (r *role) loadLiveRoots(after ident.Root) {
 	const rootsPerLoad = 128
@@ -37,6 +37,11 @@ func (r *role) loadLiveRoots(after ident.Root) {
 		})
 	}
 	r.readAhead(replica.Background, fetches, func() {
+		for _, root := range roots {
+			if r.unacknowledged.unfiled.Has(root) {
+				r.unacknowledged.file(root, r.peek(root))
+			}
+		}
 		r.after(time.Millisecond, func() { r.loadLiveRoots(roots[len(roots)-1]) })
 	})
 }

@@ -74,13 +74,15 @@ func (r *reporter) readAndReport(request *pb.Await, reply replica.Answer[*pb.Rev
 // list takes its candidates from the smallest set that has all that match the filter.
 // Only a list of acknowledged roots by no label and no issuer reads all of the shard's history.
 func (r *reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
-	states, unfinished := filter.GetStates(), r.unacknowledged
+	states := filter.GetStates()
+	var candidates []ident.Root
 	if len(states) > 0 && !slices.ContainsFunc(states, func(state string) bool {
 		return state == "live" || state == "suspended" || state == "expiring" || state == "forced"
 	}) {
-		unfinished = r.pending
+		candidates = r.pending.after(ident.Root(after), pageReads)
+	} else {
+		candidates = r.unacknowledged.candidates(filter, ident.Root(after), pageReads)
 	}
-	candidates := unfinished.after(ident.Root(after), pageReads)
 	answer := func() {
 		r.readAhead(priority, r.fetchRecords(candidates...), func() {
 			matches := func(record *pb.RootRecord) bool { return hasLabelsAndIssuer(record, filter) }

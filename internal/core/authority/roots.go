@@ -146,6 +146,7 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	m.reserveRoot(root, record, +1)
 	m.counters.Put(string(ident.NewRoot(a.Root, 0)), &pb.Counter{Value: uint64(root.Epoch())})
 	m.unacknowledged.add(root)
+	m.unacknowledged.file(root, record)
 	m.countLive(+1)
 	if record.TtlMs != 0 {
 		m.setExpiry(root, a.ClockMs, record.TtlMs)

@@ -43,8 +43,11 @@ func (s *rootSet) all() []ident.Root { return s.after("", s.sorted.Len()) }
 
 // after returns up to limit roots that follow the given one, ascending.
 func (s *rootSet) after(last ident.Root, limit int) []ident.Root {
-	var roots []ident.Root
-	s.sorted.AscendGreaterOrEqual(last+"\x00", func(root ident.Root) bool {
+	return rootsAfter(s.sorted, last, limit)
+}
+
+func rootsAfter(sorted *btree.BTreeG[ident.Root], last ident.Root, limit int) (roots []ident.Root) {
+	sorted.AscendGreaterOrEqual(last+"\x00", func(root ident.Root) bool {
 		roots = append(roots, root)
 		return len(roots) < limit
 	})

@@ -131,7 +131,7 @@ type signaler struct {
 	records
 	submitter
 	signals        signals
-	unacknowledged *rootSet
+	unacknowledged *indexedSet
 }
 
 // findSignal needs the leadership to be confirmed.

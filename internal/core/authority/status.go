@@ -50,7 +50,7 @@ type reportTables struct {
 	counters       *store.Table[*pb.Counter]
 	evidence       *store.Table[*pb.Evidence]
 	manifests      *manifest.Store
-	unacknowledged *rootSet
+	unacknowledged *indexedSet
 	history        rootindex.Index
 	blocks         *blocks.Blocks
 	audit          *audit.Log
