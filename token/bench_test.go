@@ -1,6 +1,7 @@
 package token
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/rootfence/rootfence/test/must"
@@ -22,5 +23,23 @@ func BenchmarkAdmit(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkSpawn is all that the authority does with tokens in one spawn for twelve services.
+func BenchmarkSpawn(b *testing.B) {
+	var services []string
+	for i := range 12 {
+		services = append(services, fmt.Sprint("service", 10+i))
+	}
+	authority, _ := keyrings()
+	text := authority.Mint(someCarrier, services)
+	b.ReportAllocs()
+	for b.Loop() {
+		parent := must.Get(Parse(text))
+		if authority.Verify(parent, Authority) != nil || authority.Verify(parent, services...) != nil {
+			b.Fatal("the parent was refused")
+		}
+		authority.Mint(someCarrier, services)
 	}
 }
