@@ -21,6 +21,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [The certificate's second format](second-format.md)
 - [A certificate packs its manifest](packed-certificates.md)
 - [The revoke of a finished run is patient](finished-runs.md)
+- [Live roots are indexed by label, in memory](live-roots-by-label.md)
+- [What a named spawn costs, and why its MAC stays](cost-of-a-spawn.md)
 - [The control group, and how a revoked API key stays revoked](control-group.md)
 - [A revoke is one state machine](revoke-states.md)
 - [Growing a service without moving anything](growing.md)

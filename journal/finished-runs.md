@@ -37,4 +37,11 @@ All runs are on 8 cores of a shared machine whose other cores were busy, in alte
 | the same, with 85 revokes a second | 175, 162, 164 | 168, 157, 157 |
 | those revokes' certificate p99, ms | 34, 43, 50 | 41, 34, 43 |
 | `Finish` p99 beside them, ms | 25, 32, 42 | 93, 91, 95 |
+| CPU for an effect in a closed loop, µs | 78, 72 | 72, 79 |
+
+With packed certificates as well, the first row was 144 and 148, and the last 65 and 69.
+
+**The gain is small, and near the noise.** Over the seven pairs it averages 4 µs for an effect, which is 0.4 ms for each finished run, and two pairs went the other way.
+The guess of 5 to 7 ms did not hold here: one pair of runs with and without any ends differed by only about 0.8 ms for each, of which the certificate was 0.5.
+The price is that a busy shard answers `Finish` up to 80 ms later. The change is kept because operators' revokes no longer share a queue with finished runs, however many those are.
 
