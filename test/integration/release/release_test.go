@@ -80,9 +80,10 @@ func TestGoInstall(t *testing.T) {
 // systemd-analyze only warns of a misspelt setting, so any output fails. Its exposure runs from 0 to 100.
 func TestSystemdUnit(t *testing.T) {
 	sdksuite.Shell(t, t.TempDir(), `
-		sed "s|/usr/local/bin/rootfence|$2|" "$1/deploy/rootfence.service" >rootfence.service
-		systemd-analyze verify ./rootfence.service 2>&1 | tee output
-		test ! -s output
-		systemd-analyze security --offline=true --threshold=20 ./rootfence.service`, guides.Root(t),
-		localtest.Binary(t))
+		for unit in rootfence.service rootfence-edge.service; do
+			sed "s|/usr/local/bin/rootfence|$2|" "$1/deploy/$unit" >$unit
+			systemd-analyze verify ./$unit 2>&1 | tee output
+			test ! -s output
+			systemd-analyze security --offline=true --threshold=20 ./$unit
+		done`, guides.Root(t), localtest.Binary(t))
 }

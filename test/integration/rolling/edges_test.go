@@ -1,0 +1,33 @@
+//go:build integration
+
+package rolling
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/test/fleet"
+)
+
+// The older program is the caller too, and knows nothing of edges.
+func TestAnEdgeServesTheFifthReleasesNodesAndCallers(t *testing.T) {
+	release := buildRelease(t, fifthRelease)
+	f := fleet.Start(t, local.Spec{Release: release, Shards: 1, Edges: 1, Services: fleet.StandIns("payments")})
+	run := func(args ...string) string {
+		command := exec.CommandContext(f.Ctx, release, args...)
+		command.Stderr, command.Env = t.Output(), append(os.Environ(),
+			"ROOTFENCE_CLUSTER="+f.Cluster.EdgeURLs("")[0], "ROOTFENCE_KEY="+f.Cluster.File.OperatorKey)
+		output, err := command.Output()
+		f.Must(err)
+		return strings.TrimSpace(string(output))
+	}
+	root := run("root", "create", "run", "--service", "payments")
+	worker := run("spawn", "worker", "--service", "payments", "--token", root)
+	receipt := run("commit", "payments", "first", "--payload", `{"to":"alice","cents":1}`, "--token", worker)
+	if !strings.Contains(receipt, "payments.") {
+		t.Errorf("the commit printed %q", receipt)
+	}
+}
