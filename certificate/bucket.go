@@ -13,10 +13,10 @@ import (
 // services whose partition has given no leaf.
 func (ev *evidence) place(f *facts, unfenced []string) Carrier {
 	c := Carrier{
-		ID: f.id, Name: f.Name, Kind: f.Kind, Scope: f.scope, Shared: f.sharedUnder(ev.root),
+		ID: f.id, Name: f.Name, Kind: f.Kind, Scope: f.scope, Shared: f.sharedUnder(ev.behind),
 		Accepted: f.Committed, Refused: f.Refused, Read: f.Read, NotProcessed: f.NotProcessed,
-		Unknown: f.Unknown, Abandoned: f.Abandoned,
-		Why: strings.Join(f.doubts(ev.root, unfenced), "; "),
+		Unknown: f.Unknown, Abandoned: f.Abandoned, Ended: f.ended,
+		Why: strings.Join(f.doubts(ev.behind, unfenced), "; "),
 	}
 	if parent := ev.find(f.Parent); parent != nil {
 		c.Parent = parent.id
@@ -99,6 +99,9 @@ func (c *Certificate) judge(ev *evidence) error {
 
 func (c *Carrier) counts() Counts {
 	n := Counts{Effects: c.Accepted, Refused: c.Refused, Read: c.Read, NotProcessed: c.NotProcessed}
+	if c.Ended == Finished {
+		n.Finished = 1
+	}
 	switch c.Bucket {
 	case AcceptedBeforeCut:
 		n.AcceptedBeforeCut = 1
@@ -124,7 +127,7 @@ func (ev *evidence) waits(unfenced []string) []Wait {
 		}
 	}
 	for i := range ev.carriers {
-		if f := &ev.carriers[i]; f.awaitsRelease(ev.root) {
+		if f := &ev.carriers[i]; f.awaitsRelease(ev.behind) {
 			waits = append(waits, Wait{Step: "release", Carrier: f.id})
 		}
 	}

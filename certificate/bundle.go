@@ -36,6 +36,7 @@ type Bundle struct {
 type Summary struct {
 	Root    string       `json:"root"`
 	Epoch   uint32       `json:"epoch"`
+	Stop    *Stop        `json:"stop,omitzero"`
 	Verdict Verdict      `json:"verdict"`
 	Forced  bool         `json:"forced"`
 	Counts  Counts       `json:"counts"`
@@ -157,7 +158,7 @@ func (b *Bundle) summarize(i int) (Summary, error) {
 	}
 	return Summary{
 		Root: c.Root, Epoch: c.Epoch, Verdict: c.Verdict, Forced: c.Forced, Counts: c.Counts, Ledger: report,
-		OnPersonsWord: c.onPersonsWord(), OnDeclarations: c.onDeclarations(),
+		OnPersonsWord: c.onPersonsWord(), OnDeclarations: c.onDeclarations(), Stop: c.Stop,
 	}, nil
 }
 

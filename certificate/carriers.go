@@ -58,6 +58,9 @@ func (w *carrierWriter) carrier(c *Carrier) {
 		w.text = append(w.text, `,"shared":true`...)
 	}
 	w.string(`,"bucket":`, string(c.Bucket))
+	if c.Ended != "" {
+		w.string(`,"ended":`, string(c.Ended))
+	}
 	w.text = strconv.AppendUint(append(w.text, `,"accepted":`...), c.Accepted, 10)
 	w.unlessZero(`,"refused":`, c.Refused)
 	w.unlessZero(`,"read":`, c.Read)

@@ -52,9 +52,11 @@ const (
 // Certificate is the statement's predicate. The order of its fields is part of the format.
 // What later formats added is left out when empty, so one type spells them all.
 type Certificate struct {
-	Cluster   string            `json:"cluster"`
-	Root      string            `json:"root"`
-	Epoch     uint32            `json:"epoch"`
+	Cluster string `json:"cluster"`
+	Root    string `json:"root"`
+	Epoch   uint32 `json:"epoch"`
+	// Stop is set if Root is the id of a stop.
+	Stop      *Stop             `json:"stop,omitzero"`
 	Issuer    string            `json:"issuer"`
 	Labels    map[string]string `json:"labels"`
 	RevokedBy string            `json:"revokedBy"`
@@ -91,6 +93,8 @@ type Certificate struct {
 	Layouts Layouts `json:"layouts,omitzero"`
 	// Manifest stands for Scopes and Carriers in a payload of the packed format. Verify returns those in its place.
 	Manifest *ManifestRecord `json:"manifest,omitzero"`
+	// Endings is left out unless a carrier had ended before the cut.
+	Endings *Endings `json:"endings,omitzero"`
 	// Scopes holds each distinct list of services once, in order of first use.
 	Scopes [][]string `json:"scopes,omitzero"`
 	// Carriers is the manifest, in its order, with the finding for each.
@@ -113,6 +117,8 @@ type Counts struct {
 	Refused           uint64 `json:"refused,omitzero"`
 	Read              uint64 `json:"read,omitzero"`
 	NotProcessed      uint64 `json:"notProcessed,omitzero"`
+	// Finished counts the carriers, in any bucket, that had finished before the cut.
+	Finished int `json:"finished,omitzero"`
 }
 
 // Add adds other to the counts.
@@ -125,6 +131,7 @@ func (n *Counts) Add(other Counts) {
 	n.Refused += other.Refused
 	n.Read += other.Read
 	n.NotProcessed += other.NotProcessed
+	n.Finished += other.Finished
 }
 
 // Ground counts the settlements at one partition that stand on one declaration, or on one note of a person.
@@ -187,6 +194,7 @@ type Carrier struct {
 	Scope  int    `json:"scope"`
 	Shared bool   `json:"shared,omitzero"`
 	Bucket Bucket `json:"bucket"`
+	Ended  Ending `json:"ended,omitzero"`
 	// These count its calls under this epoch by outcome, after amendments and whatever its bucket.
 	// Accepted counts those that were committed.
 	Accepted     uint64 `json:"accepted"`

@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,8 +12,11 @@ import (
 
 // evidence is a manifest, leaves, amendments and releases that have been found to fit together.
 type evidence struct {
-	cluster        string
-	root           ident.Root
+	cluster string
+	root    ident.Root
+	// behind is the epoch that the carriers acted under. It differs from root for a stop, which has a stopDigest.
+	behind         ident.Root
+	stopDigest     []byte
 	manifestDigest [32]byte
 	scopes         [][]string
 	layouts        Layouts
@@ -38,6 +42,7 @@ type facts struct {
 	*Entry
 	id    string
 	scope int
+	ended Ending
 	Outcomes
 	// Services, ascending, where it has an open permit, an unknown effect or an abandoned one.
 	openAt, unknownAt, abandonedAt []string
@@ -51,11 +56,11 @@ func gather(in *Input, carriers []facts) (*evidence, error) {
 	if in.Cluster == "" || !wellFormed(in.Root) {
 		return nil, errors.New("the cluster or the root is not named")
 	}
-	ev := &evidence{cluster: in.Cluster, root: in.Root, layouts: in.Layouts, carriers: carriers}
+	ev := &evidence{cluster: in.Cluster, root: in.Root, behind: in.Root, layouts: in.Layouts, carriers: carriers}
 	if err := ev.addManifest(in.Manifest); err != nil {
 		return nil, err
 	}
-	if err := ev.digestManifest(in); err != nil {
+	if err := cmp.Or(ev.digestManifest(in), ev.addEndings(in.Endings)); err != nil {
 		return nil, err
 	}
 	if err := ev.addLeaves(in.Leaves, in.Format == FirstFormat); err != nil {
@@ -146,11 +151,11 @@ func (ev *evidence) addRelease(r *Release) error {
 	}
 	f := ev.find(r.Carrier)
 	switch {
-	case f == nil || !f.sharedUnder(ev.root):
+	case f == nil || !f.sharedUnder(ev.behind):
 		return fmt.Errorf("carrier %q has a release, but is not a shared carrier of the manifest", r.Carrier)
 	case f.release != nil:
 		return fmt.Errorf("carrier %q has two releases", f.id)
-	case r.HeldBy == ev.root:
+	case r.HeldBy == ev.behind:
 		return fmt.Errorf("carrier %q is released to the revoked epoch itself", f.id)
 	}
 	f.release = r

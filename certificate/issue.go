@@ -72,6 +72,9 @@ type Input struct {
 	Final bool
 	// Incomplete takes the place of all leaves and releases.
 	Incomplete *Incomplete
+	// Stop and Endings may be nil. See Certificate.
+	Stop    *Stop
+	Endings *Endings
 	// Observed is sorted. See Certificate.
 	Observed []string
 	Format   Format
@@ -184,6 +187,9 @@ func deriveIn(room *workspace, in *Input) (*statement, error) {
 	}
 	if in.Format == PackedFormat {
 		s.Predicate.Manifest = ev.packed.record()
+	}
+	if s.Predicate.Stop, s.Predicate.Endings = in.Stop, in.Endings; in.Stop != nil {
+		s.PredicateType = stopPredicateType
 	}
 	s.Subject[0].Name = in.Root.String()
 	s.Subject[0].Digest.SHA256 = hex.EncodeToString(ev.manifestDigest[:])

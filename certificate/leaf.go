@@ -79,6 +79,8 @@ func (ev *evidence) checkLeaf(i int) error {
 		return fmt.Errorf("it is about another root, %.160q epoch %d", l.Root, l.Epoch)
 	case !bytes.Equal(l.ManifestDigest, ev.manifestDigest[:]):
 		return errors.New("it was signed for another manifest: a carrier was dropped, added or altered")
+	case !bytes.Equal(l.StopDigest, ev.stopDigest):
+		return errors.New("its partition has fenced other carriers than the manifest has")
 	case l.Service == "" || l.Service == Authority || l.Partition == "" || l.FenceIndex == 0:
 		return errors.New("it names no service, no partition or no fence")
 	case l.FirstSlot > l.LastSlot || l.LastSlot > uint32(ident.LastSlot):

@@ -3,6 +3,7 @@ package certificate
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func RowOf(r *commonv1.Receipt) *Row {
 // UncheckedFields names the fields that are not checked in the rows that LedgerReport.PartlyChecked counts.
 const UncheckedFields = "timeMs, result, attemptId, operation and externalRef"
 
-// LedgerReport counts the rows of an export that passed.
+// LedgerReport counts the rows of an export that passed. A row counts once for each certificate that covers it.
 type LedgerReport struct {
 	// Matched rows are exactly those that the leaves' digests cover.
 	Matched uint64 `json:"matched"`
@@ -63,7 +64,7 @@ type LedgerReport struct {
 	PartlyChecked uint64 `json:"partlyChecked"`
 	// Unsettled rows are those that a provisional or an incomplete certificate can say nothing about.
 	Unsettled uint64 `json:"unsettled"`
-	// OtherRoots rows are under epochs that none of the certificates is about.
+	// OtherRoots rows are under epochs that none of the certificates is about, or outside a stop's carriers.
 	OtherRoots uint64 `json:"otherRoots"`
 }
 
@@ -104,7 +105,9 @@ func checkLedger(export io.Reader, certificates []*Certificate) (_ *LedgerCheck,
 type LedgerCheck struct {
 	anyOrder bool
 	epochs   map[epochName]*evidence
-	byLeaf   map[*leaf]*leafCheck
+	// stops has those of the certificates that are about stops, by the epoch that their rows name.
+	stops  map[epochName][]*evidence
+	byLeaf map[*leaf]*leafCheck
 	// leaves is in the certificates' order, so that the same input gives the same error.
 	leaves []*leafCheck
 	report LedgerReport
@@ -119,6 +122,7 @@ type epochName struct {
 // NewLedgerCheck starts a check against certificates that Verify returned.
 func NewLedgerCheck(certificates ...*Certificate) (*LedgerCheck, error) {
 	c := &LedgerCheck{epochs: map[epochName]*evidence{}, byLeaf: map[*leaf]*leafCheck{}}
+	c.stops = map[epochName][]*evidence{}
 	for _, certificate := range certificates {
 		if certificate == nil || certificate.evidence == nil {
 			return nil, errors.New("a ledger can be held only against a certificate that Verify returned")
@@ -129,6 +133,10 @@ func NewLedgerCheck(certificates ...*Certificate) (*LedgerCheck, error) {
 			return nil, fmt.Errorf("two certificates are about %q; pass one", ev.root)
 		}
 		c.epochs[name] = ev
+		if stop := certificate.Stop; stop != nil {
+			behind := epochName{stop.Root, stop.Epoch}
+			c.stops[behind] = append(c.stops[behind], ev)
+		}
 		for _, l := range ev.leaves {
 			check, err := newLeafCheck(ev, l)
 			if err != nil {
@@ -176,11 +184,24 @@ func (c *LedgerCheck) Add(row *Row) error {
 		return fmt.Errorf("row %.160q is no acceptance: it needs a root, an epoch, a payload digest, "+
 			"and an outcome that is exported", row.ID)
 	}
-	ev := c.epochs[epochName{row.Root, row.Epoch}]
-	if ev == nil {
-		c.report.OtherRoots++
-		return nil
+	name, covered := epochName{row.Root, row.Epoch}, false
+	for _, stop := range c.stops[name] {
+		if carrier, _ := ident.ParseCarrier(row.Carrier); stop.find(carrier) != nil {
+			covered, err = true, cmp.Or(err, c.addTo(stop, row, partition, sequence))
+		}
 	}
+	if ev := c.epochs[name]; ev != nil && ev.stopDigest == nil {
+		return cmp.Or(err, c.addTo(ev, row, partition, sequence))
+	}
+	if !covered {
+		c.report.OtherRoots++
+	}
+	return err
+}
+
+// addTo holds a row against one certificate that covers it.
+func (c *LedgerCheck) addTo(ev *evidence, row *Row, partition string, sequence uint64) error {
+	outcome := ident.ParseOutcome(row.Outcome)
 	carrier, err := ident.ParseCarrier(row.Carrier)
 	if err == nil && ev.incomplete {
 		c.report.Unsettled++ // Its manifest may lack the carrier.

@@ -30,6 +30,8 @@ func (e *Entry) sharedUnder(root ident.Root) bool { return e.Shared || e.Carrier
 // authority alone cannot drop or alter a carrier afterwards.
 func (ev *evidence) digestManifest(in *Input) (err error) {
 	switch {
+	case in.Stop != nil:
+		return ev.digestStop(in)
 	case in.Services == nil && (len(in.Layouts) > 0 || in.Format == PackedFormat):
 		return errors.New("it has layouts or a packed manifest, and lists no services of its root")
 	case in.Services == nil:

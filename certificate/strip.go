@@ -25,18 +25,18 @@ func StripLedger(export []byte, certificates ...*Certificate) ([]byte, error) {
 		return nil, err
 	}
 	type place struct {
-		root      ident.Root
+		epoch     epochName
 		partition string
 	}
 	lastChained := map[place]uint64{}
 	for _, l := range check.leaves {
-		lastChained[place{l.ev.root, l.leaf.Partition}] = l.lastChained
+		at := place{epochName{l.ev.behind.Name(), l.ev.behind.Epoch()}, l.leaf.Partition}
+		lastChained[at] = max(lastChained[at], l.lastChained)
 	}
 	var stripped bytes.Buffer
 	err = eachRow(bytes.NewReader(export), func(row *Row) error {
 		partition, sequence, err := ident.ParseAcceptanceID(row.ID)
-		if ev := check.epochs[epochName{row.Root, row.Epoch}]; ev != nil &&
-			sequence <= lastChained[place{ev.root, partition}] {
+		if sequence <= lastChained[place{epochName{row.Root, row.Epoch}, partition}] {
 			row.TimeMs, row.Result, row.AttemptID, row.Operation, row.ExternalRef = 0, nil, "", "", ""
 		}
 		return cmp.Or(err, json.MarshalWrite(&stripped, row), stripped.WriteByte('\n'))

@@ -50,6 +50,9 @@ func (n Counts) String() string {
 	if n == (Counts{Indeterminate: n.Indeterminate}) {
 		return parts[0]
 	}
+	if n.Finished > 0 {
+		parts[len(parts)-1] += fmt.Sprintf("; %d had finished", n.Finished)
+	}
 	return strings.Join(parts, ", ") + "; " + effects(n.Effects) + otherCalls(n.Refused, n.Read, n.NotProcessed)
 }
 
@@ -113,6 +116,9 @@ func (c *Carrier) finding() string {
 	}
 	text += otherCalls(c.Refused, c.Read, c.NotProcessed)
 	text += counted(c.Unknown, "unknown") + counted(c.Abandoned, "abandoned")
+	if c.Ended != "" {
+		text += ", " + string(c.Ended) + " earlier"
+	}
 	if c.Why != "" {
 		text += " (" + c.Why + ")"
 	}

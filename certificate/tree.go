@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 )
 
@@ -29,7 +28,12 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 	}
 	out := bufio.NewWriter(w)
 	line := func(label, text string) { fmt.Fprintf(out, "%-10s %s\n", label, Printable(strings.TrimSpace(text))) }
-	line("root", fmt.Sprintf("%s, epoch %d", c.Root, c.Epoch))
+	if s := c.Stop; s != nil {
+		line("stop", fmt.Sprintf("%s, of carrier %s and its descendants", c.Root, s.Carrier))
+		line("under", fmt.Sprintf("%s, epoch %d, whose other carriers this does NOT cover", s.Root, s.Epoch))
+	} else {
+		line("root", fmt.Sprintf("%s, epoch %d", c.Root, c.Epoch))
+	}
 	line("verdict", fmt.Sprintf("%s (%s)", c.Verdict, state))
 	line("revoked", fmt.Sprintf("%s by %s", c.RevokedAt, c.RevokedBy))
 	if c.Reason != "" {
@@ -98,12 +102,16 @@ func (c *Certificate) growTree() *treeNode {
 
 // linkTree hangs every carrier under top, and returns them breadth first.
 func (c *Certificate) linkTree(top *treeNode) []*treeNode {
+	own := fmt.Sprintf("%s/%d", c.Root, c.Epoch)
+	if c.Stop != nil {
+		own = fmt.Sprintf("%s/%d", c.Stop.Root, c.Stop.Epoch)
+	}
 	nodes := make([]treeNode, len(c.Carriers))
 	listed, byParent := map[string]bool{}, map[string][]*treeNode{}
 	for i := range c.Carriers {
 		carrier := &c.Carriers[i]
 		birth := carrier.ID[:max(0, strings.LastIndexByte(carrier.ID, '/'))]
-		nodes[i] = treeNode{carrier: carrier, adopted: birth != c.Root+"/"+strconv.FormatUint(uint64(c.Epoch), 10)}
+		nodes[i] = treeNode{carrier: carrier, adopted: birth != own}
 		listed[carrier.ID], byParent[carrier.Parent] = true, append(byParent[carrier.Parent], &nodes[i])
 	}
 	var order []*treeNode

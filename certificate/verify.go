@@ -73,6 +73,11 @@ func ReadUnverified(data []byte) (*Certificate, error) {
 // deriveAgain returns the statement that follows from the evidence in s.
 func (s *statement) deriveAgain() (*statement, error) {
 	format := slices.Index(predicateTypes, s.PredicateType)
+	if isStop := s.PredicateType == stopPredicateType; isStop != (s.Predicate.Stop != nil) {
+		return nil, errors.New("its type and its content disagree on whether it is the certificate of a stop")
+	} else if isStop {
+		format = int(SecondFormat)
+	}
 	if s.Type != statementType || format < 0 {
 		return nil, fmt.Errorf("it is a %.160q of %.160q, and this program reads only %q and the formats before it",
 			s.Type, s.PredicateType, predicateTypes[PackedFormat])
@@ -113,7 +118,7 @@ func (c *Certificate) input(format Format) (*Input, error) {
 		Services: c.Services, Layouts: c.Layouts, Final: c.Final, Revision: c.Revision, Follows: c.Follows,
 		Incomplete: c.Incomplete,
 	}
-	in.Observed = c.Observed
+	in.Observed, in.Stop, in.Endings = c.Observed, c.Stop, c.Endings
 	if in.Manifest, err = c.entries(root, format); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@
 package ident
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -76,6 +77,11 @@ type Carrier struct {
 
 // Home returns the slot that decides where all of the carrier's effects go.
 func (c Carrier) Home() Slot { return c.Birth.Slot() }
+
+// Compare orders carriers as their keys are ordered.
+func (c Carrier) Compare(other Carrier) int {
+	return cmp.Or(cmp.Compare(c.Birth, other.Birth), cmp.Compare(c.Ordinal, other.Ordinal))
+}
 
 // AppendID appends the carrier's id, "ROOT/EPOCH/ORDINAL".
 func (c Carrier) AppendID(b []byte) []byte {

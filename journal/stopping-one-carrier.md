@@ -1,10 +1,10 @@
 # Stopping and finishing one carrier
 
-**Neither design is built.** This entry records what three Spin models say of them, for whoever builds them.
+**Stops and finishes are built. Sealing is not.** This entry records what three Spin models say of them, and [how stops were built](#how-it-was-built).
 
 ## The problem
 
-An operator cannot stop one sub-agent without ending its whole root. And a carrier never leaves its root's manifest, so a long-lived root fills up.
+An operator could not stop one sub-agent without ending its whole root. And a carrier never leaves its root's manifest, so a long-lived root fills up.
 
 ## A stop is a fence with a set
 
@@ -41,10 +41,31 @@ A step has all its parent's roots. So it may be born under R and adopted by Q, o
 
 The following is reasoned, and is in no model.
 
-- To stop a step by itself, under one of two roots, would part it from its parent. The command should stop it under all its roots, or refuse as `rebind` does.
+- To stop a step by itself, under one of two roots, would part it from its parent. The command stops it under all its roots.
 - A finished step may still act, so it must still move with its parent. A sealed step has ended, and stays behind. Sealing would therefore give a long workflow a small rebind again.
 - A seal takes only carriers that were never shared. The steps of a rebound workflow are shared, so they would never be sealed, and its manifest would still fill.
   Sealing needs a rule for shared carriers before it serves Temporal's workflows through a rebind.
+
+## How it was built
+
+A revoke passes through the revoker, links, evidence, signatures, amendments, webhooks, incidents, bundles, the archive and restores. All of them know it by a root's key. There were three ways to name a stop there.
+
+| option | verdict |
+|---|---|
+| a number beside the root and epoch, or a high bit of the epoch | Any code that overlooks it, an old client too, takes the stop for the root's revoke. That is the one mistake that must not happen |
+| a reserved syntax within the root's id | It changes how an id gives its slot, which every verifier computes |
+| a record of its own among the roots, under a drawn id of the same shard | Chosen. Code that knows nothing of stops handles one correctly, or says that some other root has ended |
+
+The price is a copy of the set's manifest entries, and that `reauthorize`, `suspend` and `rebind` must refuse such an id.
+
+- **The named carrier stops under all its roots.** An operator who names a carrier does not mean "under this root only". Its home shard freezes its holders and passes the order on, so the stop goes on if the caller dies.
+  Descendants stop only under the roots of the named one, since someone chose to rebind them.
+- **A partition signs the set that it fenced,** from its own state. Otherwise the authority alone would vouch for who was stopped.
+- **A stop needs room, and a root's revoke never does.** So a stop can be refused, but only under the birth root, before anything has changed.
+- **Finishes are positions beside the manifest,** and a bit in no entry. Entries stay immutable, and a later seal can be a stop whose set is the finished carriers.
+
+The simulator found two bugs. A root with a stop and an unknown outcome never came to rest in the archive's queue. And a rebind was answered while the grant of a step that had been handed over was still on its way
+(seed 5000000109), which needs no stop in principle.
 
 ## What the models leave out
 

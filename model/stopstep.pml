@@ -1,4 +1,4 @@
-/* A design that is not built yet: what a stop (stop.pml) must do about a step, which has its parent's roots.
+/* What a stop (stop.pml) must do about a step, which has its parent's roots.
    journal/stopping-one-carrier.md has the verdict.
 
    The carrier W was born under R, and is rebound to Q. It spawns the step S before, during or after that rebind, so S

@@ -2252,7 +2252,11 @@ type Carrier struct {
 	Kind     string   `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
 	Services []string `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
 	// It was born under another root, or has been rebound to one.
-	Shared        bool `protobuf:"varint,6,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared bool `protobuf:"varint,6,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The id of the first stop that has taken it under this epoch.
+	Stop string `protobuf:"bytes,400,opt,name=stop,proto3" json:"stop,omitempty"`
+	// It said that it had finished, before any stop or revoke.
+	Finished      bool `protobuf:"varint,401,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2325,6 +2329,20 @@ func (x *Carrier) GetServices() []string {
 func (x *Carrier) GetShared() bool {
 	if x != nil {
 		return x.Shared
+	}
+	return false
+}
+
+func (x *Carrier) GetStop() string {
+	if x != nil {
+		return x.Stop
+	}
+	return ""
+}
+
+func (x *Carrier) GetFinished() bool {
+	if x != nil {
+		return x.Finished
 	}
 	return false
 }
@@ -2554,28 +2572,32 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x05roots\x18\x01 \x03(\v2\x12.rootfence.v1.RootR\x05roots\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1c\n" +
 	"\tundecided\x18\x03 \x01(\rR\tundecided\x12#\n" +
-	"\rnot_revocable\x18\x04 \x01(\rR\fnotRevocable\"\x8d\x01\n" +
+	"\rnot_revocable\x18\x04 \x01(\rR\fnotRevocable\"\xbf\x01\n" +
 	"\aCarrier\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06parent\x18\x03 \x01(\tR\x06parent\x12\x12\n" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
-	"\x06shared\x18\x06 \x01(\bR\x06shared\"I\n" +
+	"\x06shared\x18\x06 \x01(\bR\x06shared\x12\x13\n" +
+	"\x04stop\x18\x90\x03 \x01(\tR\x04stop\x12\x1b\n" +
+	"\bfinished\x18\x91\x03 \x01(\bR\bfinished\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf0\x14\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\x9d\x16\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
 	"\vReauthorize\x12 .rootfence.v1.ReauthorizeRequest\x1a\x17.rootfence.v1.RootGrant\x12@\n" +
 	"\x05Renew\x12\x1a.rootfence.v1.RenewRequest\x1a\x1b.rootfence.v1.RenewResponse\x12C\n" +
-	"\x06Finish\x12\x1b.rootfence.v1.FinishRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12@\n" +
+	"\x06Finish\x12\x1b.rootfence.v1.FinishRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12X\n" +
+	"\rFinishCarrier\x12\".rootfence.v1.FinishCarrierRequest\x1a#.rootfence.v1.FinishCarrierResponse\x12@\n" +
 	"\x05Spawn\x12\x1a.rootfence.v1.SpawnRequest\x1a\x1b.rootfence.v1.SpawnResponse\x12G\n" +
 	"\vSpawnStream\x12\x18.rootfence.v1.SpawnBatch\x1a\x1a.rootfence.v1.SpawnAnswers(\x010\x01\x12C\n" +
 	"\x06Rebind\x12\x1b.rootfence.v1.RebindRequest\x1a\x1c.rootfence.v1.RebindResponse\x12R\n" +
 	"\vRebindBatch\x12 .rootfence.v1.RebindBatchRequest\x1a!.rootfence.v1.RebindBatchResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.rootfence.v1.RevokeRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12L\n" +
-	"\x10RevokeAndCertify\x12\x1b.rootfence.v1.RevokeRequest\x1a\x19.rootfence.v1.RevokeEvent0\x01\x12F\n" +
+	"\x10RevokeAndCertify\x12\x1b.rootfence.v1.RevokeRequest\x1a\x19.rootfence.v1.RevokeEvent0\x01\x12Q\n" +
+	"\rRevokeCarrier\x12\".rootfence.v1.RevokeCarrierRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12F\n" +
 	"\aUnblock\x12\x1c.rootfence.v1.UnblockRequest\x1a\x1d.rootfence.v1.UnblockResponse\x12F\n" +
 	"\aSuspend\x12\x1c.rootfence.v1.SuspendRequest\x1a\x1d.rootfence.v1.SuspendResponse\x12C\n" +
 	"\x06Resume\x12\x1b.rootfence.v1.ResumeRequest\x1a\x1c.rootfence.v1.ResumeResponse\x12[\n" +
@@ -2664,28 +2686,31 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*commonv1.Receipt)(nil),              // 45: rootfence.v1.Receipt
 	(*RenewRequest)(nil),                  // 46: rootfence.v1.RenewRequest
 	(*FinishRequest)(nil),                 // 47: rootfence.v1.FinishRequest
-	(*UnblockRequest)(nil),                // 48: rootfence.v1.UnblockRequest
-	(*SuspendRequest)(nil),                // 49: rootfence.v1.SuspendRequest
-	(*ResumeRequest)(nil),                 // 50: rootfence.v1.ResumeRequest
-	(*ListBlocksRequest)(nil),             // 51: rootfence.v1.ListBlocksRequest
-	(*commonv1.ListPermitsRequest)(nil),   // 52: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 53: rootfence.v1.GetActivityRequest
-	(*GetStopReportRequest)(nil),          // 54: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 55: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 56: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 57: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 58: rootfence.v1.RenewResponse
-	(*UnblockResponse)(nil),               // 59: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 60: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 61: rootfence.v1.ResumeResponse
-	(*ListBlocksResponse)(nil),            // 62: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 63: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 64: rootfence.v1.Activity
-	(*StopReport)(nil),                    // 65: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 66: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 67: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 68: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 69: rootfence.v1.GetBundleResponse
+	(*FinishCarrierRequest)(nil),          // 48: rootfence.v1.FinishCarrierRequest
+	(*RevokeCarrierRequest)(nil),          // 49: rootfence.v1.RevokeCarrierRequest
+	(*UnblockRequest)(nil),                // 50: rootfence.v1.UnblockRequest
+	(*SuspendRequest)(nil),                // 51: rootfence.v1.SuspendRequest
+	(*ResumeRequest)(nil),                 // 52: rootfence.v1.ResumeRequest
+	(*ListBlocksRequest)(nil),             // 53: rootfence.v1.ListBlocksRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 54: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 55: rootfence.v1.GetActivityRequest
+	(*GetStopReportRequest)(nil),          // 56: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 57: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 58: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 59: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 60: rootfence.v1.RenewResponse
+	(*FinishCarrierResponse)(nil),         // 61: rootfence.v1.FinishCarrierResponse
+	(*UnblockResponse)(nil),               // 62: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 63: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 64: rootfence.v1.ResumeResponse
+	(*ListBlocksResponse)(nil),            // 65: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 66: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 67: rootfence.v1.Activity
+	(*StopReport)(nil),                    // 68: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 69: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 70: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 71: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 72: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	37, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2719,72 +2744,76 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	1,  // 28: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
 	46, // 29: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
 	47, // 30: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
-	4,  // 31: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	8,  // 32: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	11, // 33: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	13, // 34: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
-	16, // 35: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	16, // 36: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
-	48, // 37: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
-	49, // 38: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
-	50, // 39: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
-	21, // 40: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	19, // 41: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	20, // 42: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	43, // 43: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	43, // 44: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	25, // 45: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	43, // 46: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
-	26, // 47: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	28, // 48: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	30, // 49: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	43, // 50: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	33, // 51: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	51, // 52: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	43, // 53: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	52, // 54: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	53, // 55: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	54, // 56: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	55, // 57: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	56, // 58: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	57, // 59: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	28, // 60: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 61: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 62: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	58, // 63: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 64: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	6,  // 65: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 66: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 67: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 68: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 69: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	18, // 70: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
-	59, // 71: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	60, // 72: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	61, // 73: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	22, // 74: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	45, // 75: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	45, // 76: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	44, // 77: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	23, // 78: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	23, // 79: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	24, // 80: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
-	27, // 81: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	29, // 82: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	31, // 83: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	32, // 84: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	34, // 85: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	62, // 86: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	36, // 87: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	63, // 88: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	64, // 89: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	65, // 90: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	66, // 91: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	67, // 92: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	68, // 93: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	69, // 94: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	61, // [61:95] is the sub-list for method output_type
-	27, // [27:61] is the sub-list for method input_type
+	48, // 31: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
+	4,  // 32: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	8,  // 33: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	11, // 34: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	13, // 35: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	16, // 36: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	16, // 37: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
+	49, // 38: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
+	50, // 39: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	51, // 40: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	52, // 41: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	21, // 42: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	19, // 43: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	20, // 44: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	43, // 45: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	43, // 46: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	25, // 47: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	43, // 48: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
+	26, // 49: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	28, // 50: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	30, // 51: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	43, // 52: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	33, // 53: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	53, // 54: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	43, // 55: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	54, // 56: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	55, // 57: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	56, // 58: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	57, // 59: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	58, // 60: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	59, // 61: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	28, // 62: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 63: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 64: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	60, // 65: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 66: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	61, // 67: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
+	6,  // 68: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 69: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 70: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 71: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 72: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	18, // 73: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
+	17, // 74: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
+	62, // 75: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	63, // 76: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	64, // 77: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	22, // 78: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	45, // 79: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	45, // 80: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	44, // 81: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	23, // 82: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	23, // 83: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	24, // 84: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	27, // 85: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	29, // 86: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	31, // 87: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	32, // 88: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	34, // 89: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	65, // 90: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	36, // 91: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	66, // 92: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	67, // 93: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	68, // 94: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	69, // 95: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	70, // 96: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	71, // 97: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	72, // 98: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	63, // [63:99] is the sub-list for method output_type
+	27, // [27:63] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name

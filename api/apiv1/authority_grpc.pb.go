@@ -24,12 +24,14 @@ const (
 	Authority_Reauthorize_FullMethodName            = "/rootfence.v1.Authority/Reauthorize"
 	Authority_Renew_FullMethodName                  = "/rootfence.v1.Authority/Renew"
 	Authority_Finish_FullMethodName                 = "/rootfence.v1.Authority/Finish"
+	Authority_FinishCarrier_FullMethodName          = "/rootfence.v1.Authority/FinishCarrier"
 	Authority_Spawn_FullMethodName                  = "/rootfence.v1.Authority/Spawn"
 	Authority_SpawnStream_FullMethodName            = "/rootfence.v1.Authority/SpawnStream"
 	Authority_Rebind_FullMethodName                 = "/rootfence.v1.Authority/Rebind"
 	Authority_RebindBatch_FullMethodName            = "/rootfence.v1.Authority/RebindBatch"
 	Authority_Revoke_FullMethodName                 = "/rootfence.v1.Authority/Revoke"
 	Authority_RevokeAndCertify_FullMethodName       = "/rootfence.v1.Authority/RevokeAndCertify"
+	Authority_RevokeCarrier_FullMethodName          = "/rootfence.v1.Authority/RevokeCarrier"
 	Authority_Unblock_FullMethodName                = "/rootfence.v1.Authority/Unblock"
 	Authority_Suspend_FullMethodName                = "/rootfence.v1.Authority/Suspend"
 	Authority_Resume_FullMethodName                 = "/rootfence.v1.Authority/Resume"
@@ -70,6 +72,8 @@ type AuthorityClient interface {
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
 	// Revokes the root whose own token it is given, and needs no key. It does not tell of a key's revoke or reason.
 	Finish(ctx context.Context, in *FinishRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
+	// Records that the carrier whose token it is given has ended its work. It fences nothing, and needs no key.
+	FinishCarrier(ctx context.Context, in *FinishCarrierRequest, opts ...grpc.CallOption) (*FinishCarrierResponse, error)
 	Spawn(ctx context.Context, in *SpawnRequest, opts ...grpc.CallOption) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
 	SpawnStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SpawnBatch, SpawnAnswers], error)
@@ -82,6 +86,9 @@ type AuthorityClient interface {
 	// Revoke, which sends each epoch's state once it is acknowledged or forced, and then its final certificate. It ends
 	// as Revoke does, and also with PENDING if a certificate is not final within wait_ms. gRPC only.
 	RevokeAndCertify(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RevokeEvent], error)
+	// Stops a carrier and its descendants, under each root that has held it. The answer has one revocation for each:
+	// a stop, or the root's own revoke if that came first. Needs the revoker role.
+	RevokeCarrier(ctx context.Context, in *RevokeCarrierRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	// Lifts a block that a Revoke has set. Needs the revoker role.
 	Unblock(ctx context.Context, in *UnblockRequest, opts ...grpc.CallOption) (*UnblockResponse, error)
 	// Succeeds once nothing can commit under the roots until they are resumed. Needs the revoker role.
@@ -172,6 +179,16 @@ func (c *authorityClient) Finish(ctx context.Context, in *FinishRequest, opts ..
 	return out, nil
 }
 
+func (c *authorityClient) FinishCarrier(ctx context.Context, in *FinishCarrierRequest, opts ...grpc.CallOption) (*FinishCarrierResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinishCarrierResponse)
+	err := c.cc.Invoke(ctx, Authority_FinishCarrier_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) Spawn(ctx context.Context, in *SpawnRequest, opts ...grpc.CallOption) (*SpawnResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SpawnResponse)
@@ -243,6 +260,16 @@ func (c *authorityClient) RevokeAndCertify(ctx context.Context, in *RevokeReques
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Authority_RevokeAndCertifyClient = grpc.ServerStreamingClient[RevokeEvent]
+
+func (c *authorityClient) RevokeCarrier(ctx context.Context, in *RevokeCarrierRequest, opts ...grpc.CallOption) (*RevokeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeResponse)
+	err := c.cc.Invoke(ctx, Authority_RevokeCarrier_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *authorityClient) Unblock(ctx context.Context, in *UnblockRequest, opts ...grpc.CallOption) (*UnblockResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -507,6 +534,8 @@ type AuthorityServer interface {
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 	// Revokes the root whose own token it is given, and needs no key. It does not tell of a key's revoke or reason.
 	Finish(context.Context, *FinishRequest) (*RevokeResponse, error)
+	// Records that the carrier whose token it is given has ended its work. It fences nothing, and needs no key.
+	FinishCarrier(context.Context, *FinishCarrierRequest) (*FinishCarrierResponse, error)
 	Spawn(context.Context, *SpawnRequest) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
 	SpawnStream(grpc.BidiStreamingServer[SpawnBatch, SpawnAnswers]) error
@@ -519,6 +548,9 @@ type AuthorityServer interface {
 	// Revoke, which sends each epoch's state once it is acknowledged or forced, and then its final certificate. It ends
 	// as Revoke does, and also with PENDING if a certificate is not final within wait_ms. gRPC only.
 	RevokeAndCertify(*RevokeRequest, grpc.ServerStreamingServer[RevokeEvent]) error
+	// Stops a carrier and its descendants, under each root that has held it. The answer has one revocation for each:
+	// a stop, or the root's own revoke if that came first. Needs the revoker role.
+	RevokeCarrier(context.Context, *RevokeCarrierRequest) (*RevokeResponse, error)
 	// Lifts a block that a Revoke has set. Needs the revoker role.
 	Unblock(context.Context, *UnblockRequest) (*UnblockResponse, error)
 	// Succeeds once nothing can commit under the roots until they are resumed. Needs the revoker role.
@@ -581,6 +613,9 @@ func (UnimplementedAuthorityServer) Renew(context.Context, *RenewRequest) (*Rene
 func (UnimplementedAuthorityServer) Finish(context.Context, *FinishRequest) (*RevokeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Finish not implemented")
 }
+func (UnimplementedAuthorityServer) FinishCarrier(context.Context, *FinishCarrierRequest) (*FinishCarrierResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishCarrier not implemented")
+}
 func (UnimplementedAuthorityServer) Spawn(context.Context, *SpawnRequest) (*SpawnResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Spawn not implemented")
 }
@@ -598,6 +633,9 @@ func (UnimplementedAuthorityServer) Revoke(context.Context, *RevokeRequest) (*Re
 }
 func (UnimplementedAuthorityServer) RevokeAndCertify(*RevokeRequest, grpc.ServerStreamingServer[RevokeEvent]) error {
 	return status.Error(codes.Unimplemented, "method RevokeAndCertify not implemented")
+}
+func (UnimplementedAuthorityServer) RevokeCarrier(context.Context, *RevokeCarrierRequest) (*RevokeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCarrier not implemented")
 }
 func (UnimplementedAuthorityServer) Unblock(context.Context, *UnblockRequest) (*UnblockResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unblock not implemented")
@@ -764,6 +802,24 @@ func _Authority_Finish_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_FinishCarrier_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishCarrierRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).FinishCarrier(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_FinishCarrier_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).FinishCarrier(ctx, req.(*FinishCarrierRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_Spawn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SpawnRequest)
 	if err := dec(in); err != nil {
@@ -853,6 +909,24 @@ func _Authority_RevokeAndCertify_Handler(srv interface{}, stream grpc.ServerStre
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Authority_RevokeAndCertifyServer = grpc.ServerStreamingServer[RevokeEvent]
+
+func _Authority_RevokeCarrier_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeCarrierRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).RevokeCarrier(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_RevokeCarrier_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).RevokeCarrier(ctx, req.(*RevokeCarrierRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Authority_Unblock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(UnblockRequest)
@@ -1303,6 +1377,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Authority_Finish_Handler,
 		},
 		{
+			MethodName: "FinishCarrier",
+			Handler:    _Authority_FinishCarrier_Handler,
+		},
+		{
 			MethodName: "Spawn",
 			Handler:    _Authority_Spawn_Handler,
 		},
@@ -1317,6 +1395,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Revoke",
 			Handler:    _Authority_Revoke_Handler,
+		},
+		{
+			MethodName: "RevokeCarrier",
+			Handler:    _Authority_RevokeCarrier_Handler,
 		},
 		{
 			MethodName: "Unblock",

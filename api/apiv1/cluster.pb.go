@@ -2200,8 +2200,11 @@ type GroupHealth struct {
 	OldestPermitMs uint64 `protobuf:"varint,14,opt,name=oldest_permit_ms,json=oldestPermitMs,proto3" json:"oldest_permit_ms,omitempty"`
 	LedgerRows     uint64 `protobuf:"varint,15,opt,name=ledger_rows,json=ledgerRows,proto3" json:"ledger_rows,omitempty"`
 	// Of a shard.
-	LiveRoots       uint64 `protobuf:"varint,16,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
-	PendingRevokes  uint64 `protobuf:"varint,17,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
+	LiveRoots      uint64 `protobuf:"varint,16,opt,name=live_roots,json=liveRoots,proto3" json:"live_roots,omitempty"`
+	PendingRevokes uint64 `protobuf:"varint,17,opt,name=pending_revokes,json=pendingRevokes,proto3" json:"pending_revokes,omitempty"`
+	// How many live roots have used four fifths of their room for carriers, and the fullest of them as ROOT/EPOCH.
+	NearlyFullRoots uint64 `protobuf:"varint,400,opt,name=nearly_full_roots,json=nearlyFullRoots,proto3" json:"nearly_full_roots,omitempty"`
+	FullestRoot     string `protobuf:"bytes,401,opt,name=fullest_root,json=fullestRoot,proto3" json:"fullest_root,omitempty"`
 	OldestPendingMs uint64 `protobuf:"varint,18,opt,name=oldest_pending_ms,json=oldestPendingMs,proto3" json:"oldest_pending_ms,omitempty"`
 	// The keys of final certificates whose signatures are not stored yet. The list is whole only if it is known.
 	SigningKeysNeeded []string `protobuf:"bytes,25,rep,name=signing_keys_needed,json=signingKeysNeeded,proto3" json:"signing_keys_needed,omitempty"`
@@ -2373,6 +2376,20 @@ func (x *GroupHealth) GetPendingRevokes() uint64 {
 		return x.PendingRevokes
 	}
 	return 0
+}
+
+func (x *GroupHealth) GetNearlyFullRoots() uint64 {
+	if x != nil {
+		return x.NearlyFullRoots
+	}
+	return 0
+}
+
+func (x *GroupHealth) GetFullestRoot() string {
+	if x != nil {
+		return x.FullestRoot
+	}
+	return ""
 }
 
 func (x *GroupHealth) GetOldestPendingMs() uint64 {
@@ -3824,7 +3841,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"restorable\x18\x05 \x01(\bR\n" +
 	"restorable\x12\x18\n" +
 	"\asuspect\x18\x0f \x01(\bR\asuspect\x12&\n" +
-	"\x0fneeds_older_key\x18\x10 \x01(\bR\rneedsOlderKey\"\x8f\x06\n" +
+	"\x0fneeds_older_key\x18\x10 \x01(\bR\rneedsOlderKey\"\xe0\x06\n" +
 	"\vGroupHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3847,7 +3864,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"ledgerRows\x12\x1d\n" +
 	"\n" +
 	"live_roots\x18\x10 \x01(\x04R\tliveRoots\x12'\n" +
-	"\x0fpending_revokes\x18\x11 \x01(\x04R\x0ependingRevokes\x12*\n" +
+	"\x0fpending_revokes\x18\x11 \x01(\x04R\x0ependingRevokes\x12+\n" +
+	"\x11nearly_full_roots\x18\x90\x03 \x01(\x04R\x0fnearlyFullRoots\x12\"\n" +
+	"\ffullest_root\x18\x91\x03 \x01(\tR\vfullestRoot\x12*\n" +
 	"\x11oldest_pending_ms\x18\x12 \x01(\x04R\x0foldestPendingMs\x12.\n" +
 	"\x13signing_keys_needed\x18\x19 \x03(\tR\x11signingKeysNeeded\x12,\n" +
 	"\x12signing_keys_known\x18\x1a \x01(\bR\x10signingKeysKnown\x125\n" +

@@ -11,6 +11,7 @@ type (
 	Error               = commonv1.Error
 	Revocation          = commonv1.Revocation
 	Suspension          = commonv1.Suspension
+	Stop                = commonv1.Stop
 	Survivor            = commonv1.Survivor
 	Wait                = commonv1.Wait
 	Declarations        = commonv1.Declarations

@@ -756,6 +756,164 @@ func (x *ListBlocksResponse) GetBlocks() []*Block {
 	return nil
 }
 
+type RevokeCarrierRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An id that Spawn returned. A repeat of the call means the same stops.
+	Carrier string `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	// These three are as in RevokeRequest. A stop that a dry run describes has no id yet.
+	Reason        string  `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	WaitMs        *uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	DryRun        bool    `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCarrierRequest) Reset() {
+	*x = RevokeCarrierRequest{}
+	mi := &file_rootfence_v1_lifecycle_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCarrierRequest) ProtoMessage() {}
+
+func (x *RevokeCarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_lifecycle_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCarrierRequest.ProtoReflect.Descriptor instead.
+func (*RevokeCarrierRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_lifecycle_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RevokeCarrierRequest) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
+func (x *RevokeCarrierRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *RevokeCarrierRequest) GetWaitMs() uint32 {
+	if x != nil && x.WaitMs != nil {
+		return *x.WaitMs
+	}
+	return 0
+}
+
+func (x *RevokeCarrierRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type FinishCarrierRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishCarrierRequest) Reset() {
+	*x = FinishCarrierRequest{}
+	mi := &file_rootfence_v1_lifecycle_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishCarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishCarrierRequest) ProtoMessage() {}
+
+func (x *FinishCarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_lifecycle_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishCarrierRequest.ProtoReflect.Descriptor instead.
+func (*FinishCarrierRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_lifecycle_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FinishCarrierRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type FinishCarrierResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Carrier       string                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishCarrierResponse) Reset() {
+	*x = FinishCarrierResponse{}
+	mi := &file_rootfence_v1_lifecycle_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishCarrierResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishCarrierResponse) ProtoMessage() {}
+
+func (x *FinishCarrierResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_lifecycle_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishCarrierResponse.ProtoReflect.Descriptor instead.
+func (*FinishCarrierResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_lifecycle_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FinishCarrierResponse) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
 var File_rootfence_v1_lifecycle_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
@@ -836,7 +994,18 @@ const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"A\n" +
 	"\x12ListBlocksResponse\x12+\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x13.rootfence.v1.BlockR\x06blocksB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"\x06blocks\x18\x01 \x03(\v2\x13.rootfence.v1.BlockR\x06blocks\"\x8b\x01\n" +
+	"\x14RevokeCarrierRequest\x12\x18\n" +
+	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1c\n" +
+	"\await_ms\x18\x03 \x01(\rH\x00R\x06waitMs\x88\x01\x01\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRunB\n" +
+	"\n" +
+	"\b_wait_ms\",\n" +
+	"\x14FinishCarrierRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"1\n" +
+	"\x15FinishCarrierResponse\x12\x18\n" +
+	"\acarrier\x18\x01 \x01(\tR\acarrierB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_lifecycle_proto_rawDescOnce sync.Once
@@ -850,43 +1019,46 @@ func file_rootfence_v1_lifecycle_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_lifecycle_proto_rawDescData
 }
 
-var file_rootfence_v1_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_rootfence_v1_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_rootfence_v1_lifecycle_proto_goTypes = []any{
-	(*RenewRequest)(nil),        // 0: rootfence.v1.RenewRequest
-	(*RenewResponse)(nil),       // 1: rootfence.v1.RenewResponse
-	(*FinishRequest)(nil),       // 2: rootfence.v1.FinishRequest
-	(*SuspendRequest)(nil),      // 3: rootfence.v1.SuspendRequest
-	(*SuspendResponse)(nil),     // 4: rootfence.v1.SuspendResponse
-	(*ResumeRequest)(nil),       // 5: rootfence.v1.ResumeRequest
-	(*ResumeResponse)(nil),      // 6: rootfence.v1.ResumeResponse
-	(*Block)(nil),               // 7: rootfence.v1.Block
-	(*UnblockRequest)(nil),      // 8: rootfence.v1.UnblockRequest
-	(*UnblockResponse)(nil),     // 9: rootfence.v1.UnblockResponse
-	(*ListBlocksRequest)(nil),   // 10: rootfence.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),  // 11: rootfence.v1.ListBlocksResponse
-	nil,                         // 12: rootfence.v1.SuspendRequest.LabelsEntry
-	nil,                         // 13: rootfence.v1.ResumeRequest.LabelsEntry
-	nil,                         // 14: rootfence.v1.Block.LabelsEntry
-	nil,                         // 15: rootfence.v1.UnblockRequest.LabelsEntry
-	nil,                         // 16: rootfence.v1.ListBlocksRequest.LabelsEntry
-	(*commonv1.RootEpoch)(nil),  // 17: rootfence.v1.RootEpoch
-	(*commonv1.Suspension)(nil), // 18: rootfence.v1.Suspension
-	(*commonv1.Revocation)(nil), // 19: rootfence.v1.Revocation
+	(*RenewRequest)(nil),          // 0: rootfence.v1.RenewRequest
+	(*RenewResponse)(nil),         // 1: rootfence.v1.RenewResponse
+	(*FinishRequest)(nil),         // 2: rootfence.v1.FinishRequest
+	(*SuspendRequest)(nil),        // 3: rootfence.v1.SuspendRequest
+	(*SuspendResponse)(nil),       // 4: rootfence.v1.SuspendResponse
+	(*ResumeRequest)(nil),         // 5: rootfence.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 6: rootfence.v1.ResumeResponse
+	(*Block)(nil),                 // 7: rootfence.v1.Block
+	(*UnblockRequest)(nil),        // 8: rootfence.v1.UnblockRequest
+	(*UnblockResponse)(nil),       // 9: rootfence.v1.UnblockResponse
+	(*ListBlocksRequest)(nil),     // 10: rootfence.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),    // 11: rootfence.v1.ListBlocksResponse
+	(*RevokeCarrierRequest)(nil),  // 12: rootfence.v1.RevokeCarrierRequest
+	(*FinishCarrierRequest)(nil),  // 13: rootfence.v1.FinishCarrierRequest
+	(*FinishCarrierResponse)(nil), // 14: rootfence.v1.FinishCarrierResponse
+	nil,                           // 15: rootfence.v1.SuspendRequest.LabelsEntry
+	nil,                           // 16: rootfence.v1.ResumeRequest.LabelsEntry
+	nil,                           // 17: rootfence.v1.Block.LabelsEntry
+	nil,                           // 18: rootfence.v1.UnblockRequest.LabelsEntry
+	nil,                           // 19: rootfence.v1.ListBlocksRequest.LabelsEntry
+	(*commonv1.RootEpoch)(nil),    // 20: rootfence.v1.RootEpoch
+	(*commonv1.Suspension)(nil),   // 21: rootfence.v1.Suspension
+	(*commonv1.Revocation)(nil),   // 22: rootfence.v1.Revocation
 }
 var file_rootfence_v1_lifecycle_proto_depIdxs = []int32{
-	17, // 0: rootfence.v1.SuspendRequest.roots:type_name -> rootfence.v1.RootEpoch
-	12, // 1: rootfence.v1.SuspendRequest.labels:type_name -> rootfence.v1.SuspendRequest.LabelsEntry
-	18, // 2: rootfence.v1.SuspendResponse.suspensions:type_name -> rootfence.v1.Suspension
-	17, // 3: rootfence.v1.SuspendResponse.revoked:type_name -> rootfence.v1.RootEpoch
-	19, // 4: rootfence.v1.SuspendResponse.revocations:type_name -> rootfence.v1.Revocation
-	17, // 5: rootfence.v1.ResumeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	13, // 6: rootfence.v1.ResumeRequest.labels:type_name -> rootfence.v1.ResumeRequest.LabelsEntry
-	17, // 7: rootfence.v1.ResumeResponse.resumed:type_name -> rootfence.v1.RootEpoch
-	17, // 8: rootfence.v1.ResumeResponse.revoked:type_name -> rootfence.v1.RootEpoch
-	14, // 9: rootfence.v1.Block.labels:type_name -> rootfence.v1.Block.LabelsEntry
-	15, // 10: rootfence.v1.UnblockRequest.labels:type_name -> rootfence.v1.UnblockRequest.LabelsEntry
+	20, // 0: rootfence.v1.SuspendRequest.roots:type_name -> rootfence.v1.RootEpoch
+	15, // 1: rootfence.v1.SuspendRequest.labels:type_name -> rootfence.v1.SuspendRequest.LabelsEntry
+	21, // 2: rootfence.v1.SuspendResponse.suspensions:type_name -> rootfence.v1.Suspension
+	20, // 3: rootfence.v1.SuspendResponse.revoked:type_name -> rootfence.v1.RootEpoch
+	22, // 4: rootfence.v1.SuspendResponse.revocations:type_name -> rootfence.v1.Revocation
+	20, // 5: rootfence.v1.ResumeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	16, // 6: rootfence.v1.ResumeRequest.labels:type_name -> rootfence.v1.ResumeRequest.LabelsEntry
+	20, // 7: rootfence.v1.ResumeResponse.resumed:type_name -> rootfence.v1.RootEpoch
+	20, // 8: rootfence.v1.ResumeResponse.revoked:type_name -> rootfence.v1.RootEpoch
+	17, // 9: rootfence.v1.Block.labels:type_name -> rootfence.v1.Block.LabelsEntry
+	18, // 10: rootfence.v1.UnblockRequest.labels:type_name -> rootfence.v1.UnblockRequest.LabelsEntry
 	7,  // 11: rootfence.v1.UnblockResponse.remaining:type_name -> rootfence.v1.Block
-	16, // 12: rootfence.v1.ListBlocksRequest.labels:type_name -> rootfence.v1.ListBlocksRequest.LabelsEntry
+	19, // 12: rootfence.v1.ListBlocksRequest.labels:type_name -> rootfence.v1.ListBlocksRequest.LabelsEntry
 	7,  // 13: rootfence.v1.ListBlocksResponse.blocks:type_name -> rootfence.v1.Block
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
@@ -903,13 +1075,14 @@ func file_rootfence_v1_lifecycle_proto_init() {
 	file_rootfence_v1_lifecycle_proto_msgTypes[2].OneofWrappers = []any{}
 	file_rootfence_v1_lifecycle_proto_msgTypes[3].OneofWrappers = []any{}
 	file_rootfence_v1_lifecycle_proto_msgTypes[5].OneofWrappers = []any{}
+	file_rootfence_v1_lifecycle_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_lifecycle_proto_rawDesc), len(file_rootfence_v1_lifecycle_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -190,7 +190,10 @@ type Revocation struct {
 	// It is forced because its cluster was lost, and a restore ended it.
 	Incomplete bool `protobuf:"varint,56,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Set while a live epoch is suspended. Its state says whether that has taken hold everywhere.
-	Suspension    *Suspension `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	Suspension *Suspension `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// Set if this is the stop of one carrier. Root is then the stop's own id, and epoch is 1. Every call that reads
+	// a revoke, a certificate or a ledger takes that id.
+	Stop          *Stop `protobuf:"bytes,400,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +382,82 @@ func (x *Revocation) GetSuspension() *Suspension {
 	return nil
 }
 
+func (x *Revocation) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+// What a stop is about. It withdraws one epoch's authority from a carrier and its descendants.
+type Stop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Carrier       string                 `protobuf:"bytes,3,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Stop) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Stop) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Stop) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
+func (x *Stop) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // A pause of one epoch.
 type Suspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -400,7 +479,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	mi := &file_rootfence_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +491,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[3]
+	mi := &file_rootfence_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +504,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Suspension) GetRoot() string {
@@ -502,7 +581,7 @@ type Survivor struct {
 
 func (x *Survivor) Reset() {
 	*x = Survivor{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	mi := &file_rootfence_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +593,7 @@ func (x *Survivor) String() string {
 func (*Survivor) ProtoMessage() {}
 
 func (x *Survivor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[4]
+	mi := &file_rootfence_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +606,7 @@ func (x *Survivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
 func (*Survivor) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Survivor) GetCarrier() string {
@@ -595,7 +674,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[5]
+	mi := &file_rootfence_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +686,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[5]
+	mi := &file_rootfence_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +699,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Wait) GetStep() string {
@@ -717,7 +796,7 @@ type Declarations struct {
 
 func (x *Declarations) Reset() {
 	*x = Declarations{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[6]
+	mi := &file_rootfence_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +808,7 @@ func (x *Declarations) String() string {
 func (*Declarations) ProtoMessage() {}
 
 func (x *Declarations) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[6]
+	mi := &file_rootfence_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +821,7 @@ func (x *Declarations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declarations.ProtoReflect.Descriptor instead.
 func (*Declarations) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Declarations) GetFinalStatuses() []int32 {
@@ -831,7 +910,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[7]
+	mi := &file_rootfence_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +922,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[7]
+	mi := &file_rootfence_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +935,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetId() string {
@@ -1021,7 +1100,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[8]
+	mi := &file_rootfence_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1112,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[8]
+	mi := &file_rootfence_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1125,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Permit) GetPermit() string {
@@ -1245,7 +1324,7 @@ type ListPermitsRequest struct {
 
 func (x *ListPermitsRequest) Reset() {
 	*x = ListPermitsRequest{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[9]
+	mi := &file_rootfence_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1336,7 @@ func (x *ListPermitsRequest) String() string {
 func (*ListPermitsRequest) ProtoMessage() {}
 
 func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[9]
+	mi := &file_rootfence_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1349,7 @@ func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsRequest.ProtoReflect.Descriptor instead.
 func (*ListPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPermitsRequest) GetService() string {
@@ -1337,7 +1416,7 @@ type ListPermitsResponse struct {
 
 func (x *ListPermitsResponse) Reset() {
 	*x = ListPermitsResponse{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[10]
+	mi := &file_rootfence_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1428,7 @@ func (x *ListPermitsResponse) String() string {
 func (*ListPermitsResponse) ProtoMessage() {}
 
 func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[10]
+	mi := &file_rootfence_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1441,7 @@ func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsResponse.ProtoReflect.Descriptor instead.
 func (*ListPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPermitsResponse) GetPermits() []*Permit {
@@ -1405,7 +1484,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12\x18\n" +
-	"\arebound\x18\x04 \x03(\tR\arebound\"\xd1\x05\n" +
+	"\arebound\x18\x04 \x03(\tR\arebound\"\xfa\x05\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1437,7 +1516,13 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"incomplete\x128\n" +
 	"\n" +
 	"suspension\x18d \x01(\v2\x18.rootfence.v1.SuspensionR\n" +
-	"suspension\"\xf6\x01\n" +
+	"suspension\x12'\n" +
+	"\x04stop\x18\x90\x03 \x01(\v2\x12.rootfence.v1.StopR\x04stop\"^\n" +
+	"\x04Stop\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
+	"\acarrier\x18\x03 \x01(\tR\acarrier\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xf6\x01\n" +
 	"\n" +
 	"Suspension\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1560,33 +1645,35 @@ func file_rootfence_v1_common_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_common_proto_rawDescData
 }
 
-var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rootfence_v1_common_proto_goTypes = []any{
 	(*RootEpoch)(nil),           // 0: rootfence.v1.RootEpoch
 	(*Error)(nil),               // 1: rootfence.v1.Error
 	(*Revocation)(nil),          // 2: rootfence.v1.Revocation
-	(*Suspension)(nil),          // 3: rootfence.v1.Suspension
-	(*Survivor)(nil),            // 4: rootfence.v1.Survivor
-	(*Wait)(nil),                // 5: rootfence.v1.Wait
-	(*Declarations)(nil),        // 6: rootfence.v1.Declarations
-	(*Receipt)(nil),             // 7: rootfence.v1.Receipt
-	(*Permit)(nil),              // 8: rootfence.v1.Permit
-	(*ListPermitsRequest)(nil),  // 9: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil), // 10: rootfence.v1.ListPermitsResponse
+	(*Stop)(nil),                // 3: rootfence.v1.Stop
+	(*Suspension)(nil),          // 4: rootfence.v1.Suspension
+	(*Survivor)(nil),            // 5: rootfence.v1.Survivor
+	(*Wait)(nil),                // 6: rootfence.v1.Wait
+	(*Declarations)(nil),        // 7: rootfence.v1.Declarations
+	(*Receipt)(nil),             // 8: rootfence.v1.Receipt
+	(*Permit)(nil),              // 9: rootfence.v1.Permit
+	(*ListPermitsRequest)(nil),  // 10: rootfence.v1.ListPermitsRequest
+	(*ListPermitsResponse)(nil), // 11: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_common_proto_depIdxs = []int32{
 	2, // 0: rootfence.v1.Error.revocations:type_name -> rootfence.v1.Revocation
-	5, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
-	4, // 2: rootfence.v1.Revocation.survivors:type_name -> rootfence.v1.Survivor
-	3, // 3: rootfence.v1.Revocation.suspension:type_name -> rootfence.v1.Suspension
-	3, // 4: rootfence.v1.Suspension.others:type_name -> rootfence.v1.Suspension
-	6, // 5: rootfence.v1.Declarations.former:type_name -> rootfence.v1.Declarations
-	8, // 6: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 1: rootfence.v1.Revocation.waiting_on:type_name -> rootfence.v1.Wait
+	5, // 2: rootfence.v1.Revocation.survivors:type_name -> rootfence.v1.Survivor
+	4, // 3: rootfence.v1.Revocation.suspension:type_name -> rootfence.v1.Suspension
+	3, // 4: rootfence.v1.Revocation.stop:type_name -> rootfence.v1.Stop
+	4, // 5: rootfence.v1.Suspension.others:type_name -> rootfence.v1.Suspension
+	7, // 6: rootfence.v1.Declarations.former:type_name -> rootfence.v1.Declarations
+	9, // 7: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_common_proto_init() }
@@ -1600,7 +1687,7 @@ func file_rootfence_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_common_proto_rawDesc), len(file_rootfence_v1_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,7 +47,9 @@ type Leaf struct {
 	RowsDigest []byte    `protobuf:"bytes,14,opt,name=rows_digest,json=rowsDigest,proto3" json:"rows_digest,omitempty"`
 	Grounds    []*Ground `protobuf:"bytes,15,rep,name=grounds,proto3" json:"grounds,omitempty"`
 	// Set by a partition that was added to its service. It has only the carriers whose birth root has this layout.
-	Layout        uint32 `protobuf:"varint,70,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout uint32 `protobuf:"varint,70,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Set in the leaf of a stop, whose id is in root: a digest of the epoch and the carriers that the partition fenced.
+	StopDigest    []byte `protobuf:"bytes,16,opt,name=stop_digest,json=stopDigest,proto3" json:"stop_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *Leaf) GetLayout() uint32 {
 		return x.Layout
 	}
 	return 0
+}
+
+func (x *Leaf) GetStopDigest() []byte {
+	if x != nil {
+		return x.StopDigest
+	}
+	return nil
 }
 
 // The rows of some carriers that were born under one epoch, by outcome.
@@ -846,7 +855,7 @@ var File_rootfence_leaf_v1_leaf_proto protoreflect.FileDescriptor
 
 const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\xb4\x04\n" +
+	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\xd5\x04\n" +
 	"\x04Leaf\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -869,7 +878,9 @@ const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\vrows_digest\x18\x0e \x01(\fR\n" +
 	"rowsDigest\x123\n" +
 	"\agrounds\x18\x0f \x03(\v2\x19.rootfence.leaf.v1.GroundR\agrounds\x12\x16\n" +
-	"\x06layout\x18F \x01(\rR\x06layout\"\xb2\x02\n" +
+	"\x06layout\x18F \x01(\rR\x06layout\x12\x1f\n" +
+	"\vstop_digest\x18\x10 \x01(\fR\n" +
+	"stopDigest\"\xb2\x02\n" +
 	"\x06Counts\x12\x1d\n" +
 	"\n" +
 	"birth_root\x18\x01 \x01(\tR\tbirthRoot\x12\x1f\n" +

@@ -27,7 +27,7 @@ var auditActions = []string{
 	"grow-service", "hold-requests", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind",
 	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-webhook", "replace-node", "restore",
 	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-provider", "set-service", "set-webhook",
-	"settle", "signal-missed", "signal-revoked", "suspend", "tool-server", "unblock", "use-root", "vouch",
+	"settle", "signal-missed", "signal-revoked", "stop", "suspend", "tool-server", "unblock", "use-root", "vouch",
 }
 
 // keylessActors act with no API key. So does each provider, as provider:NAME.

@@ -38,7 +38,7 @@ type revokeCommand struct {
 	output    *outputFlags
 	selection *selectionFlags
 
-	reason              string
+	reason, carrier     string
 	yes, dryRun, afresh bool
 	block               bool
 	// blocked has the labels, once they are blocked.
@@ -61,6 +61,10 @@ revokes nothing. Then it cuts exactly those epochs, and names what it waits for.
 authority does not answer, it cuts the other roots at once, and that shard's when it does.
 A leaked token may stand for its root.
 
+With --carrier it stops one carrier and its descendants, under each root that holds it. The other
+carriers run on, as do descendants that were rebound. Each stop gets an id, such as stop-3fa9c2d41b07,
+which "revocation", "certificate" and "ledger" take in place of a root.
+
 Interrupt it at any time: what is cut stays cut. The same command then goes on with the same
 epochs, and leaves alone any that began since. The set is kept in --out, or else in your cache
 directory until the revoke has finished.
@@ -71,6 +75,7 @@ when the wait ends is written as *.provisional.json, until a later run replaces 
 Exit status: 0 if all are acknowledged; 3 if all are cut, but some are pending or forced; 1 otherwise.`,
 		Example: `  rootfence revoke run-42 --reason "runaway refunds"
   rootfence revoke --from leaked.csv --reason "credential leaked" --yes --out incident
+  rootfence revoke --carrier run-42/1/7 --reason "this sub-agent loops"
   rootfence revoke --issuer ci-bot --label env=prod --dry-run`,
 	}
 	r := &revokeCommand{
@@ -79,6 +84,7 @@ Exit status: 0 if all are acknowledged; 3 if all are cut, but some are pending o
 	r.selection = addSelectionFlags(command, r.cluster)
 	flags := command.Flags()
 	flags.StringVar(&r.reason, "reason", "", "why; it goes into the certificates and the audit log (required)")
+	flags.Func("carrier", "in place of roots: stop only the carrier with this `id`, and its descendants", r.setCarrier)
 	flags.BoolVarP(&r.yes, "yes", "y", false, "do not ask")
 	flags.BoolVar(&r.dryRun, "dry-run", false, "list every epoch that would be revoked, and stop")
 	flags.StringVar(&r.folder.Dir, "out", "", "write the certificates into this `directory`")
@@ -90,6 +96,9 @@ Exit status: 0 if all are acknowledged; 3 if all are cut, but some are pending o
 }
 
 func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
+	if r.carrier != "" {
+		return r.runForCarrier(command, ids)
+	}
 	c, plan, err := r.plan(command, ids)
 	if r.block && c != nil && errors.Is(err, reason.NotFound) {
 		return r.blockAhead(command, c)

@@ -102,7 +102,8 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Revoke, and prove it", newRevokeCommand(), newRevocationCommand(), newIncidentCommand(),
 		newCertificateCommand(), newLedgerCommand(), newBundleCommand(), newVerifyCommand())
 	addGroup(root, "Pause and block", newSuspendCommand(), newResumeCommand(), newBlocksCommand(), newUnblockCommand())
-	addGroup(root, "Roots, carriers and effects", newRootsCommand(), newSpawnCommand(), newRebindCommand(),
+	addGroup(root, "Roots, carriers and effects", newRootsCommand(), newSpawnCommand(), newFinishCarrierCommand(),
+		newRebindCommand(),
 		newTokenCommand(), newCommitCommand(), newPermitCommand())
 	addGroup(root, "Run a cluster",
 		newDevCommand(),

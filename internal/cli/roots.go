@@ -261,7 +261,7 @@ func writeCarrierTree(w io.Writer, carriers []*apiv1.Carrier, activity *apiv1.Ac
 		}
 		for _, c := range children[parent] {
 			cells := []any{
-				indent + c.Name, c.Id, c.Kind, c.Services, yesOrBlank(c.Shared),
+				indent + c.Name + endedText(c), c.Id, c.Kind, c.Services, yesOrBlank(c.Shared),
 				countsText(done[c.Id]), effectText(lastEffect(done[c.Id])),
 			}
 			rows.row(cells[:len(headings)]...)
@@ -270,4 +270,14 @@ func writeCarrierTree(w io.Writer, carriers []*apiv1.Carrier, activity *apiv1.Ac
 	}
 	descend("", 0)
 	return rows.flush()
+}
+
+func endedText(c *apiv1.Carrier) (text string) {
+	if c.Finished {
+		text = " [finished]"
+	}
+	if c.Stop != "" {
+		text += " [revoked: " + c.Stop + "]"
+	}
+	return text
 }

@@ -86,6 +86,12 @@ func writeHealth(w io.Writer, health *apiv1.Health, edges []edgeHealth) error {
 	if len(health.Observed) > 0 {
 		say(w, "In observe mode, and so not fully fenced: %s.", strings.Join(health.Observed, ", "))
 	}
+	for _, g := range health.Groups {
+		if g.NearlyFullRoots > 0 {
+			say(w, "Warning: %s has %s near the limit of carriers, such as %s. Move the work to a new root.",
+				g.Name, count(int(g.NearlyFullRoots), "root"), g.FullestRoot)
+		}
+	}
 	say(w, "The cluster version is %d.", health.ClusterVersion)
 	if len(health.Problems) == 0 {
 		say(w, "Cluster %s is healthy.", health.ClusterId)

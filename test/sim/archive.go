@@ -105,7 +105,7 @@ func (w *world) startArchive() {
 	})
 	// Zombies and late retries favour roots that have ended, and somebody must sign their certificates.
 	w.every(w.plan.actionGap*2, func() {
-		if root := oneOf(w.random, w.history.Roots...); w.stormy && root.Cut() && w.busy < maxBusy {
+		if root := oneOf(w.random, w.history.Cuts()...); w.stormy && root.Cut() && w.busy < maxBusy {
 			w.launch(func() { w.haunt(root) })
 		}
 	})
@@ -142,7 +142,7 @@ func (w *world) awaitArchive() {
 		return
 	}
 	// The last certificate's signature may have been lost on its way.
-	each(w, w.history.Roots, func(root *history.Root) {
+	each(w, w.history.Cuts(), func(root *history.Root) {
 		w.persist(root, func() bool {
 			detail, err := call(w, w.shard(root.ID), inspection(root))
 			if err == nil && len(detail.Revisions) == 0 {
@@ -190,7 +190,7 @@ func (w *world) auditArchive(rows []*apiv1.Receipt) {
 		return
 	}
 	w.awaitArchive()
-	each(w, w.history.Roots, func(root *history.Root) { w.checkRevisions(root) })
+	each(w, w.history.Cuts(), func(root *history.Root) { w.checkRevisions(root) })
 	each(w, w.history.Effects, w.replay)
 	each(w, w.history.Carriers, w.respawn)
 	if again := w.exportLedger(); !sameRows(again, rows) {

@@ -26,7 +26,7 @@ func (w *world) audit() {
 	w.awaitReplicas()
 	h := w.history
 	// A revoke that was cut must end with no second request.
-	each(w, h.Roots, func(root *history.Root) {
+	each(w, h.Cuts(), func(root *history.Root) {
 		w.persist(root, func() bool { return !root.Cut() || root.Ended() || w.watch(root) })
 	})
 	each(w, h.Carriers, func(carrier *history.Carrier) {
@@ -37,13 +37,14 @@ func (w *world) audit() {
 	each(w, h.Roots, func(root *history.Root) {
 		w.persist(root, func() bool { return root.Ended() || w.cut(root, 500) && root.Ended() })
 	})
+	w.findStops()
 	if w.chance(0.25) {
 		w.note("last blackout")
 		w.blackout()
 		w.awaitReplicas()
 	}
-	each(w, h.Roots, func(root *history.Root) { w.persist(root, func() bool { return w.certify(root) }) })
-	each(w, h.Roots, func(root *history.Root) { w.persist(root, func() bool { return w.certifyOnceFinal(root) }) })
+	each(w, h.Cuts(), func(root *history.Root) { w.persist(root, func() bool { return w.certify(root) }) })
+	each(w, h.Cuts(), func(root *history.Root) { w.persist(root, func() bool { return w.certifyOnceFinal(root) }) })
 	w.replayAfterRevoke()
 	w.awaitClients()
 	ledger := w.exportLedger()
@@ -145,7 +146,7 @@ func (w *world) compareReplicas() {
 	w.persist("replicas that agree", func() bool { return !slices.ContainsFunc(w.layout.Groups, lagging) })
 	for _, g := range w.layout.Groups {
 		reads := []proto.Message{&pb.ListAudit{}}
-		for _, root := range w.history.Roots {
+		for _, root := range w.history.Cuts() {
 			if g.Kind == topology.KindSink {
 				reads = append(reads, &pb.ListAcceptances{Root: []byte(root.ID), Rows: pageRows})
 			} else if g.ID == w.shard(root.ID) {

@@ -58,6 +58,8 @@ type plan struct {
 	grows bool
 	// steps has carriers spawn steps.
 	steps bool
+	// stops has carriers stopped and finished.
+	stops bool
 	// addedService joins the services during the storm.
 	addedService string
 }

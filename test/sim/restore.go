@@ -131,7 +131,7 @@ func (w *world) checkRestores(ledger []*apiv1.Receipt) {
 func (w *world) checkRestore(point *archive.Point, ledger []*apiv1.Receipt, whole bool) {
 	s := w.restoreFrom(point)
 	var restored []*apiv1.Receipt
-	for _, root := range w.history.Roots {
+	for _, root := range w.history.Cuts() {
 		detail, err := ask(s, w.shard(root.ID), inspection(root))
 		if reason.Of(err) == reason.NotFound && !whole {
 			continue
@@ -139,7 +139,9 @@ func (w *world) checkRestore(point *archive.Point, ledger []*apiv1.Receipt, whol
 			history.Violate(history.P4, "%s is not in the restored cluster: %v", root, err)
 		}
 		w.checkRestoredCertificate(root, detail, whole)
-		restored = append(restored, w.checkRestoredRows(s, root, detail, whole)...)
+		if rows := w.checkRestoredRows(s, root.Behind(), detail, whole); root == root.Behind() {
+			restored = append(restored, rows...)
+		}
 	}
 	restored = w.checkLostPermits(ledger, restored, whole)
 	had := map[string]*apiv1.Receipt{}

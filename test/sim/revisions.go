@@ -40,18 +40,20 @@ func (w *world) amendSome(ledger []*apiv1.Receipt) {
 	})
 	var roots []*history.Root
 	for i, row := range unknown[:min(len(unknown), amendmentsPerRun)] {
-		root := w.history.RootOf(row)
+		cuts := w.history.CutsOf(row)
 		amend := func() {
 			w.amend(row, []ident.Outcome{ident.Committed, ident.Failed}[i%2])
-			each(w, []int64{1, 2}, func(timeMs int64) { w.revise(root, timeMs) })
+			for _, root := range cuts {
+				each(w, []int64{1, 2}, func(timeMs int64) { w.revise(root, timeMs) })
+			}
 		}
 		if w.aroundAmendment != nil {
-			w.aroundAmendment(root, amend)
+			w.aroundAmendment(cuts[0], amend)
 		} else {
 			amend()
 		}
 		w.replayAmended(row)
-		roots = append(roots, root)
+		roots = append(roots, cuts...)
 	}
 	if len(roots) > 0 && w.chance(0.25) {
 		w.blackout()

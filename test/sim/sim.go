@@ -58,6 +58,7 @@ func Run(seed uint64, log io.Writer) Report {
 		drawSharing(&p, random)
 	case seed >= FirstSteppingSeed:
 		drawSteps(&p, random)
+		p.stops = seed >= FirstStoppingSeed
 	case seed >= FirstArchivingSeed:
 		p.archive, p.grows = drawArchivePlan(random), seed%4 == 0
 		if seed >= FirstChangingSeed {

@@ -62,6 +62,9 @@ func (w *world) sendTraffic() {
 	if w.plan.steps {
 		actions = append(actions, weighted{"steps", 6, w.raceSteps})
 	}
+	if w.plan.stops {
+		actions = append(actions, weighted{"stops", 6, w.raceStops})
+	}
 	for w.stormy {
 		if w.busy < maxBusy {
 			w.launch(actions.draw(w.random).run)

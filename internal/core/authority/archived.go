@@ -68,7 +68,7 @@ func briefRevocation(root ident.Root, record *pb.RootRecord, state string) *apiv
 		Root: root.Name(), Epoch: root.Epoch(), State: state, Acknowledged: !record.Forced, Forced: record.Forced,
 		Carriers: record.Carriers, Rebound: record.Survivors.GetRebound(),
 		Indeterminate: record.Survivors.GetIndeterminate(), Brief: true,
-		Observed: record.Observed, Incomplete: record.Loss != nil,
+		Observed: record.Observed, Incomplete: record.Loss != nil, Stop: describeStop(record.Stop),
 	}
 }
 

@@ -103,14 +103,14 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 			missing, weight = missing+1, weight+e.Weight(root)
 		}
 	}
-	switch preferred := preferredHolders(record, holding); {
+	switch preferred := preferredHolders(record, parent, holding); {
 	case missing == 0:
 		return out, false
 	case len(preferred) > 0 && (!b.LastResort || missedRebind(b.NewestHolder, holding)):
 		out.elsewhere, out.newest = preferred, preferred[len(preferred)-1]
 		return out, false
-	case record.Cut != nil:
-		return born{err: cannotSpawn(root, record, holding)}, false
+	case isCutFor(record, parent):
+		return born{err: cannotSpawn(root, record, parent)}, false
 	case isSuspended(record):
 		return born{err: errSuspended(root)}, false
 	}
@@ -121,8 +121,11 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 }
 
 // cannotSpawn is final only once no rebind can revive the parent.
-func cannotSpawn(birth ident.Root, record *pb.RootRecord, holding *pb.Holding) error {
-	if ended(record, holding) {
+func cannotSpawn(birth ident.Root, record *pb.RootRecord, parent ident.Carrier) error {
+	if parent.Birth != birth || ended(record, parent) {
+		if record.Cut == nil {
+			return reason.Revoked.Errorf("the parent %s is revoked, and no other root holds it; stop it", parent)
+		}
 		return reason.Revoked.Errorf(
 			"epoch %d of root %q is revoked, and no other root holds the parent; stop it",
 			birth.Epoch(), birth.Name())
@@ -177,7 +180,7 @@ func (m *machine) name(n *pb.Naming) born {
 		}
 		// After its release the root may be acknowledged at any moment, and must get no new carrier.
 		if key == nil && !holds(holding, n.Root) {
-			return born{err: cannotSpawn(parent.Birth, record, holding)}
+			return born{err: cannotSpawn(parent.Birth, record, parent)}
 		}
 		if key == nil && missedRebind(n.NewestHolder, holding) {
 			return born{err: reason.Unavailable.Errorf("the parent was rebound meanwhile")}

@@ -145,13 +145,16 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 		Cluster: cmp.Or(d.Cluster, c.Cluster), Root: rootOfDetail(d), Issuer: d.Root.Issuer, Labels: d.Root.Labels,
 		RevokedBy: d.Cut.Actor, Reason: d.Cut.Reason, RevokedAtMs: d.Cut.TimeMs, CertifiedAtMs: e.GetTimeMs(),
 		Shard: d.Shard, CutIndex: d.Cut.Index, CutTerm: d.Cut.Term,
-		Final: e.GetFinal(), Layouts: manifestLayouts(rootOfDetail(d), d.Layouts, d.Adopted),
+		Final: e.GetFinal(), Layouts: manifestLayouts(RootBehind(d), d.Layouts, d.Adopted),
 	}
 	room := cmp.Or(c.Room, new([]certificate.Entry))
 	clear(*room)
 	in.Manifest = slices.Grow((*room)[:0], int(d.Root.Revocation.Carriers))
 	in.Incomplete, in.Observed = incomplete(d.Loss), d.Root.Revocation.Observed
-	if d.Cut.Packed {
+	in.Endings = endingsOf(entriesOfDetail(d), d.Finished, d.Stopped)
+	if s := describeStop(d.Stop); s != nil {
+		in.Stop = &certificate.Stop{Root: s.Root, Epoch: s.Epoch, Carrier: s.Carrier}
+	} else if d.Cut.Packed {
 		in.Services = d.Root.Services
 	}
 	for entry := range certified(entriesOfDetail(d)) {

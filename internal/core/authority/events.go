@@ -25,7 +25,7 @@ func announce(to outbox.Outbox, root ident.Root, record *pb.RootRecord, revision
 		Root: root.Name(), Epoch: root.Epoch(), State: "acknowledged", Carriers: record.Carriers,
 		RevokedBy: record.Cut.Actor, Reason: record.Cut.Reason, RevokedAt: formatTime(record.Cut.TimeMs),
 		Rebound: record.Survivors.GetRebound(), Indeterminate: record.Survivors.GetIndeterminate(),
-		Observed: record.Observed,
+		Observed: record.Observed, Stop: describeStop(record.Stop),
 	}}
 	if record.Forced {
 		event.Revocation.State = "forced"

@@ -228,7 +228,7 @@ func (m *machine) releaseBorn(root ident.Root, record *pb.RootRecord, e evidence
 	for _, ordinal := range sharedOrdinals(record) {
 		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
 		if drained, abandoned := e.drained(carrier, m.bornPartitions(carrier, record)); drained {
-			e.addRelease(m.release(carrier, root, abandoned, nil))
+			e.addRelease(m.release(carrier, root, abandoned, liveRoots{}))
 		}
 	}
 }
@@ -244,8 +244,8 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 		for _, id := range leaf.Abandoned {
 			e.Forced = true
 			// A root that listed the carrier without ever holding it must learn of this too.
-			if carrier, err := ident.ParseCarrier(id); err == nil && carrier.Birth == root {
-				m.editHolding(carrier, record).Abandoned = true
+			if carrier, err := ident.ParseCarrier(id); err == nil && carrier.Birth == rootBehind(root, record.Stop) {
+				m.editHolding(carrier, m.root(carrier.Birth)).Abandoned = true
 			}
 		}
 	}

@@ -33,11 +33,12 @@ func (m *machine) anchorStep(step ident.Carrier) {
 // anchorMissedSteps follows a parent's rebind, which may have missed steps that were born meanwhile.
 func (m *machine) anchorMissedSteps(parent ident.Carrier, root []byte) {
 	birth := m.peek(parent.Birth)
-	if birth.Cut != nil {
+	if isCutFor(birth, parent) {
 		return // The parent was shared before this rebind.
 	}
 	for _, ordinal := range m.manifests.Get(parent.Birth, birth).Steps(parent.Ordinal) {
-		if step := (ident.Carrier{Birth: parent.Birth, Ordinal: ordinal}); !m.hasRoot(step, root) {
+		step := ident.Carrier{Birth: parent.Birth, Ordinal: ordinal}
+		if !m.hasRoot(step, root) && !isCutFor(birth, step) {
 			m.anchorStep(step)
 		}
 	}
@@ -87,11 +88,11 @@ func (r *revoker) startHandovers(v *revoke) {
 // it, and will not hand it back, since a handover passes over a parent's birth root that is cut.
 func (r *revoker) leavesWithParent(v *revoke, c *sharedCarrier) bool {
 	return c.Birth == v.root && ident.CarrierFromKey(c.awaits).Birth == v.root &&
-		r.hasLiveHolder(c.Carrier, v.holders.roots)
+		r.hasLiveHolder(c.Carrier, v.holders.liveRoots)
 }
 
 func (r *revoker) askForHandover(v *revoke, parent ident.Carrier, steps []*sharedCarrier) {
-	request := &pb.Rebind{Carriers: [][]byte{parent.Key()}, To: []byte(v.root), Tie: pb.Tie_TIE_HANDOVER}
+	request := &pb.Rebind{Carriers: [][]byte{parent.Key()}, To: []byte(v.behind), Tie: pb.Tie_TIE_HANDOVER}
 	for _, c := range steps {
 		request.Steps = append(request.Steps, c.Key())
 	}
@@ -150,7 +151,7 @@ func (r *rebinder) takeHandover(request *pb.Rebind, reply func(errs []error)) {
 				places, left = append(places, i), append(left, ident.CarrierFromKey(key))
 			}
 		}
-		r.askStates(left, func(states []liveness) {
+		r.askStates(left, func(states []liveness, _ []*pb.Subset) {
 			errs := make([]error, len(keys))
 			for n, i := range places {
 				if states[n] != hasEnded {

@@ -18,7 +18,7 @@ import (
 const maxNaming = 64
 
 // planHolders returns a live holder for each shared carrier, or nil if that would not settle the root's releases.
-func (m *machine) planHolders(root ident.Root, live [][]byte) (answers []*pb.Release) {
+func (m *machine) planHolders(root ident.Root, live liveRoots) (answers []*pb.Release) {
 	record := m.root(root)
 	if record.Slow || record.Acknowledged || record.Final || record.HoldersNamed || len(record.Adopted) > 0 {
 		return nil
@@ -36,7 +36,7 @@ func (m *machine) planHolders(root ident.Root, live [][]byte) (answers []*pb.Rel
 
 func (m *machine) nameHolders(command *pb.NameHolders) {
 	root := ident.Root(command.Root)
-	answers := m.planHolders(root, command.Live)
+	answers := m.planHolders(root, liveRoots{command.Live, command.Stopped})
 	if answers == nil {
 		return
 	}
@@ -66,11 +66,11 @@ func (m *machine) markSlow(root ident.Root) {
 func (r *revoker) nameHoldersOf(v *revoke) {
 	worthIt := v.state == draining && v.confirmed != nil && r.pressing() <= maxNaming && !v.drainedEverywhere() &&
 		!slices.ContainsFunc(v.shared, func(c sharedCarrier) bool { return c.releasing != notAsked })
-	if !worthIt || r.planHolders(v.root, v.holders.roots) == nil {
+	if !worthIt || r.planHolders(v.root, v.holders.liveRoots) == nil {
 		return
 	}
 	r.become(v, naming)
-	command := &pb.NameHolders{Root: []byte(v.root), Live: v.holders.roots}
+	command := &pb.NameHolders{Root: []byte(v.root), Live: v.holders.roots, Stopped: v.holders.stopped}
 	r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_NameHolders{NameHolders: command}}, len(v.shared), func(result) {
 		switch {
 		case v.state != naming: // A provisional certificate has marked it as slow.

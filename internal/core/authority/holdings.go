@@ -61,8 +61,9 @@ func wasRebound(h *pb.Holding, root []byte) bool {
 }
 
 // ended reports that the carrier can never be rebound again.
-func ended(birth *pb.RootRecord, h *pb.Holding) bool {
-	return birth.Cut != nil && len(h.GetHolders()) == 0 && h.GetAnchor() != pb.Anchor_ANCHOR_HOLDS
+func ended(birth *pb.RootRecord, carrier ident.Carrier) bool {
+	h := holdingOf(birth, carrier.Ordinal)
+	return isCutFor(birth, carrier) && len(h.GetHolders()) == 0 && h.GetAnchor() != pb.Anchor_ANCHOR_HOLDS
 }
 
 func findAdoption(record *pb.RootRecord, carrier []byte) (int, bool) {
@@ -80,7 +81,8 @@ func carrierResults(errs []error) *pb.CarrierResults {
 }
 
 func revokedTarget(root ident.Root) error {
-	return reason.Revoked.Errorf("epoch %d of root %q is revoked; rebind to a live root", root.Epoch(), root.Name())
+	return reason.Revoked.Errorf(
+		"epoch %d of root %q is revoked, or has stopped the carrier; rebind to a live root", root.Epoch(), root.Name())
 }
 
 // planAdopt reports whether step 1 of a rebind changes anything, and otherwise returns each carrier's refusal.
@@ -138,9 +140,13 @@ func (m *machine) checkAdoption(
 	_, listed := findAdoption(record, a.Carrier)
 	carrier := ident.CarrierFromKey(a.Carrier)
 	switch {
+	case record.Stop != nil:
+		return false, errIsStop(root)
 	case listed, carrier.Birth == root: // An earlier try may have got further, so the home shard must decide.
 		return false, nil
 	case record.Cut != nil:
+		return false, revokedTarget(root)
+	case isStepSpec(a.Spec) && record.Stopped.Has(ident.CarrierFromKey(a.Parent)):
 		return false, revokedTarget(root)
 	case isSuspended(record) && !follows(tie):
 		return false, errSuspended(root)
@@ -163,10 +169,10 @@ func (m *machine) checkAdoption(
 func (m *machine) mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error {
 	switch h := holdingOf(birth, carrier.Ordinal); {
 	case wasRebound(h, []byte(root)):
-	case ended(birth, h):
+	case ended(birth, carrier), h.GetStopOrder() != nil && !m.isLiveStep(carrier):
 		return reason.Revoked.Errorf(
 			"carrier %s is revoked, and no other root holds it; spawn a new one under a live root", carrier)
-	case root == carrier.Birth && birth.Cut != nil, releaseBy(h, root) != nil:
+	case root == carrier.Birth && isCutFor(birth, carrier), releaseBy(h, root) != nil:
 		return revokedTarget(root)
 	// An anchor is one grant more than the parent has had, whose limit also bounds the step's.
 	case h.GetGrants() >= limits.RebindsPerCarrier && h.Anchor == pb.Anchor_ANCHOR_UNSPECIFIED:
@@ -222,7 +228,9 @@ func (m *machine) planHold(command *pb.Hold) (errs []error, writes bool) {
 func (m *machine) checkHold(carrier ident.Carrier, root ident.Root) (missing bool, err error) {
 	birth := m.root(carrier.Birth)
 	err = cmp.Or(m.mover.CheckHere(carrier.Birth, birth), m.mayHold(carrier, birth, root))
-	return err == nil && !wasRebound(holdingOf(birth, carrier.Ordinal), []byte(root)), err
+	// A step that a stop has named stays behind with no error, or its parent's handover would wait for it.
+	h := holdingOf(birth, carrier.Ordinal)
+	return err == nil && !wasRebound(h, []byte(root)) && h.GetStopOrder() == nil, err
 }
 
 // hold is step 2 of a rebind, which decides it.

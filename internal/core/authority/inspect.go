@@ -105,6 +105,7 @@ func (r *reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDeta
 	d := &pb.RootDetail{Root: r.describe(root, record), Cut: record.Cut, Shard: r.group.Name, Layouts: record.Layouts}
 	_, d.Partitions = r.extent(root, record)
 	d.Loss = record.Loss
+	d.Stop, d.Stops, d.Stopped, d.Finished = record.Stop, record.Stops, record.Stopped, record.Finished
 	if request.Manifest {
 		d.Manifest = r.manifests.Data(root, record)
 		d.Shared, d.Adopted = sharedOrdinals(record), slices.Clone(record.Adopted)

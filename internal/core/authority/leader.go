@@ -167,6 +167,10 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.expirer.takeRenewal(request, replica.AnswerTo(request, reply))
 	case *pb.Finish:
 		r.reporter.finishAndReport(request, replica.AnswerTo(request, reply))
+	case *pb.StopCarrier:
+		r.takeStop(request, replica.AnswerTo(request, reply))
+	case *pb.FinishCarrier:
+		r.takeFinishCarrier(request, replica.AnswerTo(request, reply))
 	case *pb.SetBlock:
 		r.takeSetBlock(request, replica.AnswerTo(request, reply))
 	case *pb.BlockRecord:
@@ -255,6 +259,10 @@ func (r *role) owns(request proto.Message) bool {
 		return all(request.Roots, root)
 	case *pb.Finish:
 		return root(request.Root)
+	case *pb.StopCarrier:
+		return root(request.Root) && isCarrierKey(request.Carrier) && request.Order != nil
+	case *pb.FinishCarrier:
+		return root(request.Root) && isCarrierKey(request.Carrier)
 	case *pb.Suspend:
 		return all(request.Roots, root)
 	case *pb.Resume:
@@ -266,6 +274,8 @@ func (r *role) owns(request proto.Message) bool {
 	}
 	return true
 }
+
+func isCarrierKey(key []byte) bool { return len(key) > 4 && ident.RootLen(key) == len(key)-4 }
 
 func all[T any](items []T, ok func(T) bool) bool {
 	for _, item := range items {

@@ -190,7 +190,7 @@ func (v *revoke) lacksLeaf(partition uint32) bool { return v.state != final && !
 
 func (r *links) sendItems(l *link, now replica.Instant) {
 	items := l.feed.items[l.sent-l.feed.offset:]
-	items = slices.Clip(items[:min(len(items), itemsPerDelivery)])
+	items = slices.Clip(withFewStops(items[:min(len(items), itemsPerDelivery)]))
 	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.sent, Items: items}
 	end := l.sent + uint64(len(items))
 	var wanted []wantedLeaf

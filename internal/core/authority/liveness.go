@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
@@ -40,18 +41,46 @@ func asCarriers(roots [][]byte) []ident.Carrier {
 
 func (m *machine) carrierEnded(carrier ident.Carrier) bool {
 	birth := m.peek(carrier.Birth)
-	return birth != nil && ended(birth, holdingOf(birth, carrier.Ordinal))
+	return birth != nil && ended(birth, carrier)
 }
 
 func (m *machine) isSuspendedRoot(carrier ident.Carrier) bool {
 	return carrier.Ordinal == 0 && isSuspended(m.peek(carrier.Birth))
 }
 
+// liveRoots is what other shards have said of their roots: which were live, and which carriers those had stopped.
+type liveRoots struct {
+	roots   [][]byte
+	stopped []*pb.Subset
+}
+
+func (l liveRoots) liveFor(root []byte, carrier ident.Carrier) bool {
+	return names(l.roots, root) && !hasStopped(l.stopped, root, carrier)
+}
+
+func hasStopped(stopped []*pb.Subset, root []byte, carrier ident.Carrier) bool {
+	return slices.ContainsFunc(stopped, func(s *pb.Subset) bool {
+		return bytes.Equal(s.Root, root) && s.Carriers.Has(carrier)
+	})
+}
+
+// appendStopped adds, if a root is asked about, the adopted carriers that it has stopped.
+func (m *machine) appendStopped(stopped []*pb.Subset, asked ident.Carrier) []*pb.Subset {
+	all := m.peek(asked.Birth).GetStopped()
+	if asked.Ordinal != 0 || all == nil {
+		return stopped
+	}
+	if adopted := all.Where(func(c ident.Carrier) bool { return c.Birth != asked.Birth }); adopted != nil {
+		stopped = append(stopped, &pb.Subset{Root: []byte(asked.Birth), Carriers: adopted})
+	}
+	return stopped
+}
+
 func (m *machine) getEnded(request *pb.GetEnded) *pb.Ended {
 	out := &pb.Ended{}
 	for i, key := range request.Carriers {
 		carrier := ident.CarrierFromKey(key)
-		out.Ended = append(out.Ended, m.carrierEnded(carrier))
+		out.Ended, out.Stopped = append(out.Ended, m.carrierEnded(carrier)), m.appendStopped(out.Stopped, carrier)
 		if m.isSuspendedRoot(carrier) {
 			out.Suspended = append(out.Suspended, uint32(i))
 		}
@@ -62,13 +91,14 @@ func (m *machine) getEnded(request *pb.GetEnded) *pb.Ended {
 // stateQuestion is one carrier that waits for the next call to its home shard.
 type stateQuestion struct {
 	carrier  ident.Carrier
-	answered func(liveness)
+	answered func(liveness, []*pb.Subset)
 }
 
 // livenessState is what an asker asks of the replicated state.
 type livenessState interface {
 	carrierEnded(carrier ident.Carrier) bool
 	isSuspendedRoot(carrier ident.Carrier) bool
+	appendStopped(stopped []*pb.Subset, asked ident.Carrier) []*pb.Subset
 	holding(carrier ident.Carrier) *pb.Holding
 }
 
@@ -81,30 +111,37 @@ type asker struct {
 
 // stateAsker is the part of an asker that spawns need.
 type stateAsker interface {
-	askStates(carriers []ident.Carrier, done func([]liveness))
+	askStates(carriers []ident.Carrier, done func(states []liveness, stopped []*pb.Subset))
 }
 
 // askStates asks each carrier's home shard about it, and calls done once with the answers in order.
 // For its own carriers this shard answers from what it has applied.
-func (r *asker) askStates(carriers []ident.Carrier, done func([]liveness)) {
+func (r *asker) askStates(carriers []ident.Carrier, done func(states []liveness, stopped []*pb.Subset)) {
 	states, left := make([]liveness, len(carriers)), 0
+	var stopped []*pb.Subset
 	for i, carrier := range carriers {
 		if r.group.Owns(carrier.Home()) {
 			states[i] = livenessOf(r.carrierEnded(carrier), r.isSuspendedRoot(carrier))
+			stopped = r.appendStopped(stopped, carrier)
 			continue
 		}
 		left++
 		queue := r.questions.of(r.leader.Map(), carrier.Home())
-		*queue = append(*queue, stateQuestion{carrier, func(state liveness) {
+		*queue = append(*queue, stateQuestion{carrier, func(state liveness, ofAll []*pb.Subset) {
 			states[i] = state
+			for _, s := range ofAll {
+				if viewRoot(s.Root) == carrier.Birth {
+					stopped = append(stopped, s)
+				}
+			}
 			left--
 			if left == 0 {
-				done(states)
+				done(states, stopped)
 			}
 		}})
 	}
 	if left == 0 {
-		done(states)
+		done(states, stopped)
 	}
 }
 
@@ -127,9 +164,9 @@ func (r *asker) ask(shard topology.GroupID, all []stateQuestion) {
 			for i, q := range questions {
 				if i < len(answer.GetEnded()) {
 					_, suspended := slices.BinarySearch(answer.Suspended, uint32(i))
-					q.answered(livenessOf(answer.Ended[i], suspended))
+					q.answered(livenessOf(answer.Ended[i], suspended), answer.Stopped)
 				} else {
-					q.answered(notKnown)
+					q.answered(notKnown, nil)
 				}
 			}
 		})

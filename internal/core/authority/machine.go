@@ -10,6 +10,7 @@
 //   - A root releases a carrier only once it has drained in all of the carrier's
 //     partitions. The answer names a live holder, or waits until every holder has
 //     drained. It never changes.
+//   - A stop is a cut for some of a root's carriers. Whatever is said here of a root's cut holds for them.
 //   - A parent that no live root holds gets no token that may still act.
 //   - A request that is refused, or that changes nothing, writes nothing.
 //   - A revoke is acknowledged only on facts that never change, with its releases' answers committed. A leader that
@@ -289,6 +290,10 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return m.expire(c.Expire, entry, timeMs)
 	case *pb.ShardEntry_Finish:
 		return m.finishRun(c.Finish, entry, timeMs)
+	case *pb.ShardEntry_StopCarrier:
+		return m.stop(c.StopCarrier, entry, timeMs)
+	case *pb.ShardEntry_FinishCarrier:
+		return m.finishCarrier(c.FinishCarrier)
 	case *pb.ShardEntry_SetBlock:
 		block, refusal := m.blocks.Set(c.SetBlock, timeMs, m.pins, m.audit)
 		return result{block: block, refusal: refusal}

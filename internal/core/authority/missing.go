@@ -34,7 +34,7 @@ func FindRows(
 	if at < 0 {
 		return found, nil
 	}
-	restored, request := m.Proto.Restored[at], &pb.FindRows{Root: []byte(rootOfDetail(d)), Generation: generation}
+	restored, request := m.Proto.Restored[at], &pb.FindRows{Root: []byte(RootBehind(d)), Generation: generation}
 	found.Partitions = slices.DeleteFunc(slices.Clone(d.Partitions), func(id uint32) bool {
 		return id > restored.LastGroup
 	})

@@ -23,7 +23,7 @@ func (r *reporter) getOwners(request *pb.GetOwners, reply replica.Answer[*pb.Own
 				reply(nil, err)
 				return
 			}
-			first := r.peek(ident.NewRoot(root.Name(), 1))
+			first := r.peek(ident.NewRoot(rootBehind(root, record.Stop).Name(), 1))
 			out.Owners = append(out.Owners, &pb.Owner{Issuer: record.Issuer, Creator: first.GetIssuer()})
 		}
 		reply(out, nil)

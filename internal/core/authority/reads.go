@@ -138,6 +138,9 @@ func hasLabelsAndIssuer(record *pb.RootRecord, filter *apiv1.ListRootsRequest) b
 
 // matches lets any labels and issuer pass for an epoch that is in the archive.
 func (r *reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1.ListRootsRequest) bool {
+	if record.Stop != nil && !listsStops(filter) {
+		return false
+	}
 	id, part := root.Name(), filter.GetContains()
 	if filter.GetIgnoreCase() {
 		id, part = strings.ToLower(id), strings.ToLower(part)
@@ -146,6 +149,13 @@ func (r *reporter) matches(root ident.Root, record *pb.RootRecord, filter *apiv1
 	return (record.HasLeft() || hasLabelsAndIssuer(record, filter)) &&
 		strings.Contains(id, part) &&
 		(len(filter.GetStates()) == 0 || slices.ContainsFunc(filter.States, inState))
+}
+
+// listsStops reports a filter that looks only for revokes that need attention. Any other is a list of roots.
+func listsStops(filter *apiv1.ListRootsRequest) bool {
+	return len(filter.GetStates()) > 0 && all(filter.States, func(state string) bool {
+		return state != "live" && state != "acknowledged"
+	})
 }
 
 func (r *reporter) isIn(state string, root ident.Root, record *pb.RootRecord) bool {

@@ -257,7 +257,10 @@ func (r *rebinder) checkRebind(carrier ident.Carrier, request *pb.Rebind) error 
 // adoption describes a carrier to the root that is to adopt it.
 func (r *rebinder) adoption(carrier ident.Carrier) *pb.Adoption {
 	birth := r.peek(carrier.Birth)
-	e := r.manifests.Get(carrier.Birth, birth).At(carrier.Ordinal)
+	return adoptionOf(carrier, birth, r.manifests.Get(carrier.Birth, birth).At(carrier.Ordinal))
+}
+
+func adoptionOf(carrier ident.Carrier, birth *pb.RootRecord, e manifest.Entry) *pb.Adoption {
 	spec := e.Spec(birth.Services)
 	return &pb.Adoption{
 		Carrier: carrier.Key(),
@@ -310,7 +313,8 @@ func (r *rebinder) awaitGrants(b *rebind) {
 	for _, i := range b.remaining() {
 		// A step needs an older root only after its birth root's fence or suspension, which would follow in the feed.
 		birth := r.peek(ident.CarrierFromKey(b.Carriers[i]).Birth)
-		if b.Tie == pb.Tie_TIE_OLDER_ROOT && birth.Cut == nil && !isSuspended(birth) {
+		if b.Tie == pb.Tie_TIE_OLDER_ROOT && !isCutFor(birth, ident.CarrierFromKey(b.Carriers[i])) &&
+			!isSuspended(birth) {
 			continue
 		}
 		for _, partition := range r.partitionsOf(b.Carriers[i]) {

@@ -35,7 +35,8 @@ func (m *machine) holding(carrier ident.Carrier) *pb.Holding {
 // remainingRoots returns the roots that have not let go of the carrier, oldest first.
 func (m *machine) remainingRoots(carrier ident.Carrier) [][]byte {
 	h := m.holding(carrier)
-	if m.root(carrier.Birth).Final || releaseBy(h, carrier.Birth) != nil {
+	drained := m.root(carrier.Birth).Final || m.peek(m.cutOf(carrier.Birth, carrier)).Final
+	if drained || releaseBy(h, carrier.Birth) != nil {
 		return h.GetHolders()
 	}
 	return append([][]byte{[]byte(carrier.Birth)}, h.GetHolders()...)
@@ -43,12 +44,15 @@ func (m *machine) remainingRoots(carrier ident.Carrier) [][]byte {
 
 // liveHolder returns the newest live root that holds the carrier, and whether releases can be answered.
 // Live has the roots of other shards that are known to be live.
-func (m *machine) liveHolder(carrier ident.Carrier, live [][]byte) (holder []byte, decided bool) {
+func (m *machine) liveHolder(carrier ident.Carrier, live liveRoots) (holder []byte, decided bool) {
 	remaining := m.remainingRoots(carrier)
 	for _, key := range slices.Backward(remaining) {
+		if m.holding(carrier).GetStopOrder() != nil {
+			break // Each of them is about to stop it.
+		}
 		root := ident.Root(key)
-		liveHere := m.group.Owns(root.Slot()) && m.root(root).Cut == nil
-		if liveHere || names(live, key) || m.version == topology.FirstVersion {
+		liveHere := m.group.Owns(root.Slot()) && !isCutFor(m.root(root), carrier)
+		if liveHere || live.liveFor(key, carrier) || m.version == topology.FirstVersion {
 			return key, true
 		}
 	}
@@ -56,13 +60,14 @@ func (m *machine) liveHolder(carrier ident.Carrier, live [][]byte) (holder []byt
 }
 
 func (m *machine) releases(command *pb.Releases) {
+	live := liveRoots{command.Live, command.Stopped}
 	for _, r := range command.Releases {
-		m.release(ident.CarrierFromKey(r.Release.Carrier), ident.Root(r.Root), r.Release.Abandoned, command.Live)
+		m.release(ident.CarrierFromKey(r.Release.Carrier), ident.Root(r.Root), r.Release.Abandoned, live)
 	}
 }
 
 // release takes a drained root from a carrier whose home is here. It returns the answer, or nil if there is none yet.
-func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool, live [][]byte) *pb.Release {
+func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool, live liveRoots) *pb.Release {
 	if answer := cmp.Or(m.releaseOfEnded(carrier), releaseBy(m.holding(carrier), root).GetRelease()); answer != nil {
 		return answer
 	}
@@ -103,11 +108,11 @@ func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, a
 
 // holderAsker is the part of an asker that releases need.
 type holderAsker interface {
-	askLiveHolders(carriers []ident.Carrier, done func(live [][]byte))
+	askLiveHolders(carriers []ident.Carrier, done func(live liveRoots))
 }
 
 // askLiveHolders calls done with the roots of other shards that hold one of the carriers and are live.
-func (r *asker) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte)) {
+func (r *asker) askLiveHolders(carriers []ident.Carrier, done func(live liveRoots)) {
 	var holders [][]byte
 	for _, carrier := range carriers {
 		for _, holder := range r.holding(carrier).GetHolders() {
@@ -118,14 +123,18 @@ func (r *asker) askLiveHolders(carriers []ident.Carrier, done func(live [][]byte
 	}
 	slices.SortFunc(holders, bytes.Compare)
 	holders = slices.CompactFunc(holders, bytes.Equal)
-	r.askStates(asCarriers(holders), func(states []liveness) {
-		var live [][]byte
+	r.askStates(asCarriers(holders), func(states []liveness, stopped []*pb.Subset) {
+		live := liveRoots{stopped: stopped}
+		if len(stopped) > 0 && r.checkVersion(topology.SixthVersion) != nil {
+			done(liveRoots{}) // This log cannot say yet what they have stopped.
+			return
+		}
 		for i, state := range states {
 			if state == onlySuspended {
 				state = stillHeld
 			}
 			if state == stillHeld {
-				live = append(live, holders[i])
+				live.roots = append(live.roots, holders[i])
 			}
 		}
 		done(live)
@@ -137,9 +146,10 @@ type releaseState interface {
 	records
 	knows(carrier ident.Carrier) bool
 	holding(carrier ident.Carrier) *pb.Holding
-	liveHolder(carrier ident.Carrier, live [][]byte) (holder []byte, decided bool)
+	liveHolder(carrier ident.Carrier, live liveRoots) (holder []byte, decided bool)
 	bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32
 	releaseOfEnded(carrier ident.Carrier) *pb.Release
+	cutOf(root ident.Root, carrier ident.Carrier) ident.Root
 }
 
 // releaser answers the releases of carriers whose home is this shard.
@@ -165,9 +175,10 @@ func (r *releaser) takeReleases(request *pb.Releases, reply replica.Answer[*pb.R
 		r.hurry(carrier.Birth) // The answer may wait for it, even if it never let the carrier be shared.
 		if !all(r.holding(carrier).GetHolders(), func(holder []byte) bool { return bytes.Equal(holder, asked.Root) }) {
 			sharedWithOthers = append(sharedWithOthers, carrier)
+			r.passOnStopOrder(carrier)
 		}
 	}
-	r.askLiveHolders(sharedWithOthers, func(live [][]byte) {
+	r.askLiveHolders(sharedWithOthers, func(live liveRoots) {
 		command := r.planReleases(request, live)
 		done := func(result) { reply(r.answeredReleases(request), nil) }
 		if len(command.Releases) == 0 {
@@ -183,8 +194,8 @@ func submitReleases(r submitter, command *pb.Releases, applied func(result)) {
 }
 
 // planReleases keeps the releases that change something, since a root that waits asks again and again.
-func (r *releaser) planReleases(request *pb.Releases, live [][]byte) *pb.Releases {
-	command := &pb.Releases{Live: live}
+func (r *releaser) planReleases(request *pb.Releases, live liveRoots) *pb.Releases {
+	command := &pb.Releases{Live: live.roots, Stopped: live.stopped}
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
 		h := r.holding(carrier)
@@ -192,7 +203,7 @@ func (r *releaser) planReleases(request *pb.Releases, live [][]byte) *pb.Release
 			continue
 		}
 		// A birth root releases only carriers that had a grant. One that another root only listed is released for it.
-		birth := r.revokes[carrier.Birth]
+		birth := r.revokes[r.cutOf(carrier.Birth, carrier)]
 		if birth != nil && h.GetGrants() == 0 && releaseBy(h, carrier.Birth) == nil {
 			partitions := r.bornPartitions(carrier, r.root(carrier.Birth))
 			if release := birth.drainedRelease(carrier, partitions); release != nil {

@@ -200,7 +200,7 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 	record.Cut.Packed, record.Loss = true, cmp.Or(record.Loss, from.Loss)
 	record.Final, record.Forced, record.HasEvidence, record.Version = true, true, true, uint32(m.version)
 	record.Survivors = &pb.Survivors{Indeterminate: record.Carriers}
-	for e := range entries(root, record.Services, u.manifest, nil, record.Adopted) {
+	for e := range entriesOf(root, record, u.manifest) {
 		if len(record.Survivors.First) == namedSurvivors {
 			break
 		}

@@ -21,11 +21,11 @@ const (
 type revokeFacts interface {
 	records
 	planCut(c *pb.Cut) (_ result, writes bool)
-	planHolders(root ident.Root, live [][]byte) (answers []*pb.Release)
+	planHolders(root ident.Root, live liveRoots) (answers []*pb.Release)
 	evidenceOf(root ident.Root) evidence
 	sharedCarriers(root ident.Root, record *pb.RootRecord) []sharedCarrier
 	holding(carrier ident.Carrier) *pb.Holding
-	hasLiveHolder(carrier ident.Carrier, live [][]byte) bool
+	hasLiveHolder(carrier ident.Carrier, live liveRoots) bool
 }
 
 // revoker takes each revoke from its cut to its final evidence. The states on the way are in revokestate.go.
@@ -61,8 +61,9 @@ type revoker struct {
 
 // revoke is what the leader has gathered for one root, committed or not.
 type revoke struct {
-	root  ident.Root
-	state revokeState
+	// root is the id of the root or the stop, and behind the root whose authority it withdraws.
+	root, behind ident.Root
+	state        revokeState
 	// patience is the state's timer, if it has one.
 	patience *timer
 	evidence
@@ -122,6 +123,7 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 	record := r.root(root)
 	v := &revoke{
 		root: root, evidence: r.evidenceOf(root), partitions: record.Partitions, shared: r.sharedCarriers(root, record),
+		behind: rootBehind(root, record.Stop),
 	}
 	if record.Version >= uint32(topology.SecondVersion) {
 		v.confirmed = make([]bool, len(v.partitions))

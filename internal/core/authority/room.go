@@ -1,7 +1,11 @@
 package authority
 
 import (
+	"time"
+
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
@@ -30,4 +34,31 @@ func (m *machine) roomWithin(limit, n, weight int, root ident.Root, record *pb.R
 			has, root.Name(), n, limits.Evidence>>20)
 	}
 	return nil
+}
+
+// crowding is the last count of the roots that are nearly full. A count looks at every live root.
+type crowding struct {
+	roots   uint64
+	fullest string
+	until   replica.Instant
+}
+
+// nearlyFull returns how many live roots have used four fifths of either limit, and the fullest of them.
+func (r *reporter) nearlyFull() (roots uint64, fullest string) {
+	const nearly = 0.8
+	c := &r.crowding
+	if now := r.leader.Now(); now >= c.until {
+		*c = crowding{until: now + time.Second}
+		most, limit := 0.0, float64(r.leader.Map().Proto.ManifestLimit)
+		r.manifests.EachOpen(func(root ident.Root, record *pb.RootRecord, f *manifest.Manifest) {
+			used := max(float64(f.Len()+len(record.GetAdopted()))/limit, float64(f.Weight())/limits.Evidence)
+			if used < nearly || !isLive(record) {
+				return
+			}
+			if c.roots++; used > most || used == most && root.String() < c.fullest {
+				most, c.fullest = used, root.String()
+			}
+		})
+	}
+	return c.roots, c.fullest
 }

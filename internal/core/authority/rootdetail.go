@@ -70,8 +70,34 @@ func certified(entries iter.Seq[*certificate.Entry]) iter.Seq[*certificate.Entry
 func rootOfDetail(d *pb.RootDetail) ident.Root { return ident.NewRoot(d.Root.Root, d.Root.Epoch) }
 
 func entriesOfDetail(d *pb.RootDetail) iter.Seq[*certificate.Entry] {
-	return entries(rootOfDetail(d), d.Root.Services, d.Manifest, d.Shared, d.Adopted)
+	return renumbered(entries(RootBehind(d), d.Root.Services, d.Manifest, d.Shared, d.Adopted), d.Stop)
 }
+
+// entriesOf yields the manifest of a root or a stop.
+func entriesOf(id ident.Root, record *pb.RootRecord, born []byte) iter.Seq[*certificate.Entry] {
+	root := rootBehind(id, record.Stop)
+	return renumbered(entries(root, record.Services, born, sharedOrdinals(record), record.Adopted), record.Stop)
+}
+
+// renumbered gives the entries that a stop has copied the ordinals that they have under its root.
+func renumbered(entries iter.Seq[*certificate.Entry], stop *pb.StopRecord) iter.Seq[*certificate.Entry] {
+	if stop == nil {
+		return entries
+	}
+	return func(yield func(*certificate.Entry) bool) {
+		for e := range entries {
+			if !e.Shared {
+				e.Carrier.Ordinal = stop.Ordinals[e.Carrier.Ordinal-1]
+			}
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// RootBehind returns the epoch that the carriers of a RootDetail act under. For a stop, that is not its own id.
+func RootBehind(d *pb.RootDetail) ident.Root { return rootBehind(rootOfDetail(d), d.Stop) }
 
 // Carriers lists the manifest in a RootDetail.
 func Carriers(d *pb.RootDetail) []*apiv1.Carrier {
@@ -80,6 +106,9 @@ func Carriers(d *pb.RootDetail) []*apiv1.Carrier {
 		c := &apiv1.Carrier{Id: e.Carrier.String(), Name: e.Name, Kind: e.Kind, Services: e.Services, Shared: e.Shared}
 		if e.Parent.Ordinal != 0 {
 			c.Parent = e.Parent.String()
+		}
+		if c.Finished = d.Finished.Has(e.Carrier); d.Stop == nil && d.Stopped.Has(e.Carrier) {
+			c.Stop = firstStop(d.Stops, e.Carrier).Name()
 		}
 		carriers = append(carriers, c)
 	}

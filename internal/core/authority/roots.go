@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -97,6 +98,9 @@ func (m *machine) checkPrevious(a *pb.Authorize) error {
 	}
 	if err := m.mayUse(a, before, previous); err != nil {
 		return err
+	}
+	if previous.Stop != nil {
+		return errIsStop(before)
 	}
 	if previous.Cut == nil {
 		return reason.Invalid.Errorf("epoch %d of root %q is live; revoke it first", a.AfterEpoch, a.Root)
@@ -190,29 +194,52 @@ func (m *machine) cut(c *pb.Cut, entry replica.Entry, timeMs int64) result {
 			continue
 		}
 		m.expiries.remove(root)
-		digest := m.manifestDigest(root, record)
-		record.Carriers, record.Partitions = m.extent(root, record)
-		record.Cut = &pb.CutRecord{
-			Actor:          c.Actor,
-			Reason:         c.Reason,
-			TimeMs:         timeMs,
-			Index:          entry.Index,
-			Term:           entry.Term,
-			ManifestDigest: digest[:],
-			Packed:         m.version > topology.FirstVersion,
-		}
-		m.save(root, record)
-		m.mover.NoteRecord(root, record)
-		m.pending.add(root)
 		m.countLive(-1)
-		m.feeds.enqueue(record.Partitions, &pb.FeedItem{Fence: &pb.Fence{Root: key, ManifestDigest: digest[:]}})
-		m.note(timeMs, c.Actor, "revoke", root.String(), c.Reason)
+		m.retire(root, record, nil, c, entry, timeMs)
 		fresh = append(fresh, root)
 	}
 	return result{cut: fresh}
 }
 
+// retire cuts a root or a stop: it freezes the manifest, and fences its carriers. Only is nil for a root.
+func (m *machine) retire(
+	root ident.Root, record *pb.RootRecord, only *pb.Subset, c *pb.Cut, entry replica.Entry, timeMs int64,
+) {
+	digest := m.manifestDigest(root, record)
+	record.Carriers, record.Partitions = m.extent(root, record)
+	record.Cut = &pb.CutRecord{
+		Actor:          c.Actor,
+		Reason:         c.Reason,
+		TimeMs:         timeMs,
+		Index:          entry.Index,
+		Term:           entry.Term,
+		ManifestDigest: digest[:],
+		Packed:         m.version > topology.FirstVersion,
+	}
+	m.save(root, record)
+	m.mover.NoteRecord(root, record)
+	m.pending.add(root)
+	fence := &pb.Fence{Root: codec.BytesOf(string(root)), ManifestDigest: digest[:]}
+	m.feeds.enqueue(record.Partitions, &pb.FeedItem{Fence: fence, Only: only})
+	m.note(timeMs, c.Actor, "revoke", root.String(), c.Reason)
+}
+
+// manifestDigest also covers how the carriers have ended.
 func (m *machine) manifestDigest(root ident.Root, record *pb.RootRecord) [32]byte {
+	if record.Stop == nil && record.Finished == nil && record.Stopped == nil {
+		return m.rootDigest(root, record)
+	}
+	listed := certified(entriesOf(root, record, m.manifests.Get(root, record).Data()))
+	endings := endingsOf(listed, record.Finished, record.Stopped)
+	if record.Stop == nil {
+		return endings.Bind(m.rootDigest(root, record))
+	}
+	behind, named := viewRoot(record.Stop.Root), ident.CarrierFromKey(record.Stop.Carrier)
+	digest := certificate.StopManifestDigest(root, behind, named, listed)
+	return endings.Bind(manifestLayouts(behind, record.Layouts, record.Adopted).Bind(digest))
+}
+
+func (m *machine) rootDigest(root ident.Root, record *pb.RootRecord) [32]byte {
 	born, shared := m.manifests.Get(root, record).CertifiedData(), sharedOrdinals(record)
 	if m.version == topology.FirstVersion {
 		return certificate.ManifestDigest(root, entries(root, record.Services, born, shared, record.Adopted))
@@ -230,7 +257,8 @@ func (m *machine) extent(root ident.Root, record *pb.RootRecord) (carriers uint3
 		return record.Carriers, record.Partitions
 	}
 	born := m.manifests.Get(root, record)
-	partitions = m.partitions(born.Reach().Names(nil, record.Services), root.Slot(), record.Layouts)
+	home := rootBehind(root, record.Stop).Slot()
+	partitions = m.partitions(born.Reach().Names(nil, record.Services), home, record.Layouts)
 	partitions = append(partitions, m.adoptedReach(root, record)...)
 	slices.Sort(partitions)
 	return uint32(born.Len() + len(record.Adopted)), slices.Clone(slices.Compact(partitions))

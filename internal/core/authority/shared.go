@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
@@ -43,7 +44,7 @@ const (
 
 // liveHolders has the roots of other shards that held a revoked root's own carriers, and were live after its cut.
 type liveHolders struct {
-	roots  [][]byte
+	liveRoots
 	asking bool
 	// until is when they are too old to use. It is set at their first use, since a busy leader may come to that late.
 	until replica.Instant
@@ -57,6 +58,8 @@ type releaseQueue struct {
 }
 
 type dueRelease struct {
+	// of is the revoke that asks. A root and its stops may each ask for the same release.
+	of      *revoke
 	request *pb.RootRelease
 	// pause is how long to wait before asking again, if there is no answer yet.
 	pause time.Duration
@@ -73,7 +76,8 @@ func (m *machine) sharedCarriers(root ident.Root, record *pb.RootRecord) []share
 	for _, a := range record.Adopted {
 		carrier := ident.CarrierFromKey(a.Carrier)
 		c := sharedCarrier{Carrier: carrier, partitions: m.adoptedPartitions(a)}
-		if isStepSpec(a.Spec) {
+		// A step that a stop has named is to end before its parent.
+		if isStepSpec(a.Spec) && !bytes.Equal(a.Carrier, record.Stop.GetCarrier()) {
 			c.awaits = a.Parent
 		}
 		shared = append(shared, c)
@@ -90,8 +94,8 @@ func (r *revoker) refreshLiveHolders(v *revoke, then func()) {
 		}
 	}
 	v.holders.asking = true
-	r.askLiveHolders(born, func(live [][]byte) {
-		v.holders = liveHolders{roots: live, until: replica.Never}
+	r.askLiveHolders(born, func(live liveRoots) {
+		v.holders = liveHolders{liveRoots: live, until: replica.Never}
 		then()
 		r.touch(v)
 	})
@@ -108,7 +112,7 @@ func (v *revoke) drainedRelease(carrier ident.Carrier, partitions []uint32) *pb.
 		}
 		abandoned = abandoned || abandonedHere
 	}
-	return &pb.RootRelease{Root: []byte(v.root), Release: &pb.Release{Carrier: carrier.Key(), Abandoned: abandoned}}
+	return &pb.RootRelease{Root: []byte(v.behind), Release: &pb.Release{Carrier: carrier.Key(), Abandoned: abandoned}}
 }
 
 // releaseDrained starts the releases that have become due, and reports whether every release
@@ -136,11 +140,11 @@ func (r *revoker) releaseDrained(v *revoke) (answered bool) {
 		case born && !isNamed && r.leader.Now() >= v.holders.until:
 			r.refreshLiveHolders(v, func() {})
 		case c.awaits != nil && !isNamed && !r.leavesWithParent(v, c):
-		case born && (isNamed || r.hasLiveHolder(c.Carrier, v.holders.roots)):
+		case born && (isNamed || r.hasLiveHolder(c.Carrier, v.holders.liveRoots)):
 			c.releasing, own, ownCarriers = submitted, append(own, request), append(ownCarriers, c)
 			continue
 		default:
-			r.askHome(c, request)
+			r.askHome(v, c, request)
 		}
 		answered = false
 	}
@@ -150,29 +154,30 @@ func (r *revoker) releaseDrained(v *revoke) (answered bool) {
 	return answered
 }
 
-func (m *machine) hasLiveHolder(carrier ident.Carrier, live [][]byte) bool {
+func (m *machine) hasLiveHolder(carrier ident.Carrier, live liveRoots) bool {
 	holder, _ := m.liveHolder(carrier, live)
 	return holder != nil
 }
 
 // submitOwnReleases asks again for a release whose holder was cut before it was applied.
 func (r *revoker) submitOwnReleases(v *revoke, requests []*pb.RootRelease, carriers []*sharedCarrier) {
-	submitReleases(r, &pb.Releases{Releases: requests, Live: v.holders.roots}, func(result) {
+	command := &pb.Releases{Releases: requests, Live: v.holders.roots, Stopped: v.holders.stopped}
+	submitReleases(r, command, func(result) {
 		for i, c := range carriers {
 			if answer := releaseBy(r.holding(c.Carrier), v.root).GetRelease(); answer != nil {
 				v.addRelease(answer)
 			} else {
-				r.askHome(c, requests[i])
+				r.askHome(v, c, requests[i])
 			}
 		}
 		r.touch(v)
 	})
 }
 
-func (r *revoker) askHome(c *sharedCarrier, request *pb.RootRelease) {
+func (r *revoker) askHome(v *revoke, c *sharedCarrier, request *pb.RootRelease) {
 	c.releasing = asked
 	n := r.releases.of(r.leader.Map(), c.Home())
-	n.releases = append(n.releases, dueRelease{request, firstReleasePause})
+	n.releases = append(n.releases, dueRelease{v, request, firstReleasePause})
 }
 
 // askForReleases makes the calls that are due, and returns when the next one is.
@@ -204,15 +209,19 @@ func (r *revoker) sendReleases(shard topology.GroupID, n *releaseQueue, now repl
 			return
 		}
 		n.releases = n.releases[len(sent):]
+		answers := make(map[string]*pb.Release, len(reply.Releases))
 		for _, answer := range reply.Releases {
-			if v := r.revokes[ident.Root(answer.Root)]; v != nil {
-				v.addRelease(answer.Release)
-				r.touch(v)
-			}
+			answers[string(answer.Root)+string(answer.Release.Carrier)] = answer.Release
 		}
 		for _, due := range sent {
-			if v := r.revokes[ident.Root(due.request.Root)]; v != nil && !v.released(due.request.Release.Carrier) {
-				again := dueRelease{due.request, min(2*due.pause, lastReleasePause)}
+			v, carrier := due.of, due.request.Release.Carrier
+			switch answer := answers[string(due.request.Root)+string(carrier)]; {
+			case v.state == final:
+			case answer != nil:
+				v.addRelease(answer)
+				r.touch(v)
+			case !v.released(carrier):
+				again := dueRelease{v, due.request, min(2*due.pause, lastReleasePause)}
 				r.after(due.pause, func() { n.releases = append(n.releases, again) })
 			}
 		}

@@ -166,7 +166,7 @@ func (m *machine) isRebound(carrier ident.Carrier) bool {
 // restsOnHolders reports that the parent has authority only if a root that it was rebound to has.
 func (m *machine) restsOnHolders(parent ident.Carrier) bool {
 	birth := m.peek(parent.Birth)
-	return birth.Cut != nil || isSuspended(birth) && len(holdingOf(birth, parent.Ordinal).GetHolders()) > 0
+	return isCutFor(birth, parent) || isSuspended(birth) && len(holdingOf(birth, parent.Ordinal).GetHolders()) > 0
 }
 
 // checkParent is for a parent that rests on its holders. It passes on a spawn's children, for which the Authority
@@ -180,7 +180,13 @@ func (r *spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 	for _, key := range b.carriers {
 		asked = append(asked, ident.CarrierFromKey(key))
 	}
-	r.askStates(asked, func(states []liveness) {
+	r.askStates(asked, func(states []liveness, stopped []*pb.Subset) {
+		for i, holder := range asked[:holders] {
+			if hasStopped(stopped, []byte(holder.Birth), parent) {
+				states[i] = hasEnded
+			}
+		}
+		birth := r.root(parent.Birth)
 		parentIsLive := slices.Contains(states[:holders], stillHeld)
 		childrenEnded := all(states[holders:], func(l liveness) bool { return l == hasEnded })
 		switch {
@@ -189,11 +195,10 @@ func (r *spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 		case slices.Contains(states, notKnown):
 			done(born{err: reason.OutcomeUnknown.Errorf("a shard did not say whether the parent is still live, " +
 				"and its children may be in a manifest; try again with the same names")})
-		case slices.Contains(states, onlySuspended), isSuspended(r.peek(parent.Birth)):
+		case slices.Contains(states, onlySuspended), isSuspended(birth) && !isCutFor(birth, parent):
 			done(born{err: reason.Suspended.Errorf("the parent's roots are suspended; try again later")})
 		default:
-			birth := r.root(parent.Birth)
-			done(born{err: cannotSpawn(parent.Birth, birth, holdingOf(birth, parent.Ordinal))})
+			done(born{err: cannotSpawn(parent.Birth, birth, parent)})
 		}
 	})
 }

@@ -28,6 +28,7 @@ type reporter struct {
 	expirer   interface{ expiresAt(root ident.Root) string }
 	archivist *shardarchive.Archivist
 	reportTables
+	crowding crowding
 }
 
 // reportState is what a reporter asks of the replicated state.
@@ -115,6 +116,7 @@ func (r *reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Rev
 		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record),
 		Acknowledged: r.acknowledged(root, record), Forced: record.Forced, Incomplete: record.Loss != nil,
 		Suspension: describeSuspension(root, record), Observed: r.observed.during(record),
+		Stop: describeStop(record.Stop),
 	}
 	var partitions []uint32
 	out.Carriers, partitions = r.extent(root, record)
@@ -185,6 +187,7 @@ func (r *reporter) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 func (r *reporter) gauges() *pb.Gauges {
 	g := &pb.Gauges{LiveRoots: r.counters.Get(liveRootsKey).GetValue(), PendingRevokes: uint64(len(r.revokes))}
 	g.SigningKeysNeeded, g.SigningKeysKnown = r.keysNeeded()
+	g.NearlyFullRoots, g.FullestRoot = r.nearlyFull()
 	now := r.leader.WallTime().UnixMilli()
 	for root := range r.revokes {
 		g.OldestPendingMs = max(g.OldestPendingMs, uint64(max(now-r.root(root).Cut.TimeMs, 0)))

@@ -87,7 +87,9 @@ func (m *machine) stepsLacking(parent ident.Carrier, root []byte) (atHome [][]by
 	birth := m.peek(parent.Birth)
 	for _, ordinal := range m.manifests.Get(parent.Birth, birth).Steps(parent.Ordinal) {
 		step := ident.Carrier{Birth: parent.Birth, Ordinal: ordinal}
-		if !m.carrierEnded(step) && !m.hasRoot(step, root) {
+		// A handover may have given it the root behind its fence, and that grant must be waited for too.
+		mayBeLate := isCutFor(birth, step) && holdingOf(birth, ordinal).GetAnchor() != pb.Anchor_ANCHOR_UNSPECIFIED
+		if !m.carrierEnded(step) && (mayBeLate || !m.hasRoot(step, root)) {
 			atHome = append(atHome, step.Key())
 		}
 	}
@@ -199,12 +201,12 @@ func missedRebind(newestHolder []byte, parent *pb.Holding) bool {
 
 // preferredHolders returns the roots to try for a carrier's new children before its birth root, the first choice last.
 // A step's older roots are among them only while its birth root takes no children.
-func preferredHolders(birth *pb.RootRecord, h *pb.Holding) [][]byte {
+func preferredHolders(birth *pb.RootRecord, carrier ident.Carrier, h *pb.Holding) [][]byte {
 	var older, newer [][]byte
 	for _, root := range h.GetHolders() {
 		if !names(h.OlderRoots, root) {
 			newer = append(newer, root)
-		} else if birth.Cut != nil || isSuspended(birth) {
+		} else if isCutFor(birth, carrier) || isSuspended(birth) {
 			older = append(older, root)
 		}
 	}
@@ -262,7 +264,7 @@ func (r *loop) sendSteps(steps [][]byte, root []byte, tie pb.Tie, all *waitGroup
 // rootsOf returns the roots that a carrier's steps are to have, oldest first.
 func rootsOf(parent ident.Carrier, birth *pb.RootRecord) [][]byte {
 	holders := holdingOf(birth, parent.Ordinal).GetHolders()
-	if birth.Cut != nil {
+	if isCutFor(birth, parent) {
 		return slices.Clone(holders)
 	}
 	return slices.Concat([][]byte{[]byte(parent.Birth)}, holders)

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,9 +41,7 @@ func (m *machine) findSurvivors(root ident.Root, record *pb.RootRecord, e eviden
 			heldBy[carrier], carriers = ident.Root(release.HeldBy), append(carriers, carrier)
 		}
 	}
-	slices.SortFunc(carriers, func(a, b ident.Carrier) int {
-		return cmp.Or(cmp.Compare(a.Birth, b.Birth), cmp.Compare(a.Ordinal, b.Ordinal))
-	})
+	slices.SortFunc(carriers, ident.Carrier.Compare)
 	found := &pb.Survivors{}
 	for _, carrier := range slices.Compact(carriers) {
 		bucket, count := certificate.Rebound, &found.Rebound
@@ -110,6 +107,9 @@ func (m *machine) carrierName(carrier ident.Carrier, root ident.Root, record *pb
 		return record.Adopted[at].Spec.Name
 	}
 	born := m.manifests.Get(root, record)
+	if at, copied := slices.BinarySearch(record.Stop.GetOrdinals(), carrier.Ordinal); copied {
+		return string(born.At(uint32(at + 1)).Name)
+	}
 	if carrier.Birth != root || carrier.Ordinal == 0 || int(carrier.Ordinal) > born.Len() {
 		return ""
 	}

@@ -133,6 +133,11 @@ func (m *machine) planSuspend(s *pb.Suspend) (_ result, writes bool) {
 	if err := m.unknownAmong(s.Roots); err != nil {
 		return result{refusal: err}, false
 	}
+	for _, key := range s.Roots {
+		if m.peek(viewRoot(key)).Stop != nil {
+			return result{refusal: errIsStop(viewRoot(key))}, false
+		}
+	}
 	needs := func(key []byte) bool { return m.needsSuspension(viewRoot(key), s) }
 	return result{}, slices.ContainsFunc(s.Roots, needs)
 }

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/rootfence/rootfence/ident"
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/ident"
+)
 
 // Rows is one root's rows at one moment. Another goroutine may read it while the ledger
 // goes on, until a checkpoint that begins after that moment is written.
@@ -49,5 +53,31 @@ func (r *Rows) Summary() Summary {
 	}
 	set, through := r.stored.tallyStored(r.root, r.plan)
 	r.scanPending(through, set.add)
+	return set.summary()
+}
+
+// SummaryOf sums the rows of some carriers, as the leaf of the stop with that id has them. Unless those carriers have
+// no rows, it reads the root's rows up to their last.
+func (r *Rows) SummaryOf(id ident.Root, wanted func(ident.Carrier) bool) Summary {
+	whole, left := r.Summary(), uint64(0)
+	own := whole.Counts(wanted)
+	for i := range own.Chains {
+		left += own.Chains[i].Total()
+	}
+	for i := range own.Tallies {
+		left += own.Tallies[i].Total()
+	}
+	// No tally says who has such a row.
+	readsAll := slices.ContainsFunc(whole.Grounds, func(g Ground) bool { return !g.Outcome.Accepted() })
+	set := newTallySet(id, &r.stored.lastChained)
+	if left > 0 || readsAll {
+		r.Scan(0, func(row *Row) bool {
+			if wanted(row.Carrier) && set.add(row) && row.Exported() {
+				left--
+			}
+			return left > 0 || readsAll
+		})
+	}
+	set.amendments = own.Amendments
 	return set.summary()
 }

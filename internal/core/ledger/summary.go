@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 )
@@ -50,4 +52,15 @@ type Amendment struct {
 	Outcome           ident.Outcome
 	AmendedBy, Note   string
 	TimeMs            int64
+}
+
+// Counts returns the tallies and amendments of some of the carriers, with no digest and no grounds.
+func (s Summary) Counts(wanted func(ident.Carrier) bool) Summary {
+	return Summary{
+		Chains:     slices.DeleteFunc(slices.Clone(s.Chains), func(c Chain) bool { return !wanted(c.Carrier) }),
+		Amendments: slices.DeleteFunc(slices.Clone(s.Amendments), func(a Amendment) bool { return !wanted(a.Carrier) }),
+		Tallies: slices.DeleteFunc(slices.Clone(s.Tallies), func(t certificate.Tally) bool {
+			return !wanted(t.Carrier)
+		}),
+	}
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"hash"
 	"maps"
@@ -206,5 +205,5 @@ func (s *tallySet) summary() Summary {
 }
 
 func byCarrier(a, b certificate.Tally) int {
-	return cmp.Or(cmp.Compare(a.Carrier.Birth, b.Carrier.Birth), cmp.Compare(a.Carrier.Ordinal, b.Carrier.Ordinal))
+	return a.Carrier.Compare(b.Carrier)
 }

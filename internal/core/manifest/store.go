@@ -184,3 +184,12 @@ func (c *checkpoint) Done() {
 		c.of.open.remove(root)
 	}
 }
+
+// EachOpen visits the open manifests, in no order.
+func (ms *Store) EachOpen(visit func(ident.Root, *pb.RootRecord, *Manifest)) {
+	for _, slot := range ms.open.slots {
+		if f := slot.of; f != nil {
+			visit(f.root, f.record, f)
+		}
+	}
+}

@@ -128,6 +128,10 @@ func (a *Archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	}
 	stored := uint32(len(a.mover.Revisions.Get(string(root)).GetRevisions()))
 	held := slices.ContainsFunc(record.Holdings, func(h *pb.Holding) bool { return len(h.Holders) > 0 })
+	// A stop's leaves and amendments are made from its root's rows.
+	hasStops := slices.ContainsFunc(record.Stops, func(stop *pb.StopRef) bool {
+		return !a.mover.shard.Record(ident.Root(stop.Id)).HasLeft()
+	})
 	copied := record.ArchivedRevisions == stored && from != archive.Again
 	if stored == 0 {
 		return
@@ -138,7 +142,7 @@ func (a *Archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	}
 	detail := a.role.Detail(root)
 	amendable := len(revisions.AmendmentRequests(detail)) > 0
-	drop := !held && !amendable && (waited || !a.HasOwnClock() && a.Due(record.Cut.TimeMs))
+	drop := !held && !hasStops && !amendable && (waited || !a.HasOwnClock() && a.Due(record.Cut.TimeMs))
 	if !drop && !amendable {
 		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 	}

@@ -60,6 +60,9 @@ func (m *Mover) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	if m.shard.Version() >= topology.SixthVersion {
 		t.Suspension = m.shard.BriefSuspensions(record)
 	}
+	if s := record.Stop; s != nil {
+		t.Stop = &pb.StopRecord{Root: s.Root, Carrier: s.Carrier, Name: s.Name}
+	}
 	if s := record.Survivors; s.GetRebound()+s.GetIndeterminate() > 0 {
 		t.Survivors = &pb.Survivors{Rebound: s.Rebound, Indeterminate: s.Indeterminate}
 	}
@@ -83,7 +86,7 @@ func (m *Mover) NoteRecord(root ident.Root, record *pb.RootRecord) {
 			Services: record.Services, Labels: record.Labels, Issuer: record.Issuer, OtherIssuers: record.OtherIssuers,
 			CreatedMs: record.CreatedMs, Layouts: record.Layouts, Cut: record.Cut, Loss: record.Loss,
 			TtlMs: record.TtlMs, ScopedKeys: record.ScopedKeys,
-			EndingsBefore: record.EndingsBefore, Observed: record.Observed,
+			EndingsBefore: record.EndingsBefore, Observed: record.Observed, Stop: record.Stop,
 		})
 	}
 }

@@ -93,7 +93,7 @@ func (r *role) permitsInTheWay(owner *apiv1.Declarations) []*permit {
 	waitedFor := slices.Collect(maps.Values(r.permits.contestedReads))
 	if owner != nil {
 		for root := range r.permits.awaited {
-			waitedFor = append(waitedFor, r.permits.byRoot.of(root)...)
+			waitedFor = append(waitedFor, r.permits.awaitedOf(root)...)
 		}
 	}
 	return slices.DeleteFunc(waitedFor, func(p *permit) bool { return p.stop != nil })

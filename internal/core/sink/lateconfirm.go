@@ -16,7 +16,7 @@ const confirmLateFor = 200 * time.Millisecond
 
 func (r *role) expectLateConfirmations(unconfirmed [][]byte) {
 	for _, key := range unconfirmed {
-		if len(r.permits.byRoot.of(viewRoot(key))) > 0 {
+		if len(r.permits.within(r.scopeOf(viewRoot(key)))) > 0 {
 			r.unconfirmed[ident.Root(key)] = r.leader.Now() + confirmLateFor
 		}
 	}
@@ -36,5 +36,6 @@ func (r *role) mayConfirm(root ident.Root) bool {
 func (r *role) confirmLate(root ident.Root) bool {
 	_, may := r.unconfirmed[root]
 	delete(r.unconfirmed, root)
+	root, _ = r.scopeOf(root)
 	return may && !r.roots.Get(string(root)).Indeterminate
 }

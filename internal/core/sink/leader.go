@@ -103,9 +103,7 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	case *pb.AwaitFence:
 		r.takeAwaitFence(request, replica.AnswerTo(request, reply))
 	case *pb.GetAmendments:
-		root, answer := ident.Root(request.Root), replica.AnswerTo(request, reply)
-		readRows(r, root, answer, func() bool { return r.archivist.amendments(request, answer) },
-			func(rows *ledger.Rows) *pb.PartitionAmendments { return r.amendments(request, rows) })
+		r.takeGetAmendments(request, replica.AnswerTo(request, reply))
 	case *pb.ListAudit:
 		r.leader.Read(func() { reply(r.audit.List(request), nil) })
 	case *pb.GetPosition:

@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
@@ -20,13 +21,24 @@ type leafSource struct {
 	fenceIndex, fenceTerm uint64
 	rows                  *ledger.Rows
 	open                  []*leafv1.OpenPermit
+	only                  *pb.Subset
 }
 
-func (m *machine) leafSource(root ident.Root) leafSource {
-	fence, rows := m.roots.Get(string(root)), m.ledger.Root(root)
-	rows.Retire()
-	source := leafSource{root, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil}
-	for _, p := range m.permits.ofRoot(root) {
+func (s *leafSource) summary() ledger.Summary {
+	if s.only != nil {
+		return s.rows.SummaryOf(s.root, s.only.Covers)
+	}
+	return s.rows.Summary()
+}
+
+func (m *machine) leafSource(id ident.Root) leafSource {
+	root, only := m.scopeOf(id)
+	fence, rows := m.roots.Get(string(id)), m.ledger.Root(root)
+	if only == nil {
+		rows.Retire()
+	}
+	source := leafSource{id, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil, only}
+	for _, p := range slices.SortedFunc(slices.Values(m.permits.within(root, only)), byAttempt) {
 		permit := &leafv1.OpenPermit{Carrier: p.carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
 		source.open = append(source.open, permit)
 	}
@@ -35,12 +47,15 @@ func (m *machine) leafSource(root ident.Root) leafSource {
 
 // leaf uses nothing of the machine that changes. Its result is no evidence until sign has signed it.
 func (m *machine) leaf(source *leafSource) *pb.PartitionLeaf {
-	group, root, rows := m.names.Group, source.root, source.rows.Summary()
+	group, root, rows := m.names.Group, source.root, source.summary()
 	leaf := &leafv1.Leaf{
 		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name, Layout: uint32(group.Layout),
 		FirstSlot: uint32(group.First), LastSlot: uint32(group.Last), Root: root.Name(), Epoch: root.Epoch(),
 		ManifestDigest: source.manifestDigest, FenceIndex: source.fenceIndex, FenceTerm: source.fenceTerm,
 		Counts: certificate.PackCounts(root, rows.Tallies), RowsDigest: rows.Digest, Open: source.open,
+	}
+	if only := source.only; only != nil {
+		leaf.StopDigest = certificate.StopDigest(viewRoot(only.Root), only.Carriers.All())
 	}
 	for i := range rows.Chains {
 		c := &rows.Chains[i]
@@ -102,9 +117,8 @@ func carriersWith(outcome ident.Outcome, rows *ledger.Summary, amendments []ledg
 }
 
 // amendments signs the next amendments under a root. The reply has none if the asker has them all.
-func (m *machine) amendments(request *pb.GetAmendments, all *ledger.Rows) *pb.PartitionAmendments {
+func (m *machine) amendments(request *pb.GetAmendments, rows ledger.Summary) *pb.PartitionAmendments {
 	root, group := ident.Root(request.Root), m.names.Group
-	rows := all.Summary()
 	out := &pb.PartitionAmendments{Partition: uint32(group.ID), Through: request.After}
 	if request.After >= uint64(len(rows.Amendments)) {
 		return out
@@ -122,4 +136,15 @@ func (m *machine) amendments(request *pb.GetAmendments, all *ledger.Rows) *pb.Pa
 	out.Signed = m.signer.SignAmendments(body)
 	out.Unknown = &pb.UnknownOutcomes{Carriers: carriersWith(ident.Unknown, &rows, rows.Amendments[:out.Through])}
 	return out
+}
+
+// takeGetAmendments first confirms the leadership, since a new leader may not have applied a stop's fence yet.
+func (r *role) takeGetAmendments(request *pb.GetAmendments, answer replica.Answer[*pb.PartitionAmendments]) {
+	r.leader.Read(func() {
+		root, only := r.scopeOf(ident.Root(request.Root))
+		readRows(r, root, answer, func() bool { return r.archivist.amendments(request, answer) },
+			func(rows *ledger.Rows) *pb.PartitionAmendments {
+				return r.amendments(request, rows.Summary().Counts(only.Covers))
+			})
+	})
 }

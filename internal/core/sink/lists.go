@@ -131,10 +131,12 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 	}
 	if query.dueOnly {
 		for root := range r.permits.awaited {
-			consider(r.permits.byRoot.of(root))
+			if awaited := r.permits.awaitedOf(root); len(awaited) > 0 {
+				consider(awaited)
+			}
 		}
 		for _, p := range r.neglectedPermits(now) {
-			if !r.permits.awaited[p.root] {
+			if !p.isAwaited() {
 				consider([]*permit{p})
 			}
 		}
@@ -199,7 +201,7 @@ func (r *role) describe(p *permit, now moment, query listQuery) *apiv1.Permit {
 		Permit: id.String(), AttemptId: r.names.AttemptID(p.attempt), Service: id.Service,
 		Carrier: id.Carrier.String(), Key: string(id.Key), Root: p.root.Name(), Epoch: p.root.Epoch(),
 		Holder: string(admit.Holder), Operation: string(admit.Operation), PayloadDigest: admit.PayloadDigest,
-		AgeMs: uint64(p.age(now.wall).Milliseconds()), Fenced: r.fenced(p.root),
+		AgeMs: uint64(p.age(now.wall).Milliseconds()), Fenced: p.isFenced(),
 		Overdue:  r.silence(p, now) >= OverdueAfter,
 		Voidable: admit.Voidable, VoidScope: string(admit.VoidScope), HolderState: r.holderState(p),
 		Suspended: p.suspended,

@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/token"
@@ -22,9 +23,9 @@ func (p *permit) hasNoEffects() bool { return p.noEffects }
 
 // fileReads ends such calls of a root, in the entry that fences or suspends it. So no row follows a signed leaf,
 // and the fence is confirmed at once. It comes before the fence is set, since the entry reports the root itself.
-func (m *machine) fileReads(root ident.Root) {
+func (m *machine) fileReads(root ident.Root, only *pb.Subset) {
 	var reads []*permit
-	for _, p := range m.permits.byRoot.of(root) {
+	for _, p := range m.permits.within(root, only) {
 		if p.hasNoEffects() {
 			reads = append(reads, p)
 		}

@@ -62,8 +62,16 @@ func (p *permit) readAdmit(op *Op) *Op {
 	return op
 }
 
-// isFenced reports whether its root is fenced, and is false for nil.
+// isFenced reports whether its root is fenced for its carrier, and is false for nil.
 func (p *permit) isFenced() bool { return p != nil && p.fencedBytes > 0 }
+
+// isAwaited reports that a revoke, a stop or a suspension waits for the permit.
+func (p *permit) isAwaited() bool { return p.isFenced() || p.suspended }
+
+// awaitedOf returns those of the root's permits that are awaited.
+func (ps *permits) awaitedOf(root ident.Root) []*permit {
+	return slices.DeleteFunc(slices.Clone(ps.byRoot.of(root)), func(p *permit) bool { return !p.isAwaited() })
+}
 
 // row describes a permit whose holder has stopped.
 func (p *permit) row() ledger.Row {
@@ -86,7 +94,7 @@ type permits struct {
 	order    permitOrder
 	byEffect effectIndex
 	byRoot   *rootIndex
-	// awaited has the roots of byRoot that are fenced or suspended.
+	// awaited has the roots of byRoot that are suspended, or have had a permit fenced.
 	awaited map[ident.Root]bool
 	// fencedBytes is the part of bytes that fenced roots hold.
 	bytes, fencedBytes int
@@ -201,9 +209,9 @@ func (ps *permits) countStop(p *permit, sign int) {
 	}
 }
 
-// noteFence takes the root's permits out of what live roots share. It may be repeated.
-func (ps *permits) noteFence(root ident.Root) {
-	for _, p := range ps.byRoot.of(root) {
+// noteFence takes fenced permits out of what live roots share. It may be repeated.
+func (ps *permits) noteFence(fenced []*permit) {
+	for _, p := range fenced {
 		ps.awaited[p.root] = true
 		ps.newlyFenced = ps.newlyFenced || p.admit().Voidable
 		if p.fencedBytes == 0 {

@@ -83,7 +83,11 @@ func (m *machine) close(s carrierRoots, open *permit, row *ledger.Row, out *appl
 		m.editRoot(open.root).Indeterminate = true
 	}
 	m.noteClosed(open)
-	if last := m.permits.close(open); last && m.fencedFor(s, open.root) {
+	last := m.permits.close(open)
+	if open.isFenced() {
+		out.drained = append(out.drained, m.takeDrainedStops(open.root, open.carrier)...)
+	}
+	if last && open.isFenced() && m.fenced(open.root) {
 		out.drained = append(out.drained, open.root)
 		if m.stream.Version() >= topology.FifthVersion {
 			m.noteIfDrained(open.root) // The row follows in the same batch.

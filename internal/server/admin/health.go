@@ -254,7 +254,7 @@ func setGauges(g *apiv1.GroupHealth, from *pb.Gauges) {
 	g.Measured, g.ViewCurrent, g.ViewAgeMs, g.LedgerRows = true, from.ViewCurrent, from.ViewAgeMs, from.LedgerRows
 	g.OpenPermits, g.OverduePermits, g.OldestPermitMs = from.OpenPermits, from.OverduePermits, from.OldestPermitMs
 	g.LiveRoots, g.PendingRevokes, g.OldestPendingMs = from.LiveRoots, from.PendingRevokes, from.OldestPendingMs
-	g.Archive = from.Archive
+	g.Archive, g.NearlyFullRoots, g.FullestRoot = from.Archive, from.NearlyFullRoots, from.FullestRoot
 	g.SigningKeysNeeded, g.SigningKeysKnown = from.SigningKeysNeeded, from.SigningKeysKnown
 }
 

@@ -25,7 +25,7 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 		return nil, err
 	}
 	root := ident.NewRoot(r.Root, detail.Root.Epoch)
-	if isFinal(detail.Root.Revocation) {
+	if isFinal(detail.Root.Revocation) || detail.Stop != nil {
 		return nil, errOver(root)
 	}
 	out := &apiv1.Activity{Root: root.Name(), Epoch: root.Epoch()}

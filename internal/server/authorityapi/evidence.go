@@ -72,11 +72,16 @@ func (a *Server) ListAcceptances(
 	if err != nil {
 		return nil, err
 	}
-	root, out := ident.NewRoot(r.Root, detail.Root.GetEpoch()), &apiv1.ListAcceptancesResponse{}
+	keep, err := a.rowsOfStop(ctx, detail)
+	if err != nil {
+		return nil, err
+	}
+	root, out := authority.RootBehind(detail), &apiv1.ListAcceptancesResponse{}
 	out.MissingRows, out.KnownUntil = rows.Missing, rows.KnownUntil
 	cluster, generation := authority.RowsOf(detail, a.cluster)
 	for asked := 0; len(partitions) > 0 && len(out.Acceptances) < relay.FullPage &&
-		proto.Size(out) < relay.FullPageBytes && (generation == 0 || asked < maxRestoredReads); asked++ {
+		proto.Size(out) < relay.FullPageBytes &&
+		(generation == 0 && detail.Stop == nil || asked < maxRestoredReads); asked++ {
 		// Pages double, so that a short list costs a partition little, and a long one takes few round trips.
 		request := &pb.ListAcceptances{Root: []byte(root), After: at.Number, Rows: max(relay.FullPage, at.Listed)}
 		request.Generation = generation
@@ -88,6 +93,8 @@ func (a *Server) ListAcceptances(
 		if err != nil {
 			return nil, err
 		}
+		at = relay.Cursor{Number: page.Next, Listed: at.Listed + uint64(len(receipts))}
+		receipts = keep(receipts)
 		if generation == 0 { // An earlier generation's partitions are gone.
 			amended, err := a.amendedAmong(ctx, partitions[0], root, receipts)
 			if err != nil {
@@ -95,10 +102,9 @@ func (a *Server) ListAcceptances(
 			}
 			out.Amended = append(out.Amended, amended...)
 		}
-		at = relay.Cursor{Number: page.Next, Listed: at.Listed + uint64(len(receipts))}
 		out.Acceptances, out.NextPageToken = append(out.Acceptances, receipts...), list.Advance(&partitions, at)
 	}
-	return out, a.addCertifiedAmendments(ctx, epochOf(root), out)
+	return out, a.addCertifiedAmendments(ctx, &apiv1.RootEpoch{Root: r.Root, Epoch: detail.Root.Epoch}, out)
 }
 
 // addCertifiedAmendments completes a page's list of amended rows from the certificate. The partitions have no

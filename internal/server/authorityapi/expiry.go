@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -30,23 +31,29 @@ func (a *Server) Renew(ctx context.Context, r *apiv1.RenewRequest) (*apiv1.Renew
 	return relay.Ask(ctx, a.config.Caller, request, call)
 }
 
+// bearerOf opens a call that needs a token and no key.
+func (a *Server) bearerOf(text string) (ident.Carrier, error) {
+	if !a.config.Authority {
+		return ident.Carrier{}, errNoAuthority
+	}
+	own, err := token.Parse(text)
+	if err != nil {
+		return ident.Carrier{}, err
+	}
+	return own.Carrier, a.config.Keyring.Verify(own, token.Authority)
+}
+
 // Finish implements apiv1.AuthorityServer.
 func (a *Server) Finish(ctx context.Context, r *apiv1.FinishRequest) (*apiv1.RevokeResponse, error) {
-	if !a.config.Authority {
-		return nil, errNoAuthority
-	}
-	own, err := token.Parse(r.Token)
+	own, err := a.bearerOf(r.Token)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.config.Keyring.Verify(own, token.Authority); err != nil {
-		return nil, err
-	}
-	if own.Carrier.Ordinal != 0 {
+	if own.Ordinal != 0 {
 		return nil, reason.Forbidden.Errorf(
 			"this is a carrier's token, and only a root's own ends its run; send the one that CreateRoot returned")
 	}
-	root, until := own.Carrier.Birth, time.Now().Add(waitOf(ctx, r.WaitMs))
+	root, until := own.Birth, time.Now().Add(waitOf(ctx, r.WaitMs))
 	var state *apiv1.Revocation
 	for state == nil || !isFinal(state) && nextWait(until) > 0 && ctx.Err() == nil && a.config.Life.Err() == nil {
 		wait := nextWait(until)

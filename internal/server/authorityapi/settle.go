@@ -96,8 +96,7 @@ func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest)
 			amendment.SettledBy, amendment.Outcome, amendment.Note)
 	}
 	epoch := &apiv1.RootEpoch{Root: amendment.Root, Epoch: amendment.Epoch}
-	a.reviseCertificate(ctx, epoch)
-	if err := a.oweToArchive(ctx, epoch, partition); err != nil {
+	if err := a.reviseAll(ctx, epoch, op.Carrier, partition); err != nil {
 		return nil, reason.OutcomeUnknown.Errorf(
 			"the amendment is in the ledger, and may not be in its certificate yet (%v); repeat the call", err)
 	}

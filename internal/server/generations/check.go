@@ -370,10 +370,10 @@ func (c *checker) checkEpoch(key itemKey) error {
 	}
 	if retired {
 		_, _ = c.count(&c.report.Retired, nil), c.count(&c.report.RetiredCertificates, nil)
-		return c.checkLedger(key.root, d, verified, new(uint64))
+		return c.checkLedger(d, verified, new(uint64))
 	}
 	_ = c.count(&c.report.Certificates, nil)
-	return c.checkLedger(key.root, d, verified, &c.report.Ledgers)
+	return c.checkLedger(d, verified, &c.report.Ledgers)
 }
 
 // verifyRevisions returns the newest.
@@ -391,9 +391,8 @@ func verifyRevisions(d *pb.RootDetail, trust *certificate.Trust) (verified *cert
 }
 
 // checkLedger holds an epoch's rows against its certificate, once every partition has packed them.
-func (c *checker) checkLedger(
-	root ident.Root, d *pb.RootDetail, verified *certificate.Certificate, total *uint64,
-) error {
+func (c *checker) checkLedger(d *pb.RootDetail, verified *certificate.Certificate, total *uint64) error {
+	root := authority.RootBehind(d)
 	keyOf := func(partition uint32) rowsKey { return rowsKey{d.Generation, c.groups[partition].Name, root} }
 	c.mu.Lock()
 	waiting := d.Loss != nil || slices.ContainsFunc(d.Partitions, func(partition uint32) bool {

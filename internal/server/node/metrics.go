@@ -142,6 +142,7 @@ func collectGauges(out chan<- prometheus.Metric, r *reading) {
 	s.gauge("archive_waiting_roots", "Ended roots that have not left for the archive.", r.Archive.GetWaitingRoots())
 	if r.group.Kind == topology.KindAuthority {
 		s.gauge("live_roots", "Roots that are not revoked.", r.LiveRoots)
+		s.gauge("nearly_full_roots", "Live roots that have used 80% of their room for carriers.", r.NearlyFullRoots)
 		s.gauge("pending_revokes", "Roots that are cut and not yet acknowledged.", r.PendingRevokes)
 		s.seconds("oldest_pending_revoke_seconds", "The age of the oldest pending revoke.", r.OldestPendingMs)
 		return

@@ -18,6 +18,7 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
@@ -59,6 +60,8 @@ type data struct {
 	Observed      []string `json:"observed,omitempty"`
 	Revision      uint32   `json:"revision,omitempty"`
 	WaitingOn     []wait   `json:"waitingOn,omitempty"`
+	// Stop is set if Root is the id of a stop.
+	Stop *certificate.Stop `json:"stop,omitempty"`
 }
 
 type wait struct {
@@ -79,6 +82,9 @@ func render(cluster string, encoded []byte) (id string, body []byte, err error) 
 		Cluster: cluster, Root: r.Root, Epoch: r.Epoch, State: revocation.State(r), Revision: event.Revision,
 		RevokedBy: r.RevokedBy, Reason: r.Reason, RevokedAt: r.RevokedAt,
 		Carriers: r.Carriers, Rebound: r.Rebound, Indeterminate: r.Indeterminate, Observed: r.Observed,
+	}
+	if s := r.Stop; s != nil {
+		d.Stop = &certificate.Stop{Root: s.Root, Epoch: s.Epoch, Carrier: s.Carrier}
 	}
 	for _, w := range r.WaitingOn {
 		d.WaitingOn = append(d.WaitingOn, wait{w.Step, w.Service, w.Carrier, w.AttemptId})

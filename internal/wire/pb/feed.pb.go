@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// One item of the feed from a shard to a partition. Exactly one field is set.
+// One item of the feed from a shard to a partition. Exactly one field is set, besides only.
 type FeedItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fence *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -30,8 +30,10 @@ type FeedItem struct {
 	// A carrier that has had a grant, and that no root holds any more.
 	Ended []byte `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A root that its shard has archived, and whose rows the partition may archive too.
-	Final         []byte          `protobuf:"bytes,55,opt,name=final,proto3" json:"final,omitempty"`
-	Suspension    *SuspensionStep `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	Final      []byte          `protobuf:"bytes,55,opt,name=final,proto3" json:"final,omitempty"`
+	Suspension *SuspensionStep `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// Goes with the fence of a stop, whose root is the stop's id. Since version 6.
+	Only          *Subset `protobuf:"bytes,400,opt,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *FeedItem) GetFinal() []byte {
 func (x *FeedItem) GetSuspension() *SuspensionStep {
 	if x != nil {
 		return x.Suspension
+	}
+	return nil
+}
+
+func (x *FeedItem) GetOnly() *Subset {
+	if x != nil {
+		return x.Only
 	}
 	return nil
 }
@@ -681,7 +690,9 @@ type Releases struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Releases []*RootRelease         `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
 	// Only in the home shard's log: holders in other shards that were live after the request arrived.
-	Live          [][]byte `protobuf:"bytes,2,rep,name=live,proto3" json:"live,omitempty"`
+	Live [][]byte `protobuf:"bytes,2,rep,name=live,proto3" json:"live,omitempty"`
+	// Goes with live: the carriers that those holders had stopped. Since version 6.
+	Stopped       []*Subset `protobuf:"bytes,400,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +737,13 @@ func (x *Releases) GetReleases() []*RootRelease {
 func (x *Releases) GetLive() [][]byte {
 	if x != nil {
 		return x.Live
+	}
+	return nil
+}
+
+func (x *Releases) GetStopped() []*Subset {
+	if x != nil {
+		return x.Stopped
 	}
 	return nil
 }
@@ -786,7 +804,7 @@ var File_rootfence_internal_v1_feed_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	" rootfence/internal/v1/feed.proto\x12\x15rootfence.internal.v1\x1a%rootfence/internal/v1/lifecycle.proto\x1a!rootfence/internal/v1/shard.proto\x1a\x1crootfence/v1/authority.proto\"\xe5\x01\n" +
+	" rootfence/internal/v1/feed.proto\x12\x15rootfence.internal.v1\x1a%rootfence/internal/v1/lifecycle.proto\x1a!rootfence/internal/v1/shard.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/v1/authority.proto\"\x99\x02\n" +
 	"\bFeedItem\x122\n" +
 	"\x05fence\x18\x01 \x01(\v2\x1c.rootfence.internal.v1.FenceR\x05fence\x122\n" +
 	"\x05grant\x18\x02 \x01(\v2\x1c.rootfence.internal.v1.GrantR\x05grant\x12\x14\n" +
@@ -794,7 +812,8 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x05final\x187 \x01(\fR\x05final\x12E\n" +
 	"\n" +
 	"suspension\x18d \x01(\v2%.rootfence.internal.v1.SuspensionStepR\n" +
-	"suspension\"D\n" +
+	"suspension\x122\n" +
+	"\x04only\x18\x90\x03 \x01(\v2\x1d.rootfence.internal.v1.SubsetR\x04only\"D\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"K\n" +
@@ -834,10 +853,11 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\bcarriers\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\bcarriers\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
 	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12,\n" +
-	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"^\n" +
+	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"\x98\x01\n" +
 	"\bReleases\x12>\n" +
 	"\breleases\x18\x01 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x12\n" +
-	"\x04live\x18\x02 \x03(\fR\x04live\"[\n" +
+	"\x04live\x18\x02 \x03(\fR\x04live\x128\n" +
+	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\"[\n" +
 	"\vRootRelease\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x128\n" +
 	"\arelease\x18\x02 \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\areleaseB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
@@ -869,32 +889,35 @@ var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*Releases)(nil),          // 10: rootfence.internal.v1.Releases
 	(*RootRelease)(nil),       // 11: rootfence.internal.v1.RootRelease
 	(*SuspensionStep)(nil),    // 12: rootfence.internal.v1.SuspensionStep
-	(*PartitionLeaf)(nil),     // 13: rootfence.internal.v1.PartitionLeaf
-	(*apiv1.CarrierSpec)(nil), // 14: rootfence.v1.CarrierSpec
-	(*Adoption)(nil),          // 15: rootfence.internal.v1.Adoption
-	(*Rights)(nil),            // 16: rootfence.internal.v1.Rights
-	(Tie)(0),                  // 17: rootfence.internal.v1.Tie
-	(*Release)(nil),           // 18: rootfence.internal.v1.Release
+	(*Subset)(nil),            // 13: rootfence.internal.v1.Subset
+	(*PartitionLeaf)(nil),     // 14: rootfence.internal.v1.PartitionLeaf
+	(*apiv1.CarrierSpec)(nil), // 15: rootfence.v1.CarrierSpec
+	(*Adoption)(nil),          // 16: rootfence.internal.v1.Adoption
+	(*Rights)(nil),            // 17: rootfence.internal.v1.Rights
+	(Tie)(0),                  // 18: rootfence.internal.v1.Tie
+	(*Release)(nil),           // 19: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
 	2,  // 1: rootfence.internal.v1.FeedItem.grant:type_name -> rootfence.internal.v1.Grant
 	12, // 2: rootfence.internal.v1.FeedItem.suspension:type_name -> rootfence.internal.v1.SuspensionStep
-	0,  // 3: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
-	13, // 4: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	6,  // 5: rootfence.internal.v1.Renewed.neighbors:type_name -> rootfence.internal.v1.Renewed
-	14, // 6: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
-	9,  // 7: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
-	15, // 8: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
-	16, // 9: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
-	17, // 10: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
-	11, // 11: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	18, // 12: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 3: rootfence.internal.v1.FeedItem.only:type_name -> rootfence.internal.v1.Subset
+	0,  // 4: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
+	14, // 5: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	6,  // 6: rootfence.internal.v1.Renewed.neighbors:type_name -> rootfence.internal.v1.Renewed
+	15, // 7: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
+	9,  // 8: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
+	16, // 9: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
+	17, // 10: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
+	18, // 11: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
+	11, // 12: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	13, // 13: rootfence.internal.v1.Releases.stopped:type_name -> rootfence.internal.v1.Subset
+	19, // 14: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }
@@ -904,6 +927,7 @@ func file_rootfence_internal_v1_feed_proto_init() {
 	}
 	file_rootfence_internal_v1_lifecycle_proto_init()
 	file_rootfence_internal_v1_shard_proto_init()
+	file_rootfence_internal_v1_stops_proto_init()
 	file_rootfence_internal_v1_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -530,9 +530,12 @@ type Gauges struct {
 	Undelivered      map[uint64]uint64    `protobuf:"bytes,121,rep,name=undelivered,proto3" json:"undelivered,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Archive          *apiv1.ArchiveHealth `protobuf:"bytes,55,opt,name=archive,proto3" json:"archive,omitempty"`
 	// As in StreamState.
-	SignedFrom    uint64 `protobuf:"varint,56,opt,name=signed_from,json=signedFrom,proto3" json:"signed_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SignedFrom uint64 `protobuf:"varint,56,opt,name=signed_from,json=signedFrom,proto3" json:"signed_from,omitempty"`
+	// As in GroupHealth.
+	NearlyFullRoots uint64 `protobuf:"varint,400,opt,name=nearly_full_roots,json=nearlyFullRoots,proto3" json:"nearly_full_roots,omitempty"`
+	FullestRoot     string `protobuf:"bytes,401,opt,name=fullest_root,json=fullestRoot,proto3" json:"fullest_root,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Gauges) Reset() {
@@ -684,6 +687,20 @@ func (x *Gauges) GetSignedFrom() uint64 {
 	return 0
 }
 
+func (x *Gauges) GetNearlyFullRoots() uint64 {
+	if x != nil {
+		return x.NearlyFullRoots
+	}
+	return 0
+}
+
+func (x *Gauges) GetFullestRoot() string {
+	if x != nil {
+		return x.FullestRoot
+	}
+	return ""
+}
+
 var File_rootfence_internal_v1_partition_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
@@ -722,7 +739,7 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\")\n" +
 	"\tGetGauges\x12\x1c\n" +
-	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"\x9f\a\n" +
+	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"\xf0\a\n" +
 	"\x06Gauges\x12F\n" +
 	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\x12L\n" +
 	"\n" +
@@ -744,7 +761,9 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"\vundelivered\x18y \x03(\v2..rootfence.internal.v1.Gauges.UndeliveredEntryR\vundelivered\x125\n" +
 	"\aarchive\x187 \x01(\v2\x1b.rootfence.v1.ArchiveHealthR\aarchive\x12\x1f\n" +
 	"\vsigned_from\x188 \x01(\x04R\n" +
-	"signedFrom\x1a<\n" +
+	"signedFrom\x12+\n" +
+	"\x11nearly_full_roots\x18\x90\x03 \x01(\x04R\x0fnearlyFullRoots\x12\"\n" +
+	"\ffullest_root\x18\x91\x03 \x01(\tR\vfullestRoot\x1a<\n" +
 	"\x0ePointFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +

@@ -111,6 +111,8 @@ type ShardEntry struct {
 	//	*ShardEntry_CopyBlock
 	//	*ShardEntry_Suspend
 	//	*ShardEntry_Resume
+	//	*ShardEntry_StopCarrier
+	//	*ShardEntry_FinishCarrier
 	Command       isShardEntry_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -426,6 +428,24 @@ func (x *ShardEntry) GetResume() *Resume {
 	return nil
 }
 
+func (x *ShardEntry) GetStopCarrier() *StopCarrier {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_StopCarrier); ok {
+			return x.StopCarrier
+		}
+	}
+	return nil
+}
+
+func (x *ShardEntry) GetFinishCarrier() *FinishCarrier {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_FinishCarrier); ok {
+			return x.FinishCarrier
+		}
+	}
+	return nil
+}
+
 type isShardEntry_Command interface {
 	isShardEntry_Command()
 }
@@ -542,6 +562,14 @@ type ShardEntry_Resume struct {
 	Resume *Resume `protobuf:"bytes,106,opt,name=resume,proto3,oneof"`
 }
 
+type ShardEntry_StopCarrier struct {
+	StopCarrier *StopCarrier `protobuf:"bytes,400,opt,name=stop_carrier,json=stopCarrier,proto3,oneof"`
+}
+
+type ShardEntry_FinishCarrier struct {
+	FinishCarrier *FinishCarrier `protobuf:"bytes,401,opt,name=finish_carrier,json=finishCarrier,proto3,oneof"`
+}
+
 func (*ShardEntry_Authorize) isShardEntry_Command() {}
 
 func (*ShardEntry_Births) isShardEntry_Command() {}
@@ -597,6 +625,10 @@ func (*ShardEntry_CopyBlock) isShardEntry_Command() {}
 func (*ShardEntry_Suspend) isShardEntry_Command() {}
 
 func (*ShardEntry_Resume) isShardEntry_Command() {}
+
+func (*ShardEntry_StopCarrier) isShardEntry_Command() {}
+
+func (*ShardEntry_FinishCarrier) isShardEntry_Command() {}
 
 // Commands that are applied in order. Their time and manifest limit are those of the entry around them.
 type Batch struct {
@@ -1086,7 +1118,8 @@ type NameHolders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// As in Releases.
-	Live          [][]byte `protobuf:"bytes,2,rep,name=live,proto3" json:"live,omitempty"`
+	Live          [][]byte  `protobuf:"bytes,2,rep,name=live,proto3" json:"live,omitempty"`
+	Stopped       []*Subset `protobuf:"bytes,400,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1164,13 @@ func (x *NameHolders) GetRoot() []byte {
 func (x *NameHolders) GetLive() [][]byte {
 	if x != nil {
 		return x.Live
+	}
+	return nil
+}
+
+func (x *NameHolders) GetStopped() []*Subset {
+	if x != nil {
+		return x.Stopped
 	}
 	return nil
 }
@@ -1357,7 +1397,14 @@ type RootRecord struct {
 	// In a tombstone: how many pieces of a recall have come.
 	RecalledPieces uint32 `protobuf:"varint,60,opt,name=recalled_pieces,json=recalledPieces,proto3" json:"recalled_pieces,omitempty"`
 	// It finished or expired, and no key has revoked it since.
-	Unattended    bool `protobuf:"varint,102,opt,name=unattended,proto3" json:"unattended,omitempty"`
+	Unattended bool `protobuf:"varint,102,opt,name=unattended,proto3" json:"unattended,omitempty"`
+	// The rest is from version 6. Stop is set if this is the record of a stop.
+	Stop *StopRecord `protobuf:"bytes,400,opt,name=stop,proto3" json:"stop,omitempty"`
+	// The root's stops, oldest first.
+	Stops []*StopRef `protobuf:"bytes,401,rep,name=stops,proto3" json:"stops,omitempty"`
+	// The carriers that were stopped before the cut, and those that finished before it and before any stop.
+	Stopped       *CarrierSet `protobuf:"bytes,402,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Finished      *CarrierSet `protobuf:"bytes,403,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1616,6 +1663,34 @@ func (x *RootRecord) GetUnattended() bool {
 	return false
 }
 
+func (x *RootRecord) GetStop() *StopRecord {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+func (x *RootRecord) GetStops() []*StopRef {
+	if x != nil {
+		return x.Stops
+	}
+	return nil
+}
+
+func (x *RootRecord) GetStopped() *CarrierSet {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
+func (x *RootRecord) GetFinished() *CarrierSet {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
+}
+
 // As in Revocation.
 type Survivors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1695,7 +1770,9 @@ type Holding struct {
 	OlderRoots [][]byte `protobuf:"bytes,7,rep,name=older_roots,json=olderRoots,proto3" json:"older_roots,omitempty"`
 	Anchor     Anchor   `protobuf:"varint,8,opt,name=anchor,proto3,enum=rootfence.internal.v1.Anchor" json:"anchor,omitempty"`
 	// The answer that its birth root will get when it lets go.
-	Named         *Release `protobuf:"bytes,85,opt,name=named,proto3" json:"named,omitempty"`
+	Named *Release `protobuf:"bytes,85,opt,name=named,proto3" json:"named,omitempty"`
+	// Set once a stop has named the carrier. Every holder is to stop it too, and it gets no other. Since version 6.
+	StopOrder     *StopOrder `protobuf:"bytes,400,opt,name=stop_order,json=stopOrder,proto3" json:"stop_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1866,13 @@ func (x *Holding) GetAnchor() Anchor {
 func (x *Holding) GetNamed() *Release {
 	if x != nil {
 		return x.Named
+	}
+	return nil
+}
+
+func (x *Holding) GetStopOrder() *StopOrder {
+	if x != nil {
+		return x.StopOrder
 	}
 	return nil
 }
@@ -2122,8 +2206,13 @@ type SinkRoot struct {
 	Extents  []*Extent `protobuf:"bytes,57,rep,name=extents,proto3" json:"extents,omitempty"`
 	// See SuspensionRecord.step.
 	SuspensionStep uint64 `protobuf:"varint,100,opt,name=suspension_step,json=suspensionStep,proto3" json:"suspension_step,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The rest is from version 6. Only is set if this is the record of a stop's fence.
+	Only *Subset `protobuf:"bytes,400,opt,name=only,proto3" json:"only,omitempty"`
+	// The carriers that the root's stops have fenced, and the ids of the stops that still wait for a permit.
+	Stopped       *CarrierSet `protobuf:"bytes,401,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	DrainingStops [][]byte    `protobuf:"bytes,402,rep,name=draining_stops,json=drainingStops,proto3" json:"draining_stops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SinkRoot) Reset() {
@@ -2217,6 +2306,27 @@ func (x *SinkRoot) GetSuspensionStep() uint64 {
 		return x.SuspensionStep
 	}
 	return 0
+}
+
+func (x *SinkRoot) GetOnly() *Subset {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+func (x *SinkRoot) GetStopped() *CarrierSet {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
+func (x *SinkRoot) GetDrainingStops() [][]byte {
+	if x != nil {
+		return x.DrainingStops
+	}
+	return nil
 }
 
 type Grants struct {
@@ -2442,7 +2552,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xf6\x0e\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\x90\x10\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -2480,7 +2590,9 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"copy_block\x18h \x01(\v2\".rootfence.internal.v1.BlockRecordH\x00R\tcopyBlock\x12:\n" +
 	"\asuspend\x18i \x01(\v2\x1e.rootfence.internal.v1.SuspendH\x00R\asuspend\x127\n" +
-	"\x06resume\x18j \x01(\v2\x1d.rootfence.internal.v1.ResumeH\x00R\x06resumeB\t\n" +
+	"\x06resume\x18j \x01(\v2\x1d.rootfence.internal.v1.ResumeH\x00R\x06resume\x12H\n" +
+	"\fstop_carrier\x18\x90\x03 \x01(\v2\".rootfence.internal.v1.StopCarrierH\x00R\vstopCarrier\x12N\n" +
+	"\x0efinish_carrier\x18\x91\x03 \x01(\v2$.rootfence.internal.v1.FinishCarrierH\x00R\rfinishCarrierB\t\n" +
 	"\acommand\"D\n" +
 	"\x05Batch\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.rootfence.internal.v1.ShardEntryR\aentries\"h\n" +
@@ -2519,10 +2631,11 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05actor\x18\x04 \x01(\tR\x05actor\x12,\n" +
-	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"5\n" +
+	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"o\n" +
 	"\vNameHolders\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
-	"\x04live\x18\x02 \x03(\fR\x04live\"\xd3\x03\n" +
+	"\x04live\x18\x02 \x03(\fR\x04live\x128\n" +
+	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\"\xd3\x03\n" +
 	"\bProgress\x12<\n" +
 	"\x06leaves\x18\x01 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12>\n" +
 	"\breleases\x18\x02 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x14\n" +
@@ -2538,7 +2651,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xb9\v\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xa6\r\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2581,7 +2694,11 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x0frecalled_pieces\x18< \x01(\rR\x0erecalledPieces\x12\x1e\n" +
 	"\n" +
 	"unattended\x18f \x01(\bR\n" +
-	"unattended\x1a9\n" +
+	"unattended\x126\n" +
+	"\x04stop\x18\x90\x03 \x01(\v2!.rootfence.internal.v1.StopRecordR\x04stop\x125\n" +
+	"\x05stops\x18\x91\x03 \x03(\v2\x1e.rootfence.internal.v1.StopRefR\x05stops\x12<\n" +
+	"\astopped\x18\x92\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12>\n" +
+	"\bfinished\x18\x93\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bfinished\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -2591,7 +2708,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\tSurvivors\x12\x18\n" +
 	"\arebound\x18\x01 \x01(\rR\arebound\x12$\n" +
 	"\rindeterminate\x18\x02 \x01(\rR\rindeterminate\x12,\n" +
-	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xe0\x02\n" +
+	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xa2\x03\n" +
 	"\aHolding\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\fR\aholders\x12\x16\n" +
@@ -2603,7 +2720,9 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\volder_roots\x18\a \x03(\fR\n" +
 	"olderRoots\x125\n" +
 	"\x06anchor\x18\b \x01(\x0e2\x1d.rootfence.internal.v1.AnchorR\x06anchor\x124\n" +
-	"\x05named\x18U \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\x05named\"U\n" +
+	"\x05named\x18U \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\x05named\x12@\n" +
+	"\n" +
+	"stop_order\x18\x90\x03 \x01(\v2 .rootfence.internal.v1.StopOrderR\tstopOrder\"U\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x125\n" +
 	"\x05items\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.FeedItemR\x05items\"\xc0\x01\n" +
@@ -2624,7 +2743,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x129\n" +
 	"\x06record\x18\x02 \x01(\v2!.rootfence.internal.v1.RootRecordR\x06record\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xcc\x03\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xe6\x04\n" +
 	"\bSinkRoot\x12\x1f\n" +
 	"\vfence_index\x18\x01 \x01(\x04R\n" +
 	"fenceIndex\x12\x1d\n" +
@@ -2636,7 +2755,10 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05final\x187 \x01(\bR\x05final\x12\x1a\n" +
 	"\barchived\x188 \x01(\bR\barchived\x127\n" +
 	"\aextents\x189 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12'\n" +
-	"\x0fsuspension_step\x18d \x01(\x04R\x0esuspensionStep\x1aX\n" +
+	"\x0fsuspension_step\x18d \x01(\x04R\x0esuspensionStep\x122\n" +
+	"\x04only\x18\x90\x03 \x01(\v2\x1d.rootfence.internal.v1.SubsetR\x04only\x12<\n" +
+	"\astopped\x18\x91\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12&\n" +
+	"\x0edraining_stops\x18\x92\x03 \x03(\fR\rdrainingStops\x1aX\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
@@ -2737,20 +2859,27 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*BlockRecord)(nil),       // 52: rootfence.internal.v1.BlockRecord
 	(*Suspend)(nil),           // 53: rootfence.internal.v1.Suspend
 	(*Resume)(nil),            // 54: rootfence.internal.v1.Resume
-	(*apiv1.CarrierSpec)(nil), // 55: rootfence.v1.CarrierSpec
-	(Tie)(0),                  // 56: rootfence.internal.v1.Tie
-	(*PartitionLeaf)(nil),     // 57: rootfence.internal.v1.PartitionLeaf
-	(*RootRelease)(nil),       // 58: rootfence.internal.v1.RootRelease
-	(*Adoption)(nil),          // 59: rootfence.internal.v1.Adoption
-	(*SuspensionRecord)(nil),  // 60: rootfence.internal.v1.SuspensionRecord
-	(*CutRecord)(nil),         // 61: rootfence.internal.v1.CutRecord
-	(*Location)(nil),          // 62: rootfence.internal.v1.Location
-	(Residence)(0),            // 63: rootfence.internal.v1.Residence
-	(*Loss)(nil),              // 64: rootfence.internal.v1.Loss
-	(*commonv1.Survivor)(nil), // 65: rootfence.v1.Survivor
-	(*Release)(nil),           // 66: rootfence.internal.v1.Release
-	(*FeedItem)(nil),          // 67: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 68: rootfence.internal.v1.Extent
+	(*StopCarrier)(nil),       // 55: rootfence.internal.v1.StopCarrier
+	(*FinishCarrier)(nil),     // 56: rootfence.internal.v1.FinishCarrier
+	(*apiv1.CarrierSpec)(nil), // 57: rootfence.v1.CarrierSpec
+	(Tie)(0),                  // 58: rootfence.internal.v1.Tie
+	(*Subset)(nil),            // 59: rootfence.internal.v1.Subset
+	(*PartitionLeaf)(nil),     // 60: rootfence.internal.v1.PartitionLeaf
+	(*RootRelease)(nil),       // 61: rootfence.internal.v1.RootRelease
+	(*Adoption)(nil),          // 62: rootfence.internal.v1.Adoption
+	(*SuspensionRecord)(nil),  // 63: rootfence.internal.v1.SuspensionRecord
+	(*CutRecord)(nil),         // 64: rootfence.internal.v1.CutRecord
+	(*Location)(nil),          // 65: rootfence.internal.v1.Location
+	(Residence)(0),            // 66: rootfence.internal.v1.Residence
+	(*Loss)(nil),              // 67: rootfence.internal.v1.Loss
+	(*StopRecord)(nil),        // 68: rootfence.internal.v1.StopRecord
+	(*StopRef)(nil),           // 69: rootfence.internal.v1.StopRef
+	(*CarrierSet)(nil),        // 70: rootfence.internal.v1.CarrierSet
+	(*commonv1.Survivor)(nil), // 71: rootfence.v1.Survivor
+	(*Release)(nil),           // 72: rootfence.internal.v1.Release
+	(*StopOrder)(nil),         // 73: rootfence.internal.v1.StopOrder
+	(*FeedItem)(nil),          // 74: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 75: rootfence.internal.v1.Extent
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	3,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2782,47 +2911,57 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	52, // 26: rootfence.internal.v1.ShardEntry.copy_block:type_name -> rootfence.internal.v1.BlockRecord
 	53, // 27: rootfence.internal.v1.ShardEntry.suspend:type_name -> rootfence.internal.v1.Suspend
 	54, // 28: rootfence.internal.v1.ShardEntry.resume:type_name -> rootfence.internal.v1.Resume
-	1,  // 29: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
-	4,  // 30: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
-	6,  // 31: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
-	8,  // 32: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
-	55, // 33: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
-	26, // 34: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
-	56, // 35: rootfence.internal.v1.Hold.tie:type_name -> rootfence.internal.v1.Tie
-	57, // 36: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	58, // 37: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
-	27, // 38: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
-	12, // 39: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
-	28, // 40: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
-	59, // 41: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
-	15, // 42: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
-	29, // 43: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
-	60, // 44: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
-	61, // 45: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
-	14, // 46: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
-	62, // 47: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
-	63, // 48: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
-	64, // 49: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
-	65, // 50: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	58, // 51: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	0,  // 52: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
-	66, // 53: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	67, // 54: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	30, // 55: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	20, // 56: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
-	18, // 57: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
-	13, // 58: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
-	31, // 59: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	68, // 60: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	32, // 61: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	25, // 62: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	33, // 63: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	23, // 64: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	55, // 29: rootfence.internal.v1.ShardEntry.stop_carrier:type_name -> rootfence.internal.v1.StopCarrier
+	56, // 30: rootfence.internal.v1.ShardEntry.finish_carrier:type_name -> rootfence.internal.v1.FinishCarrier
+	1,  // 31: rootfence.internal.v1.Batch.entries:type_name -> rootfence.internal.v1.ShardEntry
+	4,  // 32: rootfence.internal.v1.Route.partitions:type_name -> rootfence.internal.v1.RoutePartition
+	6,  // 33: rootfence.internal.v1.Births.births:type_name -> rootfence.internal.v1.Birth
+	8,  // 34: rootfence.internal.v1.Naming.children:type_name -> rootfence.internal.v1.Child
+	57, // 35: rootfence.internal.v1.Child.spec:type_name -> rootfence.v1.CarrierSpec
+	26, // 36: rootfence.internal.v1.Child.layouts:type_name -> rootfence.internal.v1.Child.LayoutsEntry
+	58, // 37: rootfence.internal.v1.Hold.tie:type_name -> rootfence.internal.v1.Tie
+	59, // 38: rootfence.internal.v1.NameHolders.stopped:type_name -> rootfence.internal.v1.Subset
+	60, // 39: rootfence.internal.v1.Progress.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	61, // 40: rootfence.internal.v1.Progress.releases:type_name -> rootfence.internal.v1.RootRelease
+	27, // 41: rootfence.internal.v1.Progress.applied:type_name -> rootfence.internal.v1.Progress.AppliedEntry
+	12, // 42: rootfence.internal.v1.Progress.packed:type_name -> rootfence.internal.v1.PackedLeaves
+	28, // 43: rootfence.internal.v1.RootRecord.labels:type_name -> rootfence.internal.v1.RootRecord.LabelsEntry
+	62, // 44: rootfence.internal.v1.RootRecord.adopted:type_name -> rootfence.internal.v1.Adoption
+	15, // 45: rootfence.internal.v1.RootRecord.holdings:type_name -> rootfence.internal.v1.Holding
+	29, // 46: rootfence.internal.v1.RootRecord.layouts:type_name -> rootfence.internal.v1.RootRecord.LayoutsEntry
+	63, // 47: rootfence.internal.v1.RootRecord.suspension:type_name -> rootfence.internal.v1.SuspensionRecord
+	64, // 48: rootfence.internal.v1.RootRecord.cut:type_name -> rootfence.internal.v1.CutRecord
+	14, // 49: rootfence.internal.v1.RootRecord.survivors:type_name -> rootfence.internal.v1.Survivors
+	65, // 50: rootfence.internal.v1.RootRecord.archive:type_name -> rootfence.internal.v1.Location
+	66, // 51: rootfence.internal.v1.RootRecord.residence:type_name -> rootfence.internal.v1.Residence
+	67, // 52: rootfence.internal.v1.RootRecord.loss:type_name -> rootfence.internal.v1.Loss
+	68, // 53: rootfence.internal.v1.RootRecord.stop:type_name -> rootfence.internal.v1.StopRecord
+	69, // 54: rootfence.internal.v1.RootRecord.stops:type_name -> rootfence.internal.v1.StopRef
+	70, // 55: rootfence.internal.v1.RootRecord.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	70, // 56: rootfence.internal.v1.RootRecord.finished:type_name -> rootfence.internal.v1.CarrierSet
+	71, // 57: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	61, // 58: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	0,  // 59: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
+	72, // 60: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	73, // 61: rootfence.internal.v1.Holding.stop_order:type_name -> rootfence.internal.v1.StopOrder
+	74, // 62: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	30, // 63: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	20, // 64: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	18, // 65: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	13, // 66: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	31, // 67: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	75, // 68: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	59, // 69: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
+	70, // 70: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	32, // 71: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	25, // 72: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	33, // 73: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	23, // 74: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -2839,6 +2978,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 	file_rootfence_internal_v1_shard_proto_init()
 	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_signatures_proto_init()
+	file_rootfence_internal_v1_stops_proto_init()
 	file_rootfence_internal_v1_records_proto_msgTypes[0].OneofWrappers = []any{
 		(*ShardEntry_Authorize)(nil),
 		(*ShardEntry_Births)(nil),
@@ -2868,6 +3008,8 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_CopyBlock)(nil),
 		(*ShardEntry_Suspend)(nil),
 		(*ShardEntry_Resume)(nil),
+		(*ShardEntry_StopCarrier)(nil),
+		(*ShardEntry_FinishCarrier)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -44,6 +44,8 @@ func (*ListAmendable) ReplyType() *AmendablePage { return nil }
 
 func (*RenewRoot) ReplyType() *apiv1.RenewResponse { return nil }
 func (*Finish) ReplyType() *Revocations            { return nil }
+func (*StopCarrier) ReplyType() *StopState         { return nil }
+func (*FinishCarrier) ReplyType() *OtherRoots      { return nil }
 func (*SetBlock) ReplyType() *BlockRecord          { return nil }
 func (*BlockRecord) ReplyType() *BlockRecord       { return nil }
 func (*ListBlocks) ReplyType() *Blocks             { return nil }

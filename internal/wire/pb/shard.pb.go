@@ -1072,7 +1072,9 @@ type Ended struct {
 	// In request order: whether the carrier's birth root is cut, and no other root holds it.
 	Ended []bool `protobuf:"varint,1,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// The places of the roots among them that are suspended, ascending.
-	Suspended     []uint32 `protobuf:"varint,100,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended []uint32 `protobuf:"varint,100,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
+	// For each of the roots among them that has stopped adopted carriers, those carriers.
+	Stopped       []*Subset `protobuf:"bytes,400,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1119,13 @@ func (x *Ended) GetEnded() []bool {
 func (x *Ended) GetSuspended() []uint32 {
 	if x != nil {
 		return x.Suspended
+	}
+	return nil
+}
+
+func (x *Ended) GetStopped() []*Subset {
+	if x != nil {
+		return x.Stopped
 	}
 	return nil
 }
@@ -1439,8 +1448,13 @@ type RootDetail struct {
 	CopyWillAsk bool `protobuf:"varint,58,opt,name=copy_will_ask,json=copyWillAsk,proto3" json:"copy_will_ask,omitempty"`
 	// The format of its certificate while the evidence is not final. Since version 6.
 	ProvisionalFormat uint32 `protobuf:"varint,390,opt,name=provisional_format,json=provisionalFormat,proto3" json:"provisional_format,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in RootRecord.
+	Stop          *StopRecord `protobuf:"bytes,400,opt,name=stop,proto3" json:"stop,omitempty"`
+	Stops         []*StopRef  `protobuf:"bytes,401,rep,name=stops,proto3" json:"stops,omitempty"`
+	Stopped       *CarrierSet `protobuf:"bytes,402,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Finished      *CarrierSet `protobuf:"bytes,403,opt,name=finished,proto3" json:"finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RootDetail) Reset() {
@@ -1576,6 +1590,34 @@ func (x *RootDetail) GetProvisionalFormat() uint32 {
 		return x.ProvisionalFormat
 	}
 	return 0
+}
+
+func (x *RootDetail) GetStop() *StopRecord {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+func (x *RootDetail) GetStops() []*StopRef {
+	if x != nil {
+		return x.Stops
+	}
+	return nil
+}
+
+func (x *RootDetail) GetStopped() *CarrierSet {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
+func (x *RootDetail) GetFinished() *CarrierSet {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
 }
 
 // Since version 3. Waits until any of the epochs is final, which must all be cut. Reply: RootDetails.
@@ -2311,7 +2353,7 @@ var File_rootfence_internal_v1_shard_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a&rootfence/internal/v1/signatures.proto\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
+	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a&rootfence/internal/v1/signatures.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
 	"\x05Empty\"\xe1\x03\n" +
 	"\tAuthorize\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1f\n" +
@@ -2388,10 +2430,11 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\vRevocations\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"&\n" +
 	"\bGetEnded\x12\x1a\n" +
-	"\bcarriers\x18\x01 \x03(\fR\bcarriers\";\n" +
+	"\bcarriers\x18\x01 \x03(\fR\bcarriers\"u\n" +
 	"\x05Ended\x12\x14\n" +
 	"\x05ended\x18\x01 \x03(\bR\x05ended\x12\x1c\n" +
-	"\tsuspended\x18d \x03(\rR\tsuspended\"V\n" +
+	"\tsuspended\x18d \x03(\rR\tsuspended\x128\n" +
+	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\"V\n" +
 	"\x03Pin\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -2413,7 +2456,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aInspect\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\bR\bmanifest\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\bR\bevidence\"\xce\x05\n" +
+	"\bevidence\x18\x03 \x01(\bR\bevidence\"\xbb\a\n" +
 	"\n" +
 	"RootDetail\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.rootfence.v1.RootR\x04root\x12\x1e\n" +
@@ -2434,7 +2477,11 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\x04loss\x189 \x01(\v2\x1b.rootfence.internal.v1.LossR\x04loss\x12\"\n" +
 	"\rcopy_will_ask\x18: \x01(\bR\vcopyWillAsk\x12.\n" +
-	"\x12provisional_format\x18\x86\x03 \x01(\rR\x11provisionalFormat\x1a:\n" +
+	"\x12provisional_format\x18\x86\x03 \x01(\rR\x11provisionalFormat\x126\n" +
+	"\x04stop\x18\x90\x03 \x01(\v2!.rootfence.internal.v1.StopRecordR\x04stop\x125\n" +
+	"\x05stops\x18\x91\x03 \x03(\v2\x1e.rootfence.internal.v1.StopRefR\x05stops\x12<\n" +
+	"\astopped\x18\x92\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12>\n" +
+	"\bfinished\x18\x93\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bfinished\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\";\n" +
@@ -2564,14 +2611,18 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*commonv1.Error)(nil),         // 42: rootfence.v1.Error
 	(*commonv1.RootEpoch)(nil),     // 43: rootfence.v1.RootEpoch
 	(*commonv1.Revocation)(nil),    // 44: rootfence.v1.Revocation
-	(*apiv1.ListRootsRequest)(nil), // 45: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 46: rootfence.v1.Root
-	(*Revision)(nil),               // 47: rootfence.internal.v1.Revision
-	(*Loss)(nil),                   // 48: rootfence.internal.v1.Loss
-	(*leafv1.SignedLeaf)(nil),      // 49: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 50: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 51: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 52: rootfence.v1.AuditEvent
+	(*Subset)(nil),                 // 45: rootfence.internal.v1.Subset
+	(*apiv1.ListRootsRequest)(nil), // 46: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 47: rootfence.v1.Root
+	(*Revision)(nil),               // 48: rootfence.internal.v1.Revision
+	(*Loss)(nil),                   // 49: rootfence.internal.v1.Loss
+	(*StopRecord)(nil),             // 50: rootfence.internal.v1.StopRecord
+	(*StopRef)(nil),                // 51: rootfence.internal.v1.StopRef
+	(*CarrierSet)(nil),             // 52: rootfence.internal.v1.CarrierSet
+	(*leafv1.SignedLeaf)(nil),      // 53: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 54: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 55: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 56: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	35, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
@@ -2590,32 +2641,37 @@ var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	42, // 13: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
 	43, // 14: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
 	44, // 15: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	38, // 16: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	45, // 17: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	46, // 18: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	43, // 19: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	46, // 20: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
-	27, // 21: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
-	28, // 22: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
-	29, // 23: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
-	47, // 24: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
-	39, // 25: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
-	48, // 26: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
-	24, // 27: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
-	41, // 28: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	40, // 29: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
-	31, // 30: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	32, // 31: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	49, // 32: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
-	49, // 33: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	50, // 34: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	51, // 35: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	52, // 36: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	45, // 16: rootfence.internal.v1.Ended.stopped:type_name -> rootfence.internal.v1.Subset
+	38, // 17: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	46, // 18: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	47, // 19: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	43, // 20: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	47, // 21: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	27, // 22: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	28, // 23: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	29, // 24: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	48, // 25: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
+	39, // 26: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
+	49, // 27: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
+	50, // 28: rootfence.internal.v1.RootDetail.stop:type_name -> rootfence.internal.v1.StopRecord
+	51, // 29: rootfence.internal.v1.RootDetail.stops:type_name -> rootfence.internal.v1.StopRef
+	52, // 30: rootfence.internal.v1.RootDetail.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	52, // 31: rootfence.internal.v1.RootDetail.finished:type_name -> rootfence.internal.v1.CarrierSet
+	24, // 32: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
+	41, // 33: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	40, // 34: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
+	31, // 35: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	32, // 36: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	53, // 37: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
+	53, // 38: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	54, // 39: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	55, // 40: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	56, // 41: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -2625,6 +2681,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 	}
 	file_rootfence_internal_v1_archive_proto_init()
 	file_rootfence_internal_v1_signatures_proto_init()
+	file_rootfence_internal_v1_stops_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

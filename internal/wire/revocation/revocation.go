@@ -71,6 +71,12 @@ func Describe(r *apiv1.Revocation) string {
 	return stage(r)
 }
 
+// DescribeStop says whom a stop is about, as in "mailer (run/1/2) and 3 descendants under run/1".
+func DescribeStop(r *apiv1.Revocation) string {
+	return fmt.Sprintf("%s (%s) and %s under %s",
+		r.Stop.Name, r.Stop.Carrier, phrase.Count(max(r.Carriers, 1)-1, "descendant"), Name(r.Stop))
+}
+
 // State is the epoch's state in one word. It calls no epoch "cut" that may have been acknowledged.
 func State(r *apiv1.Revocation) string {
 	if r.GetUnconfirmed() {

@@ -127,8 +127,18 @@ func (report Report) Summary() string {
 
 // Findings says what may still land, what still acts, and why. A line that begins with spaces belongs to the one above.
 func (report Report) Findings() []string {
-	return slices.Concat(report.Stages(), report.Waits(), report.Carriers(), report.unknown(), report.observed(),
-		report.forced())
+	return slices.Concat(report.stops(), report.Stages(), report.Waits(), report.Carriers(), report.unknown(),
+		report.observed(), report.forced())
+}
+
+// stops keeps the stop of a carrier from being read as a root's revoke.
+func (report Report) stops() []string {
+	return Grouped(report.Epochs, func(r *apiv1.Revocation) string {
+		if r.Stop == nil {
+			return ""
+		}
+		return "stops only " + revocation.DescribeStop(r)
+	})
 }
 
 // unknown keeps a report that says nothing of a carrier from passing for one that says it has stopped.

@@ -138,6 +138,25 @@ export class Client {
     return this.#acknowledged("Finish", { token }, (reply) => readRevocations(reply)[0] as Revocation, options);
   }
 
+  /** Records that the token's carrier has ended its work, and returns its id. It fences nothing, and needs no key. */
+  async finishCarrier(token: string, options: CallOptions = {}): Promise<string> {
+    parseToken(token);
+    return persist(async () => {
+      const { carrier } = await this.#authority("FinishCarrier", { token });
+      if (typeof carrier !== "string" || !carrier) throw unreadable("carrier");
+      return carrier;
+    }, options);
+  }
+
+  /**
+   * Stops the carrier with this id and its descendants, and lets the rest of its root run on.
+   * It resolves and rejects as `revoke` does, with one Revocation for each root that has held the carrier.
+   */
+  async revokeCarrier(request: { carrier: string; reason: string }, options: CallOptions = {}): Promise<Revocation[]> {
+    const { carrier, reason } = request;
+    return this.#acknowledged("RevokeCarrier", { carrier, reason }, readRevocations, options);
+  }
+
   /** Starts the epoch after a revoked one. The client's key needs the issuer role. */
   async reauthorize(revoked: RootEpoch, options: CallOptions = {}): Promise<RootGrant> {
     const { root, epoch } = epochRequest(revoked);

@@ -68,6 +68,14 @@ export interface Revocation extends RootEpoch {
   reason: string;
   /** It is cut, and after a failover the authority cannot tell yet whether it was acknowledged. */
   unconfirmed: boolean;
+  /** Set if this is the stop of one carrier. `root` is then the stop's own id. */
+  stop?: Stop;
+}
+
+/** What a stop is about. It withdraws one epoch's authority from a carrier and its descendants. */
+export interface Stop extends RootEpoch {
+  carrier: string;
+  name: string;
 }
 
 export interface Certificate {
@@ -144,7 +152,12 @@ export function readRevocation(reply: Json): Revocation {
     revokedBy: text(reply.revokedBy),
     reason: text(reply.reason),
     unconfirmed: reply.unconfirmed === true,
+    ...(reply.stop ? { stop: readStop(reply.stop as Json) } : {}),
   };
+}
+
+function readStop({ root, epoch, carrier, name }: Json): Stop {
+  return { root: text(root), epoch: count(epoch), carrier: text(carrier), name: text(name) };
 }
 
 function readSurvivor({ carrier, name, bucket, reboundTo, reboundToEpoch, why }: Json): Survivor {

@@ -93,11 +93,17 @@ def revoke(root: str, once: bool) -> dict[str, object]:
         return {"reason": error.reason, "kind": error.kind, "revocations": list(map(summary, error.revocations))}
 
 
+def describe_stop(r: Revocation) -> str:
+    return f"{r.stop and r.stop.carrier} {r.state} {client.get_certificate(r).final}".lower()
+
+
 def perform_in_lifecycle(op: str, root: RootEpoch, request: Any) -> dict[str, object]:
     labels = {"user": root.root}
     calls: dict[str, Callable[[], list[str]]] = {
         "renew": lambda: [client.renew(root, ttl=0.05 if request["once"] else None).isoformat()],
         "finish": lambda: [client.finish(request["token"]).reason],
+        "finishCarrier": lambda: [client.finish_carrier(request["token"])],
+        "stop": lambda: [describe_stop(r) for r in client.revoke_carrier(root.root, reason="a test")],
         "suspend": lambda: [f"{s.root} {s.number} {s.reason}" for s in client.suspend(root, reason="a test")],
         "resume": lambda: [each.root for each in client.resume(root.root)],
         "block": lambda: [r.root for r in client.revoke(labels=labels, block=True, reason="a test")],
@@ -122,7 +128,7 @@ def perform(request: Any) -> dict[str, object]:
             return vars(client.create_root(root.root, [request["service"]], labels={"made by": "a driver"}))
         case "mortal":
             return vars(client.create_root(root.root, [request["service"]], labels={"user": root.root}, ttl=3600))
-        case "renew" | "finish" | "suspend" | "resume" | "block" | "blocks" | "unblock":
+        case "renew" | "finish" | "finishCarrier" | "stop" | "suspend" | "resume" | "block" | "blocks" | "unblock":
             return perform_in_lifecycle(request["op"], root, request)
         case "reauthorize":
             return vars(client.reauthorize(root))

@@ -35,6 +35,7 @@ type request struct {
 	// "create", "reauthorize", "rebind", "revoke" and "certificate" are for the root named Key, and Epoch.
 	// "activity" is for that root too. "incident" fetches the one whose reason has Key, and its bundle.
 	// "mortal", "renew", "suspend" and "resume" are for it as well, and "finish" takes Token.
+	// "stop" is for the carrier whose id is Key, and "finishCarrier" takes Token.
 	// "block", "blocks" and "unblock" are about the label user=Key.
 	Op      string `json:"op"`
 	Token   string `json:"token"`

@@ -45,3 +45,15 @@ func lifecycle(w *world) {
 		return nil
 	})
 }
+
+func stops(w *world) {
+	a := w.operatorAgent()
+	finished := w.expect(w.agent().decide(request{Op: "finishCarrier", Token: w.token}), "")
+	w.expectKeys("finishCarrier", finished.Lines, "run/1/1")
+	w.expect(a.decide(w.atomic("before")), "committed")
+	w.expect(w.agent().decide(request{Op: "stop", Key: "run/1/1"}), "FORBIDDEN")
+	w.expect(a.decide(request{Op: "stop", Key: "run/1/9"}), "NOT_FOUND")
+	stopped := w.expect(a.decide(request{Op: "stop", Key: "run/1/1"}), "")
+	w.expectKeys("stop", stopped.Lines, "run/1/1 acknowledged true")
+	w.expect(a.decide(w.atomic("after")), "REVOKED")
+}

@@ -38,6 +38,7 @@ func Run(t *testing.T, driver Driver) {
 	run("an attempt that cannot be voided", small, unvoidable)
 	run("the life of a root", small, lifeOfARoot)
 	run("renewing, suspending, finishing and blocking", small, lifecycle)
+	run("stopping and finishing a carrier", small, stops)
 	run("before a revoke and after it", small, beforeAndAfter)
 	run("a forced revoke", small, forcedRevoke)
 	run("a revoke races load while nodes fail", small, revokeRacesLoad)

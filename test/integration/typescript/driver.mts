@@ -99,6 +99,11 @@ function lifecycle({ key: root, epoch, token, once }: Request): Record<string, (
   return {
     renew: async () => [(await client.renew({ root, epoch }, once ? { ttlMs: 50 } : {})).toISOString()],
     finish: async () => [(await client.finish(token)).reason],
+    finishCarrier: async () => [await client.finishCarrier(token)],
+    stop: async () => {
+      const [stop] = await client.revokeCarrier({ carrier: root, reason });
+      return [`${stop.stop?.carrier} ${stop.state} ${(await client.getCertificate(stop)).final}`];
+    },
     suspend: async () =>
       (await client.suspend({ roots: [{ root, epoch }], reason })).map((s) => `${s.root} ${s.number} ${s.reason}`),
     resume: async () => (await client.resume({ roots: [root] })).map((each) => each.root),

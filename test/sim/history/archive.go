@@ -20,3 +20,6 @@ func (h *History) answerExpired(a, b Receipt) bool {
 	a.Result = b.Result
 	return expired && a == b
 }
+
+// Child returns the child with that name.
+func (c *Carrier) Child(name string) *Carrier { return c.children[name] }

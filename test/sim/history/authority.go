@@ -25,6 +25,8 @@ type Root struct {
 	ending *apiv1.Revocation
 
 	suspensions suspensions
+	stop
+	stops []*Root
 
 	findings  map[string]finding
 	envelope  string
@@ -56,6 +58,9 @@ type Carrier struct {
 	steps    []*Carrier
 	// tiedTo is a step's parent, and nil for any other carrier.
 	tiedTo *Carrier
+	parent *Carrier
+	// stopAsked and finishAsked are the first such requests that named it.
+	stopAsked, finishAsked moment
 	// settledBy is the first root whose certificate said that it can never act again.
 	settledBy *Root
 	settledAt time.Duration
@@ -72,6 +77,8 @@ type bond struct {
 	confirmed, revoked moment
 	// happened says that a rebind succeeded, or that the carrier made use of one.
 	happened bool
+	// finished says that a finish was confirmed before anyone asked to cut the carrier here.
+	finished bool
 }
 
 func (c *Carrier) String() string { return c.ID.String() }
@@ -90,7 +97,7 @@ func (c *Carrier) Live() bool { return c.liveSince(1<<63-1) != nil }
 // liveSince returns a root that was known to hold the carrier before that time, and is still live.
 func (c *Carrier) liveSince(t time.Duration) *Root {
 	for _, b := range c.bonds {
-		if b.confirmed.before(t) && b.root.Live() {
+		if b.confirmed.before(t) && c.liveUnder(b.root) {
 			return b.root
 		}
 	}
@@ -168,7 +175,7 @@ func (h *History) Spawn(parent *Carrier, specs []*apiv1.CarrierSpec) func([]iden
 		for i, id := range ids {
 			children = append(children, h.born(parent, specs[i], id))
 		}
-		if !slices.ContainsFunc(parent.bonds, func(b *bond) bool { return !b.root.cut.before(sent) }) {
+		if !slices.ContainsFunc(parent.bonds, func(b *bond) bool { return !parent.cutUnder(b.root).before(sent) }) {
 			for _, child := range children {
 				if live := child.liveSince(sent); live != nil {
 					Violate(P1, "the revoked %s got the token of %s, which the live root %s holds", parent, child, live)
@@ -194,6 +201,7 @@ func (h *History) born(parent *Carrier, spec *apiv1.CarrierSpec, id ident.Carrie
 		Violate(Truthful, "%s spawned %s under a root that it was never rebound to", parent, id)
 	case child == nil:
 		child = newCarrier(id, spec.Services, birth)
+		child.parent = parent
 		parent.children[spec.Name], h.carriers[id.String()], h.Carriers = child, child, append(h.Carriers, child)
 		if spec.Kind == stepKind {
 			parent.addStep(child)
@@ -220,7 +228,7 @@ func (h *History) Rebind(c *Carrier, to *Root) func(error) {
 	b.possible, b.timely = b.possible+1, b.timely+timely
 	return func(err error) {
 		switch {
-		case err == nil && c.settledBy != nil && !to.asked.before(c.settledAt+1):
+		case err == nil && c.settledBy != nil && !c.askedUnder(to).before(c.settledAt+1):
 			Violate(P4,
 				"%s was rebound to %s, which was live when the certificate of %s settled it", c, to, c.settledBy)
 		case err == nil && b.timely == 0:
@@ -233,12 +241,12 @@ func (h *History) Rebind(c *Carrier, to *Root) func(error) {
 				h.expectRoots(step)
 			}
 			// A carrier is settled only once every root that got it has been cut.
-			if c.settledBy != nil {
+			if c.settledBy != nil && !c.mayBeStoppedUnder(to) {
 				to.cut.mark(h.now())
 			}
 		case errors.Is(err, reason.Revoked):
 			b.revoked.mark(h.now())
-			if to.Live() {
+			if c.liveUnder(to) {
 				c.refuseFinally(h.now())
 			}
 		}
@@ -267,8 +275,9 @@ func (h *History) Revoke(root *Root) func(*apiv1.Revocation) {
 }
 
 // Status records a question about a root's revoke.
-func (h *History) Status(root *Root) func(*apiv1.Revocation) {
-	sent := h.now()
+func (h *History) Status(root *Root) func(*apiv1.Revocation) { return h.statusSince(root, h.now()) }
+
+func (h *History) statusSince(root *Root, sent time.Duration) func(*apiv1.Revocation) {
 	return func(status *apiv1.Revocation) {
 		cut, ended := status.State != "live", status.Acknowledged || status.Forced
 		switch {

@@ -58,10 +58,7 @@ func (h *History) find(root *Root, entry certificate.Carrier, final bool, sent t
 		root.findings[entry.ID] = finding{entry, h.now()}
 	}
 	if entry.Bucket == certificate.Rebound {
-		to := h.roots[ident.NewRoot(entry.ReboundTo, entry.ReboundToEpoch)]
-		if to != nil && to.cut.before(root.asked.at) {
-			Violate(P4, "the certificate of %s calls %s rebound to %s, which was cut before it", root, entry.ID, to)
-		}
+		h.checkHolder(root, entry)
 	}
 	if c := h.carriers[entry.ID]; c != nil && settles(entry.Bucket) && c.settledBy == nil {
 		if live := c.liveSince(h.now() + 1); live != nil {
@@ -82,15 +79,19 @@ type rootCarrier struct {
 func (h *History) Judge(ledger []*apiv1.Receipt) {
 	tallies, abandoned := h.checkLedger(ledger)
 	var finals []*certificate.Certificate
-	for _, root := range h.Roots {
-		finals = append(finals, root.final)
+	for _, root := range h.Cuts() {
+		if root.under == nil {
+			finals = append(finals, root.final)
+		}
 		h.checkFinal(root, tallies, abandoned)
 		CheckSurvivors(root, root.ending, root.final)
 	}
 	for _, c := range h.Carriers {
 		for _, b := range c.bonds {
-			if _, listed := b.root.findings[c.String()]; b.confirmed.seen && !listed {
-				Violate(P4, "%s was held by %s, and is missing from its certificate", c, b.root)
+			for _, cut := range c.cutsUnder(b.root) {
+				if _, listed := cut.findings[c.String()]; b.confirmed.seen && !listed {
+					Violate(P4, "%s was held by %s, and is missing from the certificate of %s", c, b.root, cut)
+				}
 			}
 		}
 	}
@@ -98,6 +99,11 @@ func (h *History) Judge(ledger []*apiv1.Receipt) {
 	for _, row := range ledger {
 		line, _ := protojson.Marshal(row) // A row that fails is missing below.
 		export.Write(append(line, '\n'))
+	}
+	for _, stop := range h.Stops {
+		if _, err := certificate.CheckLedger(bytes.NewReader(export.Bytes()), stop.final); err != nil {
+			Violate(P4, "the ledger is not that of the certificate of %s: %v", stop, err)
+		}
 	}
 	report, err := certificate.CheckLedger(&export, finals...)
 	if err != nil || report != (certificate.LedgerReport{Matched: uint64(len(ledger))}) {
@@ -185,7 +191,7 @@ func (h *History) checkRow(e *Effect, row *apiv1.Receipt) {
 func (h *History) checkFinal(root *Root, tallies map[rootCarrier]tally, abandoned map[string]bool) {
 	forced := false
 	for _, entry := range root.final.Carriers {
-		t := tallies[rootCarrier{root.ID, entry.ID}]
+		t := tallies[rootCarrier{root.Behind().ID, entry.ID}]
 		forced = forced || t.Abandoned > 0
 		claimed := tally{
 			Committed: entry.Accepted, Refused: entry.Refused, Read: entry.Read, NotProcessed: entry.NotProcessed,
@@ -200,6 +206,7 @@ func (h *History) checkFinal(root *Root, tallies map[rootCarrier]tally, abandone
 			Violate(P4, "the certificate of %s has %+v in the wrong bucket", root, entry)
 		}
 		h.followRebinds(root, entry)
+		h.checkEnding(root, entry)
 	}
 	if forced != root.forced || forced != root.final.Forced {
 		Violate(P5, "the revoke of %s ended with forced=%t, and the ledger says %t", root, root.forced, forced)

@@ -209,9 +209,18 @@ func (h *History) happened(e *Effect, d *deed) {
 
 // checkAuthority checks the root that an acceptance used. The deed is nil if it never happened.
 func (h *History) checkAuthority(e *Effect, id ident.Root, sent time.Duration, d *deed, abandoned bool) {
-	switch root := h.roots[id]; {
-	case root == nil || !e.Carrier.actUnder(root):
+	root := h.roots[id]
+	if root == nil || !e.Carrier.actUnder(root) {
 		Violate(Truthful, "%s ran under %s, and its rebind to that root was refused", e, id)
+	}
+	for _, cut := range e.Carrier.cutsUnder(root) {
+		h.checkBefore(cut, e, sent, d, abandoned)
+	}
+}
+
+// checkBefore holds an acceptance against the revoke of its root, or a stop of its carrier.
+func (h *History) checkBefore(root *Root, e *Effect, sent time.Duration, d *deed, abandoned bool) {
+	switch {
 	case d != nil && root.ended.before(d.at) && (!abandoned || !root.forced):
 		Violate(P1, "%s happened at %v under %s, whose revoke ended at %v", e, d.at, root, root.ended.at)
 	case d != nil && root.suspensions.heldAt(d.at):

@@ -62,6 +62,8 @@ type History struct {
 	Roots    []*Root
 	Carriers []*Carrier
 	Effects  []*Effect
+	// Stops has those that clients have heard of.
+	Stops []*Root
 
 	roots    map[ident.Root]*Root
 	carriers map[string]*Carrier

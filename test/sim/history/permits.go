@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -132,7 +133,7 @@ func (h *History) Listed(permit *apiv1.Permit, sent time.Duration) (*Holder, uin
 	switch {
 	case err != nil || holder == nil || root == nil:
 		Violate(Truthful, "nobody asked for the permit %v", permit)
-	case root.ended.before(sent):
+	case slices.ContainsFunc(holder.Effect.Carrier.cutsUnder(root), func(r *Root) bool { return r.ended.before(sent) }):
 		Violate(P5, "the revoke of %s has ended, and %s still has an open permit under it", root, holder.Effect)
 	}
 	h.open(holder, attempt, sent)

@@ -17,15 +17,16 @@ type amendment struct {
 	outcome ident.Outcome
 }
 
-// RootOf returns the root that a judged row is under.
-func (h *History) RootOf(row *apiv1.Receipt) *Root {
-	return h.roots[ident.NewRoot(row.Root, row.Epoch)]
+// CutsOf returns the root that a judged row is under, and then the stops that count it too.
+func (h *History) CutsOf(row *apiv1.Receipt) []*Root {
+	return h.carriers[row.Carrier].cutsUnder(h.roots[ident.NewRoot(row.Root, row.Epoch)])
 }
 
 // Amended records that a partition has confirmed an amendment of the row.
 func (h *History) Amended(row *apiv1.Receipt, outcome ident.Outcome) {
-	r := &h.RootOf(row).revisions
-	r.amendments = append(r.amendments, amendment{row.Carrier, outcome})
+	for _, cut := range h.CutsOf(row) {
+		cut.revisions.amendments = append(cut.revisions.amendments, amendment{row.Carrier, outcome})
+	}
 }
 
 // Revisions judges all of a root's final certificates, oldest first, and returns the newest. None may ever

@@ -23,7 +23,7 @@ func (c *Carrier) addStep(step *Carrier) {
 // known to hold the parent must hold the step.
 func (h *History) expectRoots(step *Carrier) {
 	for _, b := range step.tiedTo.bonds {
-		if b.confirmed.seen && b.root.Live() {
+		if b.confirmed.seen && step.liveUnder(b.root) {
 			step.bondTo(b.root).confirmed.mark(h.now())
 		}
 	}
@@ -37,7 +37,7 @@ func (h *History) rebindStep(step *Carrier, to *Root) func(error) {
 			Violate(Truthful, "the step %s was rebound to %s without its parent", step, to)
 		case err == nil:
 			step.bondTo(to).confirmed.mark(h.now())
-		case errors.Is(err, reason.Revoked) && to.Live():
+		case errors.Is(err, reason.Revoked) && step.liveUnder(to):
 			step.refuseFinally(h.now())
 		}
 	}

@@ -23,9 +23,9 @@ var lifecycleMutants = []mutant{
 	{"deposed-leader-says-suspended", []edit{
 		{sink + "suspend.go", "r.leader.Read(func() {", "func(now func()) { now() }(func() {"},
 	}},
-	{"adopt-while-suspended", []edit{{shard + "holdings.go", "case isSuspended(record):", "case false:"}}},
+	{"adopt-while-suspended", []edit{{shard + "holdings.go", "case isSuspended(record) &&", "case false &&"}}},
 	{"birth-root-ignores-suspension", []edit{{sink + "decide.go", "	case s.birthSuspended:\n", ""}}},
-	{"granted-root-ignores-suspension", []edit{{sink + "decide.go", "; m.suspended(root) {", "; false {"}}},
+	{"granted-root-ignores-suspension", []edit{{sink + "decide.go", "; m.suspended(root) && ", "; false && "}}},
 	{"check-passes-suspension", []edit{{sink + "holders.go", " || open.suspended", ""}}},
 	{"suspension-ignores-abandoned", []edit{{sink + "suspend.go", "stopped && record.Indeterminate", "false"}}},
 	{"suspension-hides-fence", []edit{{sink + "suspend.go", " && record.FenceIndex == 0", ""}}},

@@ -18,6 +18,12 @@ const VERDICTS = {
   indeterminate: ["Indeterminate.", "The certificate is final, and it is not known whether some effects happened."],
 };
 
+const STOP_VERDICTS = {
+  ...VERDICTS,
+  quiescent: ["Quiescent.", "These carriers cannot act under that epoch again, and their effects are accounted for."],
+  "not-fully-fenced": ["Not fully fenced.", "These carriers' tokens cannot act under that epoch again."],
+};
+
 /** An indeterminate carrier may go on under another root too. @param {Carrier} carrier */
 const isRebound = ({ id, bucket }) => bucket === "rebound" || (bucket === "indeterminate" && Boolean(keeperOf(id)));
 
@@ -50,7 +56,7 @@ async function save(fetchEnvelope, problem) {
 
 /** @param {Predicate} predicate @param {string} name @param {() => void} onDownload */
 function summary(predicate, name, onDownload) {
-  const [verdict = "", meaning] = VERDICTS[predicate.verdict];
+  const [verdict = "", meaning] = (predicate.stop ? STOP_VERDICTS : VERDICTS)[predicate.verdict];
   const rebound = predicate.carriers.filter((carrier) => isRebound(carrier) && !hasStopped(carrier.id)).length;
   const { amendments = [], revision } = predicate;
   const effects = predicate.incomplete

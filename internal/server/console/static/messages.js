@@ -10,7 +10,8 @@
  * @typedef {RootEpoch & {state: State, waitingOn: Wait[], carriers: number, services: string[],
  *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
  *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number,
- *   unconfirmed: boolean, observed: string[], incomplete: boolean, suspension?: Suspension | null}} Revocation
+ *   unconfirmed: boolean, observed: string[], incomplete: boolean, suspension?: Suspension | null,
+ *   stop?: (RootEpoch & {carrier: string, name: string}) | null}} Revocation
  * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string, state: string,
  *   others: Suspension[]}} Suspension
  * @typedef {RootEpoch & {state: string, suspending: boolean}} Holder
@@ -40,10 +41,11 @@
  * A carrier has a bucket, and the fields after it, only in a certificate.
  * @typedef {"accepted-before-cut" | "rejected" | "rebound" | "indeterminate"} Bucket
  * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean, amended?: boolean,
+ *   stop?: string, finished?: boolean, ended?: string,
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
  * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "not-fully-fenced" | "pending" | "indeterminate",
  *   carriers: Carrier[], observed?: string[],
- *   incomplete?: object,
+ *   incomplete?: object, stop?: object,
  *   counts: {effects: number}, grounds?: Ground[], revision?: number, amendments?: Amendment[]}} Predicate
  * @typedef {{service: string, carrier: string, outcome: string, amendedBy: string, note: string,
  *   amendedAt: string}} Amendment
@@ -77,6 +79,8 @@
  *   "Authority/Revoke": [{roots: RootEpoch[], dryRun: true, explainWaits: boolean} |
  *     {roots: RootEpoch[], reason: string, waitMs: number} |
  *     {labels: Record<string, string>, block: boolean, requestId: string, reason: string, waitMs: number},
+ *     {revocations: Revocation[]}],
+ *   "Authority/RevokeCarrier": [{carrier: string, dryRun: true} | {carrier: string, reason: string, waitMs: number},
  *     {revocations: Revocation[]}],
  *   "Authority/Suspend": [{roots: RootEpoch[], reason: string, requestId: string, waitMs: number}, {}],
  *   "Authority/Resume": [{roots: RootEpoch[], suspension: number}, {}],

@@ -10,6 +10,7 @@ import { time } from "./format.js";
 import { address, epochParameters, readEpochs } from "./links.js";
 import { isFinal, progressView } from "./progress.js";
 import { allHaveStopped, asReported, fate, stopReport } from "./report.js";
+import { stopControls, stopNotice } from "./stop.js";
 import { stateBadges } from "./survivors.js";
 import { suspensionsOf, suspensionView } from "./suspend.js";
 import { carrierTree } from "./tree.js";
@@ -29,13 +30,13 @@ export async function rootPage(page, signal, query) {
     el("div", "stack slot"),
     el("div", "slot"),
   ];
-  const [effects, search] = [el("div", "stack slot"), el("div", "stack slot")];
+  const [effects, search, stopping] = [el("div", "stack slot"), el("div", "stack slot"), el("div", "slot")];
   const pause = suspensionView(signal);
-  fill(page, search, top, pause.elements, effects, evidence);
+  fill(page, search, top, stopping, pause.elements, effects, evidence);
   const carrier = query.get("carrier") ?? "";
   const [showActivity, progress] = [activityView(), progressView()];
   const manifest = card("Carriers");
-  const showTree = carrierTree(carrier);
+  const showTree = carrierTree(carrier, wanted);
   const fetchEnvelope = async () => (await call("Authority/GetCertificate", wanted, signal)).envelope;
   const showCertificate = certificateView(showTree, fetchEnvelope);
   const [updateTop, updateEvidence, updateEffects] = [onChange(), onChange(), onChange()];
@@ -53,7 +54,8 @@ export async function rootPage(page, signal, query) {
     const live = revocation.state === "live";
     pause.show(revocation, report);
     await updateTop([root, newest, report], () => {
-      refill(top, title(root), newest.epoch > root.epoch && newerEpoch(newest), el("section", "card", rootFacts(root)));
+      const newer = newest.epoch > root.epoch && newerEpoch(newest);
+      refill(top, title(root), stopNotice(revocation), newer, el("section", "card", rootFacts(root)));
       refill(steps, !live && progress([revocation], report));
       // What matters most comes first: the revoke until it is acknowledged, and then the certificate.
       const above = revocation.state === "acknowledged" ? evidence : top;
@@ -77,6 +79,9 @@ export async function rootPage(page, signal, query) {
       },
     );
     const found = carriers.some(({ id }) => id === carrier);
+    const stoppable = live && session.mayRevoke() && carriers.some(({ id, stop }) => id === carrier && !stop);
+    // It stays once it is there, so that a reason that is being typed, or a refusal, is not lost.
+    if (stoppable && !stopping.hasChildNodes()) fill(stopping, stopControls(carrier, signal));
     const shared = report.shared.find(({ id }) => id === carrier);
     refill(search, carrier && carrierNotice(wanted, carrier, found), shared && sharedNotice(shared));
     const activity = live && (await activityOf(wanted, found ? carrier : "", signal));
@@ -132,7 +137,7 @@ const sharedNotice = ({ keeper }) =>
 function carrierNotice(epoch, carrier, found) {
   const all = el("a", { href: address("root", epochParameters([epoch])) }, "Show every carrier");
   return found
-    ? notice("calm", "One carrier is shown:", named(carrier), ". A revoke takes the whole root. ", all)
+    ? notice("calm", "One carrier is shown:", named(carrier), ". ", all)
     : notice("bad", "There is no such carrier:", named(carrier), ". ", all);
 }
 

@@ -27,6 +27,7 @@ export const stateBadges = ({
   openPermits,
   observed,
   shared,
+  stop,
 }) => [
   unconfirmed || suspension ? badge("caution", suspension ? "suspended" : "unconfirmed") : status(state),
   Boolean(suspension) &&
@@ -34,6 +35,7 @@ export const stateBadges = ({
     openPermits === 0 &&
     badge("waiting", "effects may still land"),
   Boolean(suspension) && shared > 0 && badge("moved", `${number(shared)} shared`),
+  Boolean(stop) && badge("calm", "stop of one carrier"),
   openPermits > 0 && badge("waiting", `${count(openPermits, "call")} may still land`),
   rebound > 0 && badge("moved", `${number(rebound)} rebound`),
   indeterminate > 0 && badge("bad", `${number(indeterminate)} indeterminate`),

@@ -1,13 +1,14 @@
 // The delegation tree of a manifest or a certificate, with folding, a search, and a filter for each bucket.
 
-/** @import {Activity, Bucket, Carrier, CarrierActivity} from "./messages.js" */
+/** @import {Activity, Bucket, Carrier, CarrierActivity, RootEpoch} from "./messages.js" */
 /** @import {Line} from "./outline.js" */
 import { counts, lastCall } from "./activity.js";
 import { el, fill, refill } from "./dom.js";
 import { number } from "./format.js";
+import { address, epochParameters } from "./links.js";
 import { MAX_INDENT, matching, outline, unfolded } from "./outline.js";
 import { fate, holderAndFate, keeperOf } from "./report.js";
-import { badge, button, empty, listing, mark, muted, named, row, status, TONES } from "./widgets.js";
+import { badge, button, empty, listing, mark, muted, named, rootLink, row, status, TONES } from "./widgets.js";
 
 const FIRST_ROWS = 200;
 // A tree that fits on a screen needs no search.
@@ -39,6 +40,8 @@ class Tree {
   partial = false;
   /** The id of the one carrier to show, with its ancestors. */
   only = "";
+  /** @type {RootEpoch} */
+  epoch = { root: "", epoch: 0 };
   /** @type {Bucket | undefined} */
   bucket;
   legend = el("div", "legend slot");
@@ -158,7 +161,10 @@ class Tree {
       ),
     );
     const state = [
-      carrier.bucket ? status(carrier.bucket) : badge("calm", carrier.shared ? "live, shared" : "live"),
+      carrier.bucket ? status(carrier.bucket) : liveBadge(carrier),
+      carrier.stop && rootLink({ root: carrier.stop, epoch: 1 }),
+      carrier.finished && badge("calm", "finished"),
+      carrier.ended && badge("calm", `${carrier.ended} earlier`),
       carrier.amended && badge("caution", "amended"),
     ];
     const done = this.done.get(carrier.id);
@@ -166,12 +172,18 @@ class Tree {
     const cells = carrier.bucket
       ? [number(carrier.accepted ?? 0), carrier.bucket === "rejected" ? muted("made no effect") : outcome(carrier)]
       : [done && counts(done, none, this.partial), done && lastCall(done)];
-    const element = row(branch, el("code", {}, named(carrier.id)), state, ...cells);
+    const href = address("root", [...epochParameters([this.epoch]), ["carrier", carrier.id]]);
+    const id = carrier.bucket ? named(carrier.id) : el("a", { href }, named(carrier.id));
+    const element = row(branch, el("code", {}, id), state, ...cells);
     element.style.setProperty("--depth", String(Math.min(depth, MAX_INDENT)));
     element.className = carrier.bucket ? TONES[carrier.bucket] : "calm";
     return element;
   }
 }
+
+/** @param {Carrier} carrier */
+const liveBadge = ({ stop, shared }) =>
+  badge(stop ? "caution" : "calm", `${stop ? "revoked" : "live"}${shared ? ", shared" : ""}`);
 
 /** A fold never hides that something below it runs on, or is not known. @param {Line} line */
 const foldedCounts = ({ below, rebound, indeterminate }) => [
@@ -182,9 +194,9 @@ const foldedCounts = ({ below, rebound, indeterminate }) => [
 
 /**
  * Returns the function that shows one epoch's carriers, and keeps the reader's folds and filters between calls.
- * @param {string} only a carrier's id, or ""
+ * @param {string} only a carrier's id, or "" @param {RootEpoch} epoch
  */
-export function carrierTree(only) {
-  const tree = Object.assign(new Tree(), { only });
+export function carrierTree(only, epoch) {
+  const tree = Object.assign(new Tree(), { only, epoch });
   return tree.show.bind(tree);
 }

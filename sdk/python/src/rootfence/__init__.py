@@ -13,6 +13,7 @@ from ._messages import AnswerKind, Attempt, Receipt, Resolution, Result
 from ._oversight import Activity, Call, CarrierActivity, Incident, IncidentList
 from ._protected import protected_opener
 from ._roots import Certificate, NotAcknowledged, PartlyRebound, Revocation, RootEpoch, RootGrant, Survivor, Wait
+from ._stops import Stop
 from ._token import Token, narrow, parse_token, protected_headers
 
 __all__ = [
@@ -41,6 +42,7 @@ __all__ = [
     "Revocation",
     "RootEpoch",
     "RootGrant",
+    "Stop",
     "Survivor",
     "Suspension",
     "Token",

@@ -50,6 +50,7 @@ from ._roots import (
     read_revocation,
     read_revocations,
 )
+from ._stops import read_finished
 from ._token import AUTHORITY, narrow, parse_token
 
 T = TypeVar("T")
@@ -160,6 +161,11 @@ class Client:
         parse_token(token)
         return self._acknowledged("Finish", {"token": token}, read_revocations, retry_for)[0]
 
+    def finish_carrier(self, token: str, *, retry_for: float = _RETRY_FOR) -> str:
+        """Record that the token's carrier has ended its work, and return its id. It fences nothing and needs no key."""
+        parse_token(token)
+        return _persist(lambda: read_finished(self._authority("FinishCarrier", {"token": token})), retry_for)
+
     def rebind(self, *carriers: str, to: RootEpoch, retry_for: float = _RETRY_FOR) -> list[str]:
         """Put carriers, named by id, under another root too. The client's key needs the issuer role.
 
@@ -202,6 +208,13 @@ class Client:
         if block:
             return self._acknowledged("Revoke", {**request, "block": True}, read_any_revocations, retry_for)
         return self._acknowledged("Revoke", request, read_revocations, retry_for)
+
+    def revoke_carrier(self, carrier: str, *, reason: str, retry_for: float = _RETRY_FOR) -> list[Revocation]:
+        """Stop the carrier with this id and its descendants, and let the rest of its root run on.
+
+        It returns and raises as `revoke` does, with one Revocation for each root that has held the carrier.
+        """
+        return self._acknowledged("RevokeCarrier", {"carrier": carrier, "reason": reason}, read_revocations, retry_for)
 
     def unblock(self, labels: Mapping[str, str], *, retry_for: float = _RETRY_FOR) -> list[Block]:
         """Lift the block of exactly these labels, and return the others that still refuse a root with them.

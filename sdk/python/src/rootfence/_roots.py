@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from ._errors import Error
 from ._messages import Json, unreadable
+from ._stops import Stop, read_stop
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,8 @@ class Revocation(RootEpoch):
     reason: str
     unconfirmed: bool = False
     """It is cut, and after a failover the authority cannot tell yet whether it was acknowledged."""
+    stop: Stop | None = None
+    """Set if this is the stop of one carrier. `root` is then the stop's own id."""
 
 
 @dataclass(frozen=True)
@@ -143,6 +146,7 @@ def read_revocation(reply: Json) -> Revocation:
             revoked_by=reply.get("revokedBy", ""),
             reason=reply.get("reason", ""),
             unconfirmed=reply.get("unconfirmed") is True,
+            stop=read_stop(reply.get("stop")),
         )
     except (KeyError, TypeError, AttributeError):
         raise unreadable("revocation") from None

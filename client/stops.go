@@ -1,0 +1,34 @@
+package client
+
+import (
+	"context"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/token"
+)
+
+// RevokeCarrier stops a carrier and its descendants, and leaves the rest of its root running. Its errors are those
+// of Revoke, and the same request always means the same stops. Each has an id in Revocation.Root, which
+// GetCertificate takes.
+func (c *Client) RevokeCarrier(
+	ctx context.Context, request *apiv1.RevokeCarrierRequest,
+) (*apiv1.RevokeResponse, error) {
+	birth := ""
+	if carrier, err := ident.ParseCarrier(request.GetCarrier()); err == nil {
+		birth = carrier.Birth.Name()
+	}
+	return c.waiter(birth, request.GetWaitMs()).RevokeCarrier(ctx, request)
+}
+
+// FinishCarrier records that the token's carrier has ended its work, for the certificates. It fences nothing,
+// and needs no key.
+func (c *Client) FinishCarrier(
+	ctx context.Context, request *apiv1.FinishCarrierRequest,
+) (*apiv1.FinishCarrierResponse, error) {
+	own, err := token.Parse(request.GetToken())
+	if err != nil {
+		return nil, err
+	}
+	return c.writer(own.Carrier.Birth.Name()).FinishCarrier(ctx, request)
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// runForCarrier is `revoke --carrier`. It keeps no set of epochs, since a carrier's id always means the same stops.
+func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) error {
+	c, err := r.confirmCarrier(command, ids)
+	if err != nil {
+		return fmt.Errorf("%w\nnothing was revoked", err)
+	} else if r.dryRun {
+		return nil
+	}
+	ctx, request := command.Context(), &apiv1.RevokeCarrierRequest{Carrier: r.carrier, Reason: r.reason}
+	request.WaitMs = new(uint32(min(max(r.wait, 0), progressInterval).Milliseconds()))
+	stopped, err := c.RevokeCarrier(ctx, request)
+	plan := &incident.Plan{Epochs: stopped.GetRevocations()}
+	if errors.Is(err, reason.Pending) || errors.Is(err, reason.Forced) {
+		plan.Epochs = reason.ToProto(err).Revocations
+	} else if err != nil {
+		return fmt.Errorf("%w\nthe carrier may still act", err)
+	}
+	progress := newProgress(command.ErrOrStderr())
+	failure := r.drive(ctx, c, plan, progress)
+	report := r.cluster.report(ctx, plan.Epochs)
+	report.Certificates, report.shown = r.folder.Saved(plan.Epochs), progress.shownOn(command.OutOrStdout())
+	report.dir, report.reason = r.folder.Dir, revocation.Reason(r.reason)
+	if open := report.Pending + report.Forced; open > 0 && (failure == nil || errors.Is(failure, errInterrupted)) {
+		failure = ExitError{exitNotAcknowledged, errors.New(
+			"the carrier is cut, and its stop is not acknowledged; run the same command to see how far it has come")}
+	}
+	return errors.Join(r.output.print(command, report, report.writeText), failure)
+}
+
+// confirmCarrier does everything that can fail before the carrier is touched. It is all of a dry run.
+func (r *revokeCommand) confirmCarrier(command *cobra.Command, ids []string) (*client.Client, error) {
+	ofRoots := []string{"from", "incident-id", "label", "issuer", "epoch", "block", "afresh"}
+	if len(ids) > 0 || slices.ContainsFunc(ofRoots, command.Flags().Changed) {
+		return nil, errors.New("--carrier names all that is to stop; leave out roots, and flags that choose them")
+	}
+	if err := checkReason(r.reason); err != nil && !r.dryRun {
+		return nil, err
+	}
+	c, err := r.cluster.connect(command.Context())
+	if err == nil && r.folder.Dir != "" {
+		r.folder.Trust, err = r.cluster.trust(command.Context(), *r.trust)
+	}
+	if err != nil {
+		return nil, err
+	}
+	preview, err := c.RevokeCarrier(command.Context(), &apiv1.RevokeCarrierRequest{Carrier: r.carrier, DryRun: true})
+	if err != nil {
+		return nil, err
+	}
+	write := func(w io.Writer) error {
+		for _, state := range preview.Revocations {
+			if state.Stop != nil {
+				say(w, "%s: %s.", revocation.DescribeStop(state), revocation.Describe(state))
+			} else {
+				say(w, "All of %s is revoked already: %s.", revocation.Name(state), revocation.Describe(state))
+			}
+		}
+		return nil
+	}
+	if r.dryRun {
+		return c, r.output.print(command, preview, write)
+	}
+	if err = write(command.ErrOrStderr()); err == nil && !r.yes {
+		err = confirm(command, "Revoke this carrier and its descendants?")
+	}
+	if err == nil && r.folder.Dir != "" {
+		err = os.MkdirAll(r.folder.Dir, 0o755)
+	}
+	return c, err
+}
+
+// setCarrier refuses a second --carrier, which would otherwise leave the first one running.
+func (r *revokeCommand) setCarrier(id string) error {
+	if r.carrier != "" || id == "" {
+		return errors.New("give one carrier's id, and run the command again for another")
+	}
+	r.carrier = id
+	return nil
+}

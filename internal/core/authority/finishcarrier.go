@@ -1,0 +1,79 @@
+package authority
+
+import (
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/schedule"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// A carrier's finish is its own word that its work is over. Only certificates and lists read it.
+
+// planFinishCarrier changes nothing after a stop or a cut, so that an agent cannot hide that it was stopped.
+func (m *machine) planFinishCarrier(f *pb.FinishCarrier) (_ result, writes bool) {
+	root, carrier := viewRoot(f.Root), ident.CarrierFromKey(f.Carrier)
+	switch record, err := m.peek(root), m.checkListed(root, carrier); {
+	case err != nil, isCutFor(record, carrier), record.Finished.Has(carrier):
+		return result{refusal: err}, false
+	case isSuspended(record):
+		return result{refusal: errSuspended(root)}, false
+	}
+	return result{}, true
+}
+
+func (m *machine) finishCarrier(f *pb.FinishCarrier) result {
+	planned, writes := m.planFinishCarrier(f)
+	if writes {
+		root := ident.Root(f.Root)
+		record := m.root(root)
+		record.Finished = record.Finished.With(ident.CarrierFromKey(f.Carrier))
+		m.save(root, record)
+	}
+	return planned
+}
+
+// takeFinishCarrier queues the finish with its root's live work, so that agents cannot delay a revoke with it.
+func (r *role) takeFinishCarrier(f *pb.FinishCarrier, reply replica.Answer[*pb.OtherRoots]) {
+	root, carrier := ident.Root(f.Root), ident.CarrierFromKey(f.Carrier)
+	done := func(res result) {
+		others := &pb.OtherRoots{}
+		if res.refusal == nil && root == carrier.Birth && r.holding(carrier).GetStopOrder() == nil {
+			others.Roots = slices.Clone(r.holding(carrier).GetHolders())
+		}
+		reply(others, res.refusal)
+	}
+	decide(r.loop, func() (result, bool) { return r.planFinishCarrier(f) }, done, func() {
+		if err := r.checkVersion(topology.SixthVersion); err != nil {
+			reply(nil, err)
+		} else if r.leader.LowOnDisk() {
+			reply(nil, errLowOnDisk)
+		} else {
+			entry := &pb.ShardEntry{Command: &pb.ShardEntry_FinishCarrier{FinishCarrier: f}}
+			r.submitLive(root, schedule.Cost(1, proto.Size(f)), command{entry: entry, applied: done})
+		}
+	})
+}
+
+// endingsOf returns how the carriers of a manifest had ended before its cut, or nil if none had.
+func endingsOf(entries iter.Seq[*certificate.Entry], finished, stopped *pb.CarrierSet) *certificate.Endings {
+	if finished == nil && stopped == nil {
+		return nil
+	}
+	endings, position := &certificate.Endings{}, 0
+	for e := range entries {
+		if finished.Has(e.Carrier) {
+			endings.Finished = append(endings.Finished, position)
+		} else if stopped.Has(e.Carrier) {
+			endings.Stopped = append(endings.Stopped, position)
+		}
+		position++
+	}
+	return endings
+}

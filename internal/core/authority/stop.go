@@ -1,0 +1,286 @@
+package authority
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/manifest"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// A stop withdraws one root's authority from a carrier and its descendants. It has a record of its own among the
+// roots, under an id that the shard draws, with those carriers as its manifest. That record is cut as it is made. From
+// there on it is fenced, acknowledged, certified and archived by the code that does so for a root.
+//
+// journal/stopping-one-carrier.md has the rules, and the models that check them.
+
+// maxStopsBytes bounds the lists in a root's record, which repeat a carrier for each stop of one of its ancestors.
+const maxStopsBytes = 2 << 20
+
+// isCutFor reports that the root is cut, or has stopped the carrier.
+func isCutFor(record *pb.RootRecord, carrier ident.Carrier) bool {
+	return record.Cut != nil || record.Stopped.Has(carrier)
+}
+
+// rootBehind returns the root whose authority a cut withdraws.
+func rootBehind(id ident.Root, stop *pb.StopRecord) ident.Root {
+	if stop == nil {
+		return id
+	}
+	return viewRoot(stop.Root)
+}
+
+// firstStop returns the id of the first of the stops that has the carrier, or "".
+func firstStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
+	for _, stop := range stops {
+		if stop.Carriers.Has(carrier) {
+			return viewRoot(stop.Id)
+		}
+	}
+	return ""
+}
+
+// cutOf returns the id of what ends the carrier under the root: its first stop, or else the root itself.
+func (m *machine) cutOf(root ident.Root, carrier ident.Carrier) ident.Root {
+	if record := m.peek(root); record.Stopped.Has(carrier) {
+		return firstStop(record.Stops, carrier)
+	}
+	return root
+}
+
+// checkListed refuses a carrier that is known not to be in the root's manifest.
+func (m *machine) checkListed(root ident.Root, carrier ident.Carrier) error {
+	record := m.peek(root)
+	if record != nil && record.Stop == nil {
+		_, adopted := findAdoption(record, carrier.Key())
+		if adopted || record.IsTombstone() || carrier.Birth == root && m.knows(carrier) {
+			return nil
+		}
+	}
+	return reason.NotFound.Errorf("there is no carrier %s; `rootfence root tree` shows a root's carriers", carrier)
+}
+
+// otherRoots returns, if the root is the carrier's birth root, those that it has been rebound to.
+func (m *machine) otherRoots(root ident.Root, carrier ident.Carrier) [][]byte {
+	if root != carrier.Birth {
+		return nil
+	}
+	h := m.holding(carrier)
+	roots := slices.Concat(h.GetReboundTo(), h.GetHolders())
+	slices.SortFunc(roots, bytes.Compare)
+	return slices.DeleteFunc(roots, func(other []byte) bool { return viewRoot(other) == root })
+}
+
+// needsStopOrder reports that the carrier could still get another root after its birth root's stop.
+func (m *machine) needsStopOrder(root ident.Root, carrier ident.Carrier) bool {
+	if root != carrier.Birth {
+		return false
+	}
+	h := m.holding(carrier)
+	return (len(h.GetHolders()) > 0 || h.GetAnchor() == pb.Anchor_ANCHOR_HOLDS) && h.StopOrder == nil
+}
+
+// planStop refuses only under the birth root. A revoke may be waiting for any other root's stop.
+func (m *machine) planStop(s *pb.StopCarrier) (_ result, writes bool) {
+	root, carrier := viewRoot(s.Root), ident.CarrierFromKey(s.Carrier)
+	if err := m.checkListed(root, carrier); err != nil || s.DryRun {
+		return result{refusal: err}, false
+	}
+	isAllowed := func(other []byte) bool { return names(s.AllowedRoots, other) }
+	record := m.peek(root)
+	switch isNew := !isCutFor(record, carrier); {
+	case len(s.AllowedRoots) > 0 && !all(m.otherRoots(root, carrier), isAllowed):
+		return result{refusal: reason.Unavailable.Errorf("carrier %s was rebound meanwhile; try again", carrier)}, false
+	case isNew && root == carrier.Birth && proto.Size(&pb.RootRecord{Stops: record.Stops}) > maxStopsBytes:
+		return result{refusal: reason.TooLarge.Errorf("%s has no room for more stops; revoke the root", root)}, false
+	default:
+		return result{}, isNew || m.needsStopOrder(root, carrier)
+	}
+}
+
+func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) result {
+	if planned, writes := m.planStop(s); !writes {
+		return planned
+	}
+	root, carrier := ident.Root(s.Root), ident.CarrierFromKey(s.Carrier)
+	record := m.root(root)
+	if m.needsStopOrder(root, carrier) {
+		m.editHolding(carrier, record).StopOrder = s.Order
+	}
+	if isCutFor(record, carrier) {
+		return result{}
+	}
+	id := m.drawStopID(root, carrier, timeMs)
+	stop, born, members := m.draftStop(root, carrier)
+	record.Stopped = record.Stopped.With(slices.Collect(members.All())...)
+	record.Stops = append(slices.Clip(record.Stops), &pb.StopRef{Id: []byte(id), Carriers: members})
+	m.save(root, record)
+
+	m.manifests.Create(id)
+	f := m.manifests.Get(id, stop)
+	for _, e := range born {
+		m.manifests.Add(id, f, e)
+	}
+	m.reserveRoot(id, stop, +1)
+	m.unacknowledged.add(id)
+	m.note(timeMs, s.Order.Actor, "stop", carrier.String(), fmt.Sprintf("under %s, as %s", root, id))
+	cut := &pb.Cut{Actor: s.Order.Actor, Reason: s.Order.Reason}
+	m.retire(id, stop, &pb.Subset{Root: s.Root, Carriers: members}, cut, entry, timeMs)
+	m.mover.NoteEntries(id, 0, f.Data())
+	for _, a := range stop.Adopted {
+		m.mover.NoteAdoption(id, a)
+	}
+	return result{cut: []ident.Root{id}}
+}
+
+// drawStopID returns an id that belongs to this shard, and that no root has.
+func (m *machine) drawStopID(root ident.Root, carrier ident.Carrier, timeMs int64) ident.Root {
+	hash := sha256.Sum256(binary.AppendVarint(carrier.AppendKey([]byte(root)), timeMs))
+	for ; ; hash = sha256.Sum256(hash[:]) {
+		name := "stop-" + hex.EncodeToString(hash[:6])
+		if m.group.Owns(ident.SlotOf(name)) && m.newestEpoch(name) == 0 {
+			return ident.NewRoot(name, 1)
+		}
+	}
+}
+
+// descendants returns the carrier, and all that descends from it in a live root's manifest. A carrier that the root
+// has adopted has its authority from that rebind, and not from its parent, unless it is a step.
+func (m *machine) descendants(root ident.Root, record *pb.RootRecord, carrier ident.Carrier) *pb.CarrierSet {
+	children, f := map[ident.Carrier][]ident.Carrier{}, m.manifests.Get(root, record)
+	for ordinal := uint32(1); int(ordinal) <= f.Len(); ordinal++ {
+		if parent := f.At(ordinal).Parent(root); parent.Ordinal != 0 {
+			children[parent] = append(children[parent], ident.Carrier{Birth: root, Ordinal: ordinal})
+		}
+	}
+	for _, a := range record.Adopted {
+		if parent := ident.CarrierFromKey(a.Parent); isStepSpec(a.Spec) {
+			children[parent] = append(children[parent], ident.CarrierFromKey(a.Carrier))
+		}
+	}
+	found := []ident.Carrier{carrier}
+	for i := 0; i < len(found); i++ {
+		found = append(found, children[found[i]]...)
+	}
+	return pb.SetOf(found...)
+}
+
+// draftStop returns the record of a stop that is not yet cut, the entries of its manifest, and all its carriers.
+func (m *machine) draftStop(
+	root ident.Root, carrier ident.Carrier,
+) (stop *pb.RootRecord, born []manifest.Entry, members *pb.CarrierSet) {
+	record := m.peek(root)
+	members = m.descendants(root, record, carrier)
+	stop = &pb.RootRecord{
+		Services: record.Services, Labels: record.Labels, Issuer: record.Issuer, CreatedMs: record.CreatedMs,
+		Version: record.Version, Layouts: record.Layouts, EndingsBefore: record.EndingsBefore,
+		Stopped: members.Where(record.Stopped.Has), Finished: members.Where(record.Finished.Has),
+		Stop: &pb.StopRecord{Root: []byte(root), Carrier: carrier.Key(), Name: m.carrierName(carrier, root, record)},
+	}
+	for member := range members.All() {
+		if member.Birth != root {
+			at, _ := findAdoption(record, member.Key())
+			stop.Adopted = append(stop.Adopted, record.Adopted[at])
+			continue
+		}
+		e := m.manifests.Get(root, record).At(member.Ordinal)
+		if holdingOf(record, member.Ordinal).GetGrants() > 0 {
+			stop.Adopted = append(stop.Adopted, adoptionOf(member, record, e))
+		} else {
+			born, stop.Stop.Ordinals = append(born, e), append(stop.Stop.Ordinals, member.Ordinal)
+		}
+	}
+	return stop, born, members
+}
+
+func describeStop(stop *pb.StopRecord) *apiv1.Stop {
+	if stop == nil {
+		return nil
+	}
+	root := viewRoot(stop.Root)
+	return &apiv1.Stop{
+		Root: root.Name(), Epoch: root.Epoch(), Carrier: ident.CarrierFromKey(stop.Carrier).String(), Name: stop.Name,
+	}
+}
+
+func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) {
+	root, carrier := ident.Root(s.Root), ident.CarrierFromKey(s.Carrier)
+	done := func(res result) {
+		if res.refusal != nil {
+			reply(nil, res.refusal)
+			return
+		}
+		state := &pb.StopState{OtherRoots: r.otherRoots(root, carrier)}
+		if !isCutFor(r.peek(root), carrier) { // It is a dry run.
+			stop, born, _ := r.draftStop(root, carrier)
+			state.Revocation = &apiv1.Revocation{
+				State: "live", Stop: describeStop(stop.Stop), Observed: r.observed.during(stop),
+				Carriers: uint32(len(born) + len(stop.Adopted)), Shared: uint32(len(stop.Adopted)),
+			}
+			reply(state, nil)
+			return
+		}
+		waitMs := s.WaitMs
+		if len(state.OtherRoots) > 0 {
+			waitMs = 0 // They are yet to be asked.
+		}
+		r.reporter.report([]ident.Root{r.cutOf(root, carrier)}, waitMs, false, func(all *pb.Revocations, _ error) {
+			state.Revocation = all.Revocations[0]
+			reply(state, nil)
+		})
+	}
+	decide(r.loop, func() (result, bool) { return r.planStop(s) }, done, func() {
+		if err := r.checkVersion(topology.SixthVersion); err != nil {
+			reply(nil, err)
+		} else if root == carrier.Birth && r.leader.LowOnDisk() {
+			reply(nil, reason.Overloaded.Errorf("a disk or the memory of the authority is nearly full, "+
+				"and has room only for the revokes of whole roots; revoke the root, or make room"))
+		} else {
+			r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_StopCarrier{StopCarrier: s}}, cutCost, done)
+		}
+	})
+}
+
+// passOnStopOrder asks a carrier's holders to stop it, if a stop has named it. Its releases wait for that, and must
+// not depend on the caller of the stop. Each is asked for again until it has an answer, so a lost call is repeated.
+func (r *releaser) passOnStopOrder(carrier ident.Carrier) {
+	h := r.holding(carrier)
+	if h.GetStopOrder() == nil {
+		return
+	}
+	for _, holder := range h.Holders {
+		request := &pb.StopCarrier{Root: holder, Carrier: carrier.Key(), Order: h.StopOrder}
+		shard, options := r.leader.Map().Shard(viewRoot(holder).Slot()), replica.CallOptions{Timeout: callTimeout}
+		replica.Call(r.leader, shard.ID, request, options, func(*pb.StopState, error) {})
+	}
+}
+
+func errIsStop(id ident.Root) error {
+	return reason.Invalid.Errorf("%q is the stop of a carrier, and no root; name a root", id.Name())
+}
+
+// withFewStops returns the first items of a delivery, so that their lists of carriers fit in a partition's entry.
+func withFewStops(items []*pb.FeedItem) []*pb.FeedItem {
+	const listBytes = 256 << 10
+	size := 0
+	for i, item := range items {
+		if item.Only == nil {
+			continue
+		}
+		if size += proto.Size(item.Only); size >= listBytes {
+			return items[:i+1]
+		}
+	}
+	return items
+}

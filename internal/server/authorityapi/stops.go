@@ -1,0 +1,181 @@
+package authorityapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// RevokeCarrier implements apiv1.AuthorityServer.
+func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierRequest) (*apiv1.RevokeResponse, error) {
+	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
+	if err := cmp.Or(err, limits.OptionalText("reason", r.Reason, limits.Reason),
+		a.config.Caller.Map().ClusterVersion().Require(topology.SixthVersion, "the stop of a carrier")); err != nil {
+		return nil, err
+	}
+	carrier, err := ident.ParseCarrier(r.Carrier)
+	if err != nil {
+		return nil, reason.Invalid.Errorf("%.60q is not a carrier's id; `rootfence root tree` shows a root's carriers",
+			revocation.Reason(r.Carrier))
+	}
+	until := time.Now().Add(waitOf(ctx, r.WaitMs))
+	request := &pb.StopCarrier{
+		Carrier: carrier.Key(), Order: &pb.StopOrder{Actor: actor, Reason: revocation.Reason(r.Reason)},
+	}
+	if request.AllowedRoots, err = a.rootsWithinReach(ctx, request); err != nil {
+		return nil, err
+	}
+	if request.DryRun = r.DryRun; r.DryRun {
+		until = time.Now()
+	}
+	states, err := a.stopEverywhere(request, until)
+	if err != nil || r.DryRun {
+		return &apiv1.RevokeResponse{Revocations: states}, err
+	}
+	_ = eachChunk(a.config.Caller.Map(), rootsOf(states), ident.Root.Slot, rootsPerChunk,
+		func(c chunk[ident.Root]) error {
+			a.follow(ctx, c, states, until, nil)
+			return nil
+		})
+	if err := a.checkKeyAfter(ctx); err != nil {
+		return nil, err
+	}
+	a.completeIfIdle(ctx, states)
+	return concludeRevoke(a.explainWaits(ctx, states...), time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
+}
+
+// rootsWithinReach returns all of the carrier's roots, if a limited key may revoke each. For another key it is nil.
+func (a *Server) rootsWithinReach(ctx context.Context, request *pb.StopCarrier) ([][]byte, error) {
+	limit, birth := a.reachOf(ctx), ident.CarrierFromKey(request.Carrier).Birth
+	if limit == nil {
+		return nil, nil
+	}
+	if err := a.checkReach(ctx, limit, []ident.Root{birth}); err != nil {
+		return nil, err
+	}
+	look := &pb.StopCarrier{Carrier: request.Carrier, Order: request.Order, DryRun: true}
+	home, err := a.stopUnder(birth, look, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	roots := []ident.Root{birth}
+	for _, key := range home.OtherRoots {
+		roots = append(roots, ident.Root(key))
+	}
+	return keysOf(roots), a.checkReach(ctx, limit, roots)
+}
+
+// stopEverywhere begins with the birth root, after whose stop the carrier can get no new root.
+func (a *Server) stopEverywhere(request *pb.StopCarrier, until time.Time) ([]*apiv1.Revocation, error) {
+	home, err := a.stopUnder(ident.CarrierFromKey(request.Carrier).Birth, request, until)
+	if err != nil {
+		return nil, err
+	}
+	states := make([]*apiv1.Revocation, len(home.OtherRoots))
+	err = relay.LeastSettled(relay.Concurrently(len(states), func(i int) error {
+		other, err := a.stopUnder(ident.Root(home.OtherRoots[i]), request, until)
+		states[i] = other.GetRevocation()
+		return err
+	}))
+	if err != nil && !request.DryRun {
+		return nil, reason.OutcomeUnknown.Errorf(
+			"the carrier may still act under a root that it was rebound to (%s); repeat this call",
+			reason.ToProto(err).Message)
+	}
+	return slices.Insert(states, 0, home.Revocation), err
+}
+
+// stopUnder takes no caller's context, since a stop must not end halfway because its caller hung up.
+func (a *Server) stopUnder(root ident.Root, request *pb.StopCarrier, until time.Time) (*pb.StopState, error) {
+	wait := nextWait(until)
+	request = proto.CloneOf(request)
+	request.Root, request.WaitMs = []byte(root), uint32(wait.Milliseconds())
+	call := &relay.Call{To: a.shardOf(root.Name()), Writes: !request.DryRun, Urgent: true, Holds: wait}
+	return relay.Ask(context.Background(), a.config.Caller, request, call)
+}
+
+// FinishCarrier implements apiv1.AuthorityServer.
+func (a *Server) FinishCarrier(
+	ctx context.Context, r *apiv1.FinishCarrierRequest,
+) (*apiv1.FinishCarrierResponse, error) {
+	carrier, err := a.bearerOf(r.Token)
+	if err := cmp.Or(err,
+		a.config.Caller.Map().ClusterVersion().Require(topology.SixthVersion, "the finish of a carrier")); err != nil {
+		return nil, err
+	}
+	if carrier.Ordinal == 0 {
+		return nil, reason.Forbidden.Errorf("this is a root's own token; send it to Finish, which ends the whole run")
+	}
+	finishUnder := func(root ident.Root) (*pb.OtherRoots, error) {
+		request := &pb.FinishCarrier{Root: []byte(root), Carrier: carrier.Key()}
+		return relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(root.Name()), Writes: true})
+	}
+	others, err := finishUnder(carrier.Birth)
+	if err != nil {
+		return nil, err
+	}
+	if err := relay.LeastSettled(relay.Concurrently(len(others.Roots), func(i int) error {
+		_, err := finishUnder(ident.Root(others.Roots[i]))
+		return err
+	})); err != nil {
+		return nil, reason.OutcomeUnknown.Errorf(
+			"not every root of the carrier has recorded its finish (%s); try again", reason.ToProto(err).Message)
+	}
+	return &apiv1.FinishCarrierResponse{Carrier: carrier.String()}, nil
+}
+
+// rowsOfStop returns a function that drops the rows of carriers that are not in a stop. It keeps all of a root's.
+func (a *Server) rowsOfStop(
+	ctx context.Context, detail *pb.RootDetail,
+) (func([]*apiv1.Receipt) []*apiv1.Receipt, error) {
+	if detail.Stop == nil {
+		return func(rows []*apiv1.Receipt) []*apiv1.Receipt { return rows }, nil
+	}
+	epoch := &apiv1.RootEpoch{Root: detail.Root.Root, Epoch: detail.Root.Epoch}
+	detail, err := a.read(ctx, &pb.Inspect{Root: epoch, Manifest: true})
+	if err != nil {
+		return nil, err
+	}
+	listed := map[string]bool{}
+	for _, c := range authority.Carriers(detail) {
+		listed[c.Id] = true
+	}
+	return func(rows []*apiv1.Receipt) []*apiv1.Receipt {
+		return slices.DeleteFunc(rows, func(row *apiv1.Receipt) bool { return !listed[row.Carrier] })
+	}, nil
+}
+
+// reviseAll has an amendment put into every certificate that counts its row: its epoch's, and those of the stops
+// that have its carrier. A later stop's certificate asks for amendments before it is archived.
+func (a *Server) reviseAll(
+	ctx context.Context, epoch *apiv1.RootEpoch, carrier ident.Carrier, partition *topology.Group,
+) error {
+	detail, err := a.read(ctx, &pb.Inspect{Root: epoch})
+	epochs := []*apiv1.RootEpoch{epoch}
+	for _, stop := range detail.GetStops() {
+		if stop.Carriers.Has(carrier) {
+			epochs = append(epochs, epochOf(ident.Root(stop.Id)))
+		}
+	}
+	for _, epoch := range epochs {
+		if err == nil {
+			a.reviseCertificate(ctx, epoch)
+			err = a.oweToArchive(ctx, epoch, partition)
+		}
+	}
+	return err
+}

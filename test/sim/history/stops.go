@@ -1,0 +1,151 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
+)
+
+// stop is what a Root has besides, if it is the stop of a carrier.
+type stop struct {
+	under *Root
+	named *Carrier
+}
+
+// Behind returns the root whose authority a revoke or a stop withdraws.
+func (r *Root) Behind() *Root { return cmp.Or(r.under, r) }
+
+// Cuts returns the roots, and then the stops that clients have heard of.
+func (h *History) Cuts() []*Root { return slices.Concat(h.Roots, h.Stops) }
+
+// lineUnder returns the carrier, and each ancestor whose stop under the root would take it too.
+func (c *Carrier) lineUnder(root *Root) []*Carrier {
+	line := []*Carrier{c}
+	for c.parent != nil && (c.ID.Birth == root.ID || c.IsStep()) {
+		c, line = c.parent, append(line, c.parent)
+	}
+	return line
+}
+
+// cutsUnder returns the root, and those of its stops that take the carrier.
+func (c *Carrier) cutsUnder(root *Root) []*Root {
+	cuts := []*Root{root}
+	for _, s := range root.stops {
+		if slices.Contains(c.lineUnder(root), s.named) {
+			cuts = append(cuts, s)
+		}
+	}
+	return cuts
+}
+
+// askedUnder is the first request that could take the root's authority from the carrier.
+func (c *Carrier) askedUnder(root *Root) moment {
+	first := root.asked
+	for _, ancestor := range c.lineUnder(root) {
+		first = earlier(first, ancestor.stopAsked)
+	}
+	return first
+}
+
+// cutUnder is when a client first heard that this had been decided.
+func (c *Carrier) cutUnder(root *Root) (first moment) {
+	for _, cut := range c.cutsUnder(root) {
+		first = earlier(first, cut.cut)
+	}
+	return first
+}
+
+func (c *Carrier) liveUnder(root *Root) bool { return !c.askedUnder(root).seen }
+
+// mayBeStoppedUnder leaves the root's own revoke aside.
+func (c *Carrier) mayBeStoppedUnder(root *Root) bool {
+	return slices.ContainsFunc(c.lineUnder(root), func(ancestor *Carrier) bool { return ancestor.stopAsked.seen })
+}
+
+func earlier(a, b moment) moment {
+	if !a.seen || b.before(a.at) {
+		return b
+	}
+	return a
+}
+
+// Stop records a request to stop a carrier under all its roots.
+func (h *History) Stop(c *Carrier) { c.stopAsked.mark(h.now()) }
+
+// Stopped records one root's answer to that request, and returns the stop or the revoke that it names.
+func (h *History) Stopped(c *Carrier, under *Root, status *apiv1.Revocation) *Root {
+	cut := h.HeardOf(status)
+	if !slices.Contains(c.cutsUnder(under), cut) || !cut.Cut() {
+		Violate(P5, "the stop of %s under %s was answered with %v, which does not stop it", c, under, status)
+	}
+	return cut
+}
+
+// HeardOf records a status that may be of a stop which no client knew.
+func (h *History) HeardOf(status *apiv1.Revocation) *Root {
+	id := ident.NewRoot(status.Root, status.Epoch)
+	if s := status.Stop; s != nil && h.roots[id] == nil {
+		under, named := h.roots[ident.NewRoot(s.Root, s.Epoch)], h.carriers[s.Carrier]
+		if under == nil || named == nil || !named.stopAsked.seen {
+			Violate(P6, "nobody asked for the stop %v", status)
+		}
+		cut := &Root{ID: id, stop: stop{under, named}, asked: named.stopAsked, findings: map[string]finding{}}
+		h.roots[id], h.Stops, under.stops = cut, append(h.Stops, cut), append(under.stops, cut)
+	}
+	h.statusSince(h.roots[id], 0)(status)
+	return h.roots[id]
+}
+
+// Finish records a request to finish a carrier. Call its answer once every root has recorded that.
+func (h *History) Finish(c *Carrier) func() {
+	c.finishAsked.mark(h.now())
+	held := slices.DeleteFunc(slices.Clone(c.bonds), func(b *bond) bool { return !b.confirmed.seen })
+	return func() {
+		for _, b := range held {
+			b.finished = b.finished || c.liveUnder(b.root)
+		}
+	}
+}
+
+// checkEnding judges how a final certificate says that a carrier had ended before the cut.
+func (h *History) checkEnding(cut *Root, entry certificate.Carrier) {
+	c, root := h.carriers[entry.ID], cut.Behind()
+	if c == nil {
+		return
+	}
+	finished := slices.ContainsFunc(c.bonds, func(b *bond) bool { return b.root == root && b.finished })
+	switch ended := entry.Ended; {
+	case !slices.Contains(c.cutsUnder(root), cut):
+		Violate(P6, "the stop of %s under %s has taken %s", cut.named, root, c)
+	case ended == certificate.Finished && (!c.finishAsked.seen || c.cutUnder(root).before(c.finishAsked.at)),
+		ended != certificate.Finished && finished,
+		ended == certificate.Stopped && !c.mayBeStoppedUnder(root),
+		ended == "" && cut == root && len(c.cutsUnder(root)) > 1:
+		Violate(P4, "the certificate of %s is wrong about how %+v had ended", cut, entry)
+	}
+}
+
+// checkHolder requires that a carrier is not called rebound to a root that was known to have cut it.
+func (h *History) checkHolder(cut *Root, entry certificate.Carrier) {
+	to, root := h.roots[ident.NewRoot(entry.ReboundTo, entry.ReboundToEpoch)], cut.Behind()
+	if to == nil {
+		return
+	}
+	// A carrier whose token no client has got may have been released by any stop.
+	wasCut, asked := to.cut, root.asked
+	for _, other := range h.Carriers {
+		asked = earlier(asked, other.stopAsked)
+	}
+	if c := h.carriers[entry.ID]; c != nil {
+		wasCut, asked = c.cutUnder(to), c.askedUnder(root)
+		if c == cut.named {
+			Violate(P4, "the certificate of %s calls %s rebound, which it was to stop", cut, c)
+		}
+	}
+	if wasCut.before(asked.at) {
+		Violate(P4, "the certificate of %s calls %s rebound to %s, which was cut before it", cut, entry.ID, to)
+	}
+}

@@ -1,0 +1,71 @@
+package main
+
+// stopMutants has the rules of the stops and finishes of single carriers.
+var stopMutants = []mutant{
+	{"stop-takes-no-descendants", []edit{
+		{shard + "stop.go", "found = append(found, children[found[i]]...)", ""},
+	}},
+	{"stop-leaves-adopted-steps", []edit{
+		{shard + "stop.go", "; isStepSpec(a.Spec) {", "; false {"},
+	}},
+	{"stop-takes-adopted-children", []edit{
+		{shard + "stop.go", "; isStepSpec(a.Spec) {", "; true {"},
+	}},
+	{"stop-skips-the-stopped", []edit{
+		{
+			shard + "stop.go",
+			"return pb.SetOf(found...)", "return pb.SetOf(slices.DeleteFunc(found, record.Stopped.Has)...)",
+		},
+	}},
+	{"stop-releases-nobody", []edit{
+		{shard + "stop.go", "GetGrants() > 0 {", "GetGrants() > 99 {"},
+	}},
+	{"spawn-under-stopped", []edit{
+		{shard + "births.go", "case isCutFor(record, parent):", "case record.Cut != nil:"},
+	}},
+	{"stopped-parent-respawns", []edit{
+		{shard + "spawn.go", "return isCutFor(birth, parent) || ", "return birth.Cut != nil || "},
+	}},
+	{"stopped-parent-rests-on-holder", []edit{
+		{shard + "spawn.go", "if hasStopped(", "if false && hasStopped("},
+	}},
+	{"rebind-after-stop", []edit{
+		{shard + "holdings.go", "return isCutFor(birth, carrier) && ", "return birth.Cut != nil && "},
+	}},
+	{"adopt-under-stopped", []edit{
+		{shard + "holdings.go", "case isStepSpec(a.Spec) && ", "case false && "},
+	}},
+	{"name-stopped-holder-here", []edit{
+		{shard + "release.go", "!isCutFor(m.root(root), carrier)", "m.root(root).Cut == nil"},
+	}},
+	{"name-stopped-holder-elsewhere", []edit{
+		{shard + "liveness.go", " && !hasStopped(l.stopped, root, carrier)", ""},
+	}},
+	{"named-carrier-is-rebound", []edit{
+		{shard + "release.go", "if m.holding(carrier).GetStopOrder() != nil {", "if false {"},
+	}},
+	{"stop-order-stays-home", []edit{
+		{shard + "release.go", "r.passOnStopOrder(carrier)", ""},
+	}},
+	{"stop-fences-siblings", []edit{
+		{sink + "fence.go", "root.GetStopped().Has(carrier)", "root.GetStopped() != nil"},
+	}},
+	{"stop-fences-nobody", []edit{
+		{sink + "fence.go", " || root.GetStopped().Has(carrier)", ""},
+	}},
+	{"holders-stop-is-ignored", []edit{
+		{
+			sink + "decide.go",
+			"return isFencedFor(m.roots.Get(string(root)).SinkRoot, s.carrier)", "return m.fenced(root)",
+		},
+	}},
+	{"stop-does-not-drain", []edit{
+		{sink + "fence.go", "return !only.Covers(p.carrier)", "return true"},
+	}},
+	{"finish-after-stop", []edit{
+		{shard + "finishcarrier.go", "isCutFor(record, carrier),", "record.Cut != nil,"},
+	}},
+	{"finish-stays-home", []edit{
+		{shard + "finishcarrier.go", "if res.refusal == nil && ", "if false && "},
+	}},
+}
