@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"iter"
@@ -11,8 +12,8 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -25,7 +26,7 @@ const IndexTimePerRoot = 20 * time.Millisecond
 // call about many roots the first one's shard is as good as any.
 func (c *Client) toShardOf(root string) *unary {
 	r := c.routes.Load()
-	return &unary{group: r.shard(ident.SlotOf(root)), spares: r.authorityNodes()}
+	return &unary{group: r.shard(ident.SlotOf(root)), spares: r.hosts}
 }
 
 func (c *Client) writer(root string) apiv1.AuthorityClient {
@@ -65,7 +66,7 @@ func (c *Client) SpawnFunc(
 	g, spawn, err := c.spawnCall(ctx, request)
 	if err == nil {
 		scoped := firstScoped(request)
-		spawn.options, spawn.done = options, func(answer any, err error) { done(spawned(answer, err, scoped)) }
+		spawn.options, spawn.done = options, func(answer []byte, err error) { done(spawned(answer, err, scoped)) }
 		err = g.submit(spawn)
 	}
 	if err != nil {
@@ -73,14 +74,18 @@ func (c *Client) SpawnFunc(
 	}
 }
 
-func spawned(answer any, err error, scoped int) (*apiv1.SpawnResponse, error) {
-	if err == nil {
-		err = checkScoped(answer.(*apiv1.SpawnAnswer).Carriers, scoped)
-	}
+func spawned(answer []byte, err error, scoped int) (*apiv1.SpawnResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.SpawnResponse{Carriers: answer.(*apiv1.SpawnAnswer).Carriers}, nil
+	var a apiv1.SpawnAnswer
+	if err := decode(bytes.Clone(answer), &a); err != nil {
+		return nil, err
+	}
+	if err := checkScoped(a.Carriers, scoped); err != nil {
+		return nil, err
+	}
+	return &apiv1.SpawnResponse{Carriers: a.Carriers}, nil
 }
 
 // spawnCall keeps the authority's MAC, and those that prove the parent's right to the children's services.
@@ -109,7 +114,7 @@ func (c *Client) spawnCall(ctx context.Context, request *apiv1.SpawnRequest) (*g
 		return nil, nil, err
 	}
 	body, err := encode(&apiv1.SpawnRequest{Token: narrowed, Carriers: request.Carriers}, maxStreamed)
-	spawn := &call{ctx: ctx, field: rpc.FieldSpawn, body: body}
+	spawn := &call{ctx: ctx, op: framing.Spawn, body: body}
 	return c.routes.Load().shard(parent.Carrier.Home()), spawn, err
 }
 
@@ -256,24 +261,7 @@ func (c *Client) ListCarriers(ctx context.Context, epoch *apiv1.RootEpoch) (*api
 func (c *Client) ListAcceptances(
 	ctx context.Context, request *apiv1.ListAcceptancesRequest,
 ) (*apiv1.ListAcceptancesResponse, error) {
-	body, err := encode(request, limits.Message)
-	if err != nil {
-		return nil, err
-	}
-	u := c.toShardOf(request.GetRoot())
-	u.reads = true
-	answer, err := u.group.await(&call{
-		ctx: ctx, body: body, unary: u, method: apiv1.Authority_ListAcceptances_FullMethodName,
-	})
-	if err != nil {
-		return nil, err
-	}
-	page := &apiv1.ListAcceptancesResponse{}
-	if err := page.UnmarshalVTUnsafe(answer.([]byte)); err != nil {
-		return nil, reason.Unavailable.Errorf(
-			"a page of the ledger cannot be read (%v); check the versions of client and cluster", err)
-	}
-	return page, nil
+	return c.reader(request.GetRoot()).ListAcceptances(ctx, request)
 }
 
 // Acceptances yields an epoch's whole ledger, and reads one page ahead. An error is the

@@ -7,8 +7,9 @@ import (
 
 func TestRetriesAreAShareOfWhatIsServed(t *testing.T) {
 	var budget budget
+	var served int64
 	takeAll := func(now instant) (retries int) {
-		for budget.take(retryPace, now) {
+		for budget.take(retryPace, served, now) {
 			retries++
 		}
 		return retries
@@ -16,11 +17,9 @@ func TestRetriesAreAShareOfWhatIsServed(t *testing.T) {
 	if got := takeAll(time.Hour); got != retryPace.burst {
 		t.Errorf("a full budget allowed %d retries", got)
 	}
-	for range 50 * retryPace.answers {
-		budget.earn(retryPace, 1)
-	}
-	if got := takeAll(time.Hour); got != 50 {
-		t.Errorf("%d served calls allowed %d retries", 50*retryPace.answers, got)
+	served += int64(20 * retryPace.answers)
+	if got := takeAll(time.Hour); got != 20 {
+		t.Errorf("%d served calls allowed %d retries", served, got)
 	}
 	if got := takeAll(time.Hour + 7*retryPace.period); got != 7 {
 		t.Errorf("a group that serves nothing got %d retries, want 7", got)

@@ -2,17 +2,17 @@ package client
 
 import (
 	"context"
-	"errors"
-	"slices"
+	"sync"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/reason"
 )
+
+// handoverGrace is how long the calls that a former leader had may still be answered.
+const handoverGrace = 75 * time.Millisecond
 
 // answerLimit is how long an attempt is waited for on a node that seems well.
 // Nodes answer every call within their own timeouts, so this is the last resort.
@@ -25,61 +25,70 @@ var (
 		maxCalls, maxBytes>>20)
 )
 
-// call is one request, through all its attempts.
+// call is one request, through all its attempts. It has one owner at a time: a link, the client's retries,
+// or the goroutine that has taken it from either.
 type call struct {
 	ctx     context.Context
 	options Options
+	group   *group
 	// body is the encoded request. The caller's memory is not read once the call has begun.
 	body []byte
-	// field is the body's place in a streamed call. A call without one is unary.
-	field protowire.Number
-	unary *unary
-	// method is the unary call's full name.
+	// key is the API key that it is made with, which is the client's own unless the call is relayed.
+	key     string
+	relayed bool
+	// A batched call has an op. Any other has unary and its method's full name, and items if a stream answers it.
+	op     framing.Op
+	unary  *unary
 	method string
-	// done gets a *SinkAnswer, a *SpawnAnswer, or a unary reply's bytes. It runs once, outside every lock.
-	done func(answer any, err error)
-
+	items  *itemStream
+	// done runs once, outside every lock. The encoded answer is valid until it returns.
+	done func(answer []byte, err error)
+	// A forwarded call has a ticket in place of done.
+	ticket intake.Ticket
+	// named is the service that its frame must name, if its token could mean another.
+	named string
 	// awaited says that a goroutine is blocked on the call.
 	awaited bool
-	// next links the group's arrivals.
-	next *call
+	began   instant
+	// pinned is the node that the caller chose, or nil.
+	pinned *node
 
-	// The rest is guarded by the group's lock.
-	began    instant
-	pinned   *node
+	// Only the owner uses the rest.
 	failures int
 	// uncertain is set once any attempt may have taken effect.
 	uncertain bool
 	last      error
 	// rebound has the carriers that the failed attempts of a Rebind have rebound.
 	rebound []string
-	// retryAt is set between attempts, and heldAt while one waits for its node to read earlier calls.
-	retryAt, heldAt instant
+	retryAt instant
+	// ticketAnswers is set by a link that has read the answer, and will flush it with the others of its frame.
+	ticketAnswers *intake.Answers
 	attempt
 }
 
-// attempt is one try of a call, on one node.
+// attempt is one try of a call, at one port.
 type attempt struct {
-	// id names it in the group and on the wire, so a late answer to an earlier one is dropped.
-	id       uint64
-	node     *node
+	port     *port
 	routedAt instant
 	// sentAt is 0 as long as no byte of it can have left.
 	sentAt instant
-	stream *stream
-	cancel context.CancelFunc
+	// offset is where it ends among the bytes that its link has written.
+	offset int
 }
 
-func encode(request proto.Message, limit int) ([]byte, error) {
-	body, err := proto.Marshal(request)
-	if err != nil {
-		return nil, errNotText(err.Error())
+func (c *call) kind() framing.Kind {
+	if c.unary != nil {
+		return framing.Call
 	}
-	return body, limits.Count("bytes of request", len(body), limit)
+	return c.op.Batch()
 }
 
-func errNotText(cause string) error {
-	return reason.Invalid.Errorf("the request cannot be sent (%s); send plain text", cause)
+// weight returns the credit that the call takes.
+func (c *call) weight() int {
+	if c.unary != nil || c.op == framing.Settle {
+		return 0
+	}
+	return framing.Weigh(len(c.body))
 }
 
 // needsLeader reports that the call follows its group's leader, so its answer shows that the group is well.
@@ -88,100 +97,158 @@ func (c *call) needsLeader() bool {
 }
 
 func (c *call) ended(now instant) bool {
-	return c.ctx.Err() != nil || c.options.Timeout > 0 && now-c.began >= c.options.Timeout
+	return c.ctx.Err() != nil || c.options.Timeout > 0 && now-c.began >= c.options.Timeout ||
+		c.group.client.life.Err() != nil
 }
 
-func (c *call) overdue(now instant) bool {
+// submit takes a call, and runs its callback exactly once unless it returns an error.
+func (g *group) submit(c *call) error {
+	if c.ctx.Err() != nil {
+		return c.unanswered("the call's context ended")
+	}
+	if name := c.options.Node; name != "" {
+		if r := g.client.routes.Load(); c.unary != nil && c.unary.anyPort {
+			c.pinned = r.named(name)
+		} else {
+			c.pinned = r.byName[name]
+		}
+		if c.pinned == nil {
+			return reason.Invalid.Errorf("this cluster has no node %.60q; use a name from its map", name)
+		}
+	}
+	if g.client.life.Err() != nil {
+		return errClosed
+	}
+	if !g.hold(c) {
+		return errFull
+	}
+	if !c.relayed {
+		c.key = g.client.key
+	}
+	c.group, c.began = g, g.client.now()
+	c.dispatchAt(c.began)
+	return nil
+}
+
+// await submits a call and waits for its answer. Unlike a callback's, its caller waits for room.
+func (g *group) await(c *call) ([]byte, error) {
+	var result struct {
+		sync.WaitGroup
+		answer []byte
+		err    error
+	}
+	result.Add(1)
+	c.awaited = true
+	c.done = func(answer []byte, err error) {
+		result.answer, result.err = keep(answer), err
+		result.Done()
+	}
+	for failures := 1; ; failures++ {
+		err := g.submit(c)
+		if err == nil {
+			result.Wait()
+			return result.answer, result.err
+		}
+		if reason.Of(err) != reason.Overloaded || c.options != (Options{}) || !backoff.Wait(c.ctx, failures) {
+			return nil, err
+		}
+	}
+}
+
+// dispatch begins an attempt, and gives the call away.
+func (c *call) dispatch() { c.dispatchAt(c.group.client.now()) }
+
+func (c *call) dispatchAt(now instant) {
+	for {
+		c.attempt = attempt{port: c.group.choose(c), routedAt: now}
+		l := c.port.connect()
+		if l == nil {
+			c.finish(nil, c.unanswered("the client was closed"))
+		}
+		if l == nil || l.add(c) {
+			return
+		}
+	}
+}
+
+// conclude ends an attempt, and with it the call unless a retry may help.
+func (c *call) conclude(answer []byte, err error) {
+	if err == nil && c.unary == nil {
+		err = errorIn(c.kind(), answer)
+	}
+	g, r := c.group, reason.Of(err)
+	now := g.client.now()
+	switch {
+	case r == reason.Overloaded || c.pinned != nil:
+	case r == reason.Unavailable || r == reason.StaleView || r == reason.OutcomeUnknown:
+		g.doubt()
+	case c.needsLeader():
+		g.answeredAt.Store(int64(now))
+		if g.client.answers.Add(1); c.needsBudget() {
+			// A retry that is served costs nothing, so the calls that wait follow quickly once there is room.
+			g.client.answers.Add(int64(retryPace.answers))
+		}
+	}
+	if err != nil {
+		c.note(err)
+		c.last, c.attempt = err, attempt{}
+		passes := r.Temporary() && r != reason.Suspended || r.Uncertain()
+		if passes && !c.options.Once && !c.ended(now) && g.client.retryLater(c, now) {
+			return
+		}
+	}
+	c.finish(answer, err)
+}
+
+func (c *call) finish(answer []byte, err error) {
+	c.group.release(c)
+	c.tell(answer, err)
+}
+
+// tell gives the caller the call's end.
+func (c *call) tell(answer []byte, err error) {
+	switch {
+	case c.done == nil:
+		c.answerTicket(answer, err)
+	case err != nil:
+		c.done(nil, c.verdict(err))
+	default:
+		c.done(answer, nil)
+	}
+}
+
+// hasBetterPort reports that the attempt's port has failed, and another has not.
+func (c *call) hasBetterPort() bool {
+	if !c.port.failed.Load() {
+		return false
+	}
+	other := c.group.choose(c)
+	return other != c.port && !other.failed.Load()
+}
+
+// whyLeave says why the attempt should be waited for no longer, or returns "".
+func (c *call) whyLeave(now instant, silent bool) string {
 	limit := max(answerLimit, c.options.Timeout)
 	if c.unary != nil {
 		limit += c.unary.wait
 	}
-	return c.sentAt != 0 && now-c.sentAt > limit
-}
-
-// unanswered returns what may be concluded when the attempt is given up.
-func (c *call) unanswered(why string) error {
-	switch {
-	case c.sentAt != 0 && reason.Of(c.last) == reason.Unavailable:
-		return reason.OutcomeUnknown.Errorf(
-			"%s before %s answered; try again with the same key (an earlier attempt: %s)",
-			why, c.node.url, messageOf(c.last))
-	case c.sentAt != 0:
-		return reason.OutcomeUnknown.Errorf("%s before %s answered; try again with the same key", why, c.node.url)
-	case c.last != nil:
-		return c.last
-	}
-	return reason.Unavailable.Errorf("%s before the request was sent; try again", why)
-}
-
-// note remembers what a failed attempt has done, or may have.
-func (c *call) note(err error) {
-	c.uncertain = c.uncertain || reason.Of(err).Uncertain()
-	if e, ok := errors.AsType[*reason.Error](err); ok {
-		for _, carrier := range e.Rebound {
-			if !slices.Contains(c.rebound, carrier) {
-				c.rebound = append(c.rebound, carrier)
-			}
+	switch known, at := c.group.lead.Load(), c.port.node; {
+	case c.ended(now):
+		return "the call timed out or was canceled"
+	case c.sentAt != 0 && now-c.sentAt > limit:
+		return "the attempt timed out"
+	case c.pinned != nil && c.sentAt != 0:
+	case (silent || c.sentAt == 0) && c.hasBetterPort(): // A server that is stopping still answers what it has.
+		return "the node fell silent"
+	case !c.needsLeader() || c.group.client.edge.Load() != nil || now-max(c.routedAt, known.learntAt) <= handoverGrace:
+	case c.routedAt < known.replacedAt:
+		// That may be so at a follower too, which passed the call on to the former leader.
+		return "another node took the lead"
+	case at != known.leader:
+		o := at.opinion.Load()
+		if o.askedAt > c.routedAt && o.leaders[uint32(c.group.id)] == 0 && c.group.choose(c).node != at {
+			return "the node lost touch with its group"
 		}
 	}
-}
-
-// verdict returns the last attempt's error in a form that is true of every attempt.
-func (c *call) verdict(err error) error {
-	e, ok := errors.AsType[*reason.Error](err)
-	if !ok {
-		return reason.OutcomeUnknown.Errorf("%v", err)
-	}
-	if len(c.rebound) > 0 {
-		partial := *e
-		if partial.Rebound = c.rebound; e.Reason.Temporary() { // That would say that nothing happened.
-			partial.Reason, partial.Message = reason.OutcomeUnknown, "only some carriers are rebound: "+e.Error()
-		}
-		e = &partial
-	}
-	if c.unary != nil && c.unary.reads {
-		if e.Reason == reason.OutcomeUnknown {
-			return reason.Unavailable.Errorf("%s", e.Message)
-		}
-		return e
-	}
-	switch e.Reason {
-	case reason.Revoked, reason.Pending, reason.Forced, reason.Overruled, reason.OutcomeUnknown, reason.InProgress:
-		return e
-	case reason.KeyReused:
-		// An earlier attempt at these two has stopped exact epochs if it could not check its request id.
-		if c.method != apiv1.Authority_Revoke_FullMethodName && c.method != apiv1.Authority_Suspend_FullMethodName {
-			return e
-		}
-	}
-	if !c.uncertain {
-		return e
-	}
-	unknown := *e
-	unknown.Reason, unknown.Message = reason.OutcomeUnknown,
-		"an earlier attempt may have taken effect, and the last one got "+e.Error()
-	return &unknown
-}
-
-func messageOf(err error) string { return reason.ToProto(err).GetMessage() }
-
-// ending is a finished call, whose callback is still to run.
-type ending struct {
-	call   *call
-	answer any
-	err    error
-}
-
-type endings []ending
-
-// deliver makes room before the first callback, which may submit a call.
-func (g *group) deliver(e endings) {
-	bytes := 0
-	for _, end := range e {
-		bytes += len(end.call.body)
-	}
-	g.release(len(e), bytes)
-	for _, end := range e {
-		end.call.done(end.answer, end.err)
-	}
+	return ""
 }

@@ -10,16 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	grpcproto "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -110,22 +105,13 @@ func receiveAll[Request, Message any](
 	ctx context.Context, shard *group, open streamMethod[Request, Message], request Request,
 	maxSilence time.Duration, take func(*Message) error,
 ) (ended, takeErr error) {
-	shard.mu.Lock()
-	n := shard.choose(&call{})
-	shard.mu.Unlock()
-	if n.unusable != nil || ctx.Err() != nil {
-		return reason.Unavailable.Errorf("the call was not sent"), nil
-	}
-	keyed, cancel := context.WithCancel(shard.client.life)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
-	authority := apiv1.NewAuthorityClient(n.keyedConn(keyed))
 	silence := time.AfterFunc(maxSilence, cancel)
 	defer silence.Stop()
-	codec := grpc.ForceCodecV2(certificateCodec{encoding.GetCodecV2(grpcproto.Name)})
-	stream, err := open(authority, keyed, request, codec)
+	stream, err := open(apiv1.NewAuthorityClient(&unary{group: shard}), ctx, request)
 	if err != nil {
-		return rpc.FromGRPC(err), nil
+		return err, nil
 	}
 	for ; ; silence.Reset(maxSilence) {
 		next, err := stream.Recv()
@@ -133,22 +119,12 @@ func receiveAll[Request, Message any](
 		if errors.Is(err, io.EOF) {
 			return nil, nil
 		} else if err != nil {
-			return rpc.FromGRPC(err), nil
+			return err, nil
 		}
 		if err := take(next); err != nil {
 			return nil, err
 		}
 	}
-}
-
-// certificateCodec takes no buffer from gRPC's pool, which would clear a MiB for each large envelope.
-type certificateCodec struct{ encoding.CodecV2 }
-
-func (certificateCodec) Unmarshal(data mem.BufferSlice, into any) error {
-	if certificate, ok := into.(*apiv1.StreamedCertificate); ok {
-		return certificate.UnmarshalVTUnsafe(data.Materialize())
-	}
-	return proto.Unmarshal(data.Materialize(), into.(proto.Message))
 }
 
 func (m missingCertificates) has(root ident.Root) bool {

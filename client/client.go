@@ -5,8 +5,9 @@
 // happened. A retry repeats the same bytes, so it cannot act twice. A sink is
 // sent only its own part of a token, and nothing travels in plain text off loopback.
 //
-// Calls go to the leader of their group. Each group has its own queue and
-// streams, so one that is down holds up no other.
+// A client that is given edges, or a balancer before them, sends every call on one connection. A client that is given
+// nodes sends each call to the leader of its group, and has a connection to each node that it uses.
+// An idle client has one blocked goroutine for each connection, and no timer.
 package client
 
 import (
@@ -20,16 +21,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/metadata"
-
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 // Config says where a cluster is and who calls it.
 type Config struct {
-	// URLs names one or more nodes. The client learns the rest from them. Plain http is for loopback only.
+	// URLs names edges, of which the client uses one at a time, or else nodes, from which it learns the rest.
+	// Plain http is for loopback only.
 	URLs []string
 	// OperatorURLs has nodes' operator ports, by the nodes' URLs. With a Key, every call but a Sink's and a spawn
 	// goes there, or to the node's URL while that port cannot be reached.
@@ -65,20 +65,33 @@ type Client struct {
 	// operatorURLs is empty without a key.
 	operatorURLs map[string]string
 	began        time.Time
-	// life ends with Close, and carries the API key.
+	key          string
+	// life ends with Close.
 	life context.Context
 	end  context.CancelFunc
 
 	routes atomic.Pointer[routes]
-	// sinkNodes counts the batchers of effects.
-	sinkNodes atomic.Int64
-	// watching is set while the watcher ticks. wake starts it again.
-	watching atomic.Bool
-	wake     chan struct{}
+	// edge takes every call. It is nil for a client that calls the nodes.
+	edge atomic.Pointer[node]
+	// ungrouped counts the questions for the map.
+	ungrouped *group
+	// links has each *link that has not ended as a key.
+	links sync.Map
+	// answers earns the budgets.
+	answers atomic.Int64
+	watcher watcher
+	retries retries
 
-	// mapMu orders changes of routes and nodes. It is taken before any group's lock.
+	// mapMu orders changes of routes and nodes.
 	mapMu sync.Mutex
 	nodes map[string]*node
+
+	// refreshing is a lock that guards refreshed.
+	refreshing chan struct{}
+	refreshed  struct {
+		askedAt instant
+		err     error
+	}
 
 	// startMu keeps a goroutine from starting once Close waits.
 	startMu sync.Mutex
@@ -95,19 +108,25 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		return nil, reason.Invalid.Errorf(
 			"the API key has a space, a line break or another character that no key has; copy it again")
 	}
-	c := &Client{tls: config.TLS, began: time.Now(), wake: make(chan struct{}, 1), nodes: map[string]*node{}}
-	c.dial = config.Dial
-	c.life, c.end = context.WithCancel(context.Background())
-	if config.Key != "" {
-		c.life = metadata.AppendToOutgoingContext(c.life, rpc.KeyHeader, "Bearer "+config.Key)
-		c.operatorURLs = maps.Clone(config.OperatorURLs)
-	}
+	c := newClient(config)
 	if err := c.connect(ctx, config.URLs); err != nil {
 		c.Close()
 		return nil, err
 	}
-	c.start(c.watch)
 	return c, nil
+}
+
+func newClient(config Config) *Client {
+	c := &Client{tls: config.TLS, dial: config.Dial, key: config.Key, began: time.Now(), nodes: map[string]*node{}}
+	c.life, c.end = context.WithCancel(context.Background())
+	if config.Key != "" {
+		c.operatorURLs = maps.Clone(config.OperatorURLs)
+	}
+	c.ungrouped, c.watcher.slow = newGroup(c, &topology.Group{}), map[*group]*node{}
+	c.refreshing = make(chan struct{}, 1)
+	c.watcher.init(c, watchTick, c.watch)
+	c.retries.init(c, retryTick, c.retry)
+	return c
 }
 
 // Open connects as the operator to the cluster that a cluster.json describes.
@@ -134,16 +153,7 @@ func (c *Client) Close() error {
 	c.end()
 	c.startMu.Unlock()
 	c.running.Wait()
-	c.mapMu.Lock()
-	for _, n := range c.nodes {
-		n.close()
-	}
-	c.mapMu.Unlock()
-	if r := c.routes.Load(); r != nil {
-		for _, g := range r.groups {
-			g.sweep()
-		}
-	}
+	c.retry(c.now())
 	return nil
 }
 
@@ -161,12 +171,24 @@ func (c *Client) Cluster(options Options) apiv1.ClusterClient {
 
 // start runs f on a goroutine that Close waits for, unless the client is closed.
 func (c *Client) start(f func()) bool {
+	if !c.enter() {
+		return false
+	}
+	go func() {
+		defer c.running.Done()
+		f()
+	}()
+	return true
+}
+
+// enter makes Close wait for a call of running.Done, unless the client is closed.
+func (c *Client) enter() bool {
 	c.startMu.Lock()
 	defer c.startMu.Unlock()
 	if c.life.Err() != nil {
 		return false
 	}
-	c.running.Go(f)
+	c.running.Add(1)
 	return true
 }
 

@@ -128,7 +128,7 @@ func TestTheReasonSpeaksForEveryAttempt(t *testing.T) {
 
 func TestCallsMoveOnWhenTheLeaderFails(t *testing.T) {
 	for fault, inflict := range map[string]func(*fakeNode){
-		"killed":  func(n *fakeNode) { n.cutOff.Store(true); n.server.Stop() },
+		"killed":  func(n *fakeNode) { n.cutOff.Store(true); n.kill() },
 		"paused":  func(n *fakeNode) { n.paused.Store(true) },
 		"cut off": func(n *fakeNode) { n.cutOff.Store(true) },
 	} {
@@ -213,7 +213,7 @@ func TestAStuckPartitionIsBoundedAndHoldsUpNoOther(t *testing.T) {
 func TestAnUnansweredCallIsUnknownAndAnUnsentOneIsNot(t *testing.T) {
 	f, c := newFakeCluster(t, nil)
 	f.nodes[0].paused.Store(true)
-	f.nodes[1].server.Stop()
+	f.nodes[1].kill()
 	eventually(t, "a call that times out has been sent", func() bool {
 		got := <-start(t.Context(), c, "pay", commit("k"), Options{Node: "n1", Timeout: 50 * time.Millisecond})
 		return reason.Of(got.err) == reason.OutcomeUnknown
@@ -233,7 +233,7 @@ func TestEveryCallbackRunsOnceThroughFaultsAndCallsAreBatched(t *testing.T) {
 	for i := range calls {
 		if i == calls/2 {
 			f.elect()
-			f.nodes[0].server.Stop()
+			f.nodes[0].kill()
 		}
 		c.CommitFunc(ctx, "pay", commit(strconv.Itoa(i)), Options{}, func(_ *apiv1.CommitResponse, err error) {
 			if err != nil || runs[i].Add(1) != 1 {
@@ -324,7 +324,7 @@ func TestNewSkipsDeadAndSilentNodes(t *testing.T) {
 	for _, n := range c.Map().Nodes {
 		urls = append(urls, n.Url)
 	}
-	f.nodes[0].server.Stop()
+	f.nodes[0].kill()
 	f.nodes[1].paused.Store(true)
 	if _, err := New(t.Context(), Config{URLs: urls[:1]}); reason.Of(err) != reason.Unavailable {
 		t.Errorf("a dead node alone got %v", err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -47,7 +48,9 @@ type fakeNode struct {
 	leader atomic.Uint64
 	// paused says nothing at all. cutOff takes calls, and answers only GetMap.
 	paused, cutOff atomic.Bool
-	calls, batches atomic.Int64
+	calls, batches, questions atomic.Int64
+	// edge makes it answer as an edge does.
+	edge atomic.Bool
 
 	// onCommit may refuse a call, or return errSwallow.
 	onCommit func(service string, r *apiv1.CommitRequest) error
@@ -133,6 +136,8 @@ func (f *fakeCluster) elect() {
 	f.nodes[2].leader.Store(3)
 }
 
+func (n *fakeNode) kill() { n.server.Stop() }
+
 func (n *fakeNode) name() string { return fmt.Sprint("n", n.id) }
 
 // answers is false also while the node passes calls on to a leader that does not.
@@ -153,9 +158,15 @@ func (n *fakeNode) hints() map[uint32]uint64 {
 	return n.leaders()
 }
 
-func (n *fakeNode) GetMap(ctx context.Context, _ *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
+func (n *fakeNode) GetMap(ctx context.Context, r *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
 	if n.paused.Load() {
 		<-ctx.Done()
+	}
+	if r.KnownVersion != math.MaxUint64 { // That is gRPC's ping.
+		n.questions.Add(1)
+	}
+	if n.edge.Load() {
+		return &apiv1.GetMapResponse{Map: n.cluster.current.Load(), Edge: n.name()}, ctx.Err()
 	}
 	return &apiv1.GetMapResponse{Map: n.cluster.current.Load(), Leaders: n.leaders(), Node: n.id}, ctx.Err()
 }
@@ -172,13 +183,11 @@ func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
 		if err != nil {
 			return err
 		}
+		if n.paused.Load() {
+			<-stream.Context().Done()
+		}
 		out := &apiv1.SinkAnswers{Leaders: n.hints()}
 		receipt := &apiv1.Receipt{Id: n.name(), Root: "run", Epoch: 1, Outcome: "committed"}
-		if last := len(batch.Calls) - 1; batch.Calls[last].Id == markerID {
-			if batch.Calls = batch.Calls[:last]; !n.paused.Load() {
-				out.Answers = append(out.Answers, &apiv1.SinkAnswer{Error: reason.ToProto(reason.Invalid)})
-			}
-		}
 		for _, call := range batch.Calls {
 			if err = errSwallow; n.answers() {
 				if err = nil; n.onCommit != nil {

@@ -6,15 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -24,78 +20,55 @@ const forwardTimeout = 2 * time.Minute
 // Forward passes on a call that an edge has taken, with its caller's API key, in one attempt. It does not block, and
 // keeps no part of the request. Unless it returns an error, it answers the call's ticket exactly once.
 func (c *Client) Forward(service, key string, taken *intake.Call) error {
-	ticket, field := taken.Ticket, protowire.Number(taken.Op)
-	at, err := c.seatOf(service, taken)
+	at, implied, err := c.seatOf(service, taken)
 	if err := cmp.Or(err, limits.Count("bytes of request", len(taken.Request), maxStreamed)); err != nil {
 		return err
 	}
-	options := Options{Once: true, Timeout: forwardTimeout}
-	sent := &call{ctx: context.Background(), options: options, field: field, body: slices.Clone(taken.Request)}
-	sent.done = func(answer any, err error) { answerTicket(&ticket, answer, err) }
-	switch taken.Op {
-	case framing.Spawn:
-		sent.field = rpc.FieldSpawn
+	sent := &call{
+		ctx: context.Background(), options: Options{Once: true, Timeout: forwardTimeout}, ticket: taken.Ticket,
+		op: taken.Op, body: slices.Clone(taken.Request), key: key, relayed: true,
+	}
+	if taken.Op == framing.Spawn {
 		return c.routes.Load().shard(at.home).submit(sent)
-	case framing.Commit:
-		return c.submitTo(service, at, sent)
 	}
-	if !c.start(func() { sent.done(c.forwardKeyed(service, key, ticket.Op, sent.body)) }) {
-		return errClosed
+	if !implied {
+		sent.named = service
 	}
-	return nil
+	return c.submitTo(service, at, sent)
 }
 
-func (c *Client) seatOf(service string, taken *intake.Call) (seat, error) {
+// seatOf also reports whether the call's token or permit can mean no other service.
+func (c *Client) seatOf(service string, taken *intake.Call) (at seat, implied bool, err error) {
 	text, permit := taken.Credential()
 	if permit != nil {
 		p, err := permitid.Parse(codec.View(permit), c.Map().ClusterId)
 		if err != nil {
-			return seat{}, err
+			return seat{}, false, err
 		}
-		return seatOfPermit(p), p.CheckService(service)
+		return seatOfPermit(p), true, p.CheckService(service)
 	}
 	t, err := token.Parse(codec.View(text))
 	if err != nil {
-		return seat{}, err
+		return seat{}, false, err
 	}
-	return seatOfToken(t, service), nil
+	for audience := range t.Audiences() {
+		if audience != service && audience != token.Authority {
+			return seatOfToken(t, service), false, nil
+		}
+	}
+	return seatOfToken(t, service), true, nil
 }
 
-// forwardKeyed makes a unary call, since a stream has one key for all its calls.
-func (c *Client) forwardKeyed(service, key string, op framing.Op, request []byte) (*apiv1.SinkAnswer, error) {
-	relay := c.Relay(service, key, "")
-	switch op {
-	case framing.Admit:
-		var r apiv1.AdmitResponse
-		err := relay.Invoke(c.life, apiv1.Sink_Admit_FullMethodName, raw(request), &r)
-		return &apiv1.SinkAnswer{
-			Permit: r.Permit, AttemptId: r.AttemptId, Receipt: r.Receipt, Replayed: r.Replayed,
-			Declarations: r.Declarations, Proceed: r.Proceed,
-		}, err
-	case framing.Check:
-		var r apiv1.CheckPermitResponse
-		err := relay.Invoke(c.life, apiv1.Sink_CheckPermit_FullMethodName, raw(request), &r)
-		return &apiv1.SinkAnswer{Proceed: r.Proceed, Fenced: r.Fenced}, err
+// answerTicket passes on the node's answer unread, or the error if there is none.
+func (c *call) answerTicket(answer []byte, err error) {
+	answers := c.ticketAnswers
+	if answers == nil {
+		answers = new(intake.Answers)
+		defer answers.Flush()
 	}
-	var r apiv1.SettleResponse
-	err := relay.Invoke(c.life, apiv1.Sink_Settle_FullMethodName, raw(request), &r)
-	return &apiv1.SinkAnswer{Receipt: r.Receipt}, err
-}
-
-func answerTicket(ticket *intake.Ticket, answer any, err error) {
-	var encoded []byte
-	if a, ok := answer.(*apiv1.SinkAnswer); ok && err == nil {
-		a.Id = 0
-		encoded, err = a.MarshalVT()
-	} else if a, ok := answer.(*apiv1.SpawnAnswer); ok && err == nil {
-		a.Id = 0
-		encoded, err = a.MarshalVT()
-	}
-	var answers intake.Answers
-	if err != nil {
-		answers.Refuse(ticket, err)
+	if answer == nil && err != nil {
+		answers.Refuse(&c.ticket, err)
 	} else {
-		answers.Give(ticket, encoded)
+		answers.Give(&c.ticket, answer)
 	}
-	answers.Flush()
 }

@@ -1,55 +1,28 @@
 package client
 
 import (
-	"cmp"
-	"context"
-	"crypto/tls"
-	"fmt"
-	"net"
-	"net/http"
-	"net/netip"
 	"net/url"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/keepalive"
-
-	"github.com/rootfence/rootfence/internal/wire/rpc"
-	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/internal/base/backoff"
 )
 
-// node is one URL. Its connection opens on first use.
+// These keep the wait between two dials from 30 to 300 ms, so that a node that has returned is soon found.
+const firstDialFailures, maxDialFailures = 4, 22
+
+// node is whatever answers at one URL: a node, an edge, or a balancer before either.
 type node struct {
-	url string
-	// Exactly one of conn and unusable is set.
-	conn     *grpc.ClientConn
-	unusable error
-	// operator is the connection to the node's operator port, or nil. operatorSlow says that it is not worth a wait.
-	operator     *grpc.ClientConn
-	operatorSlow atomic.Bool
+	main *port
+	// operator is nil unless the client has a key, and knows the node's operator port.
+	operator *port
 
 	// id is that of the node that last answered here.
-	id atomic.Uint64
-	// suspect is set while the node seems dead, paused or out of reach.
-	suspect atomic.Bool
-	heard   atomic.Int64
-	// answers counts those that probes has not yet earned by.
-	answers atomic.Int64
-
-	mu        sync.Mutex
-	probes    budget
-	probing   bool
-	probedAt  instant
-	roundTrip time.Duration
-	opinion   opinion
-	// batchers has the one for effects, under false, and the one for spawns.
-	batchers map[bool]*batcher
+	id      atomic.Uint64
+	opinion atomic.Pointer[opinion]
+	// asking says that it is being asked who leads, and askAt when it may next be.
+	asking atomic.Bool
+	askAt  atomic.Int64
 }
 
 // opinion is who leads each group, as a node answered when it was asked.
@@ -58,114 +31,92 @@ type opinion struct {
 	leaders map[uint32]uint64
 }
 
-func newNode(nodeURL, operatorURL string, config *tls.Config, open DialFunc) *node {
-	n := &node{url: nodeURL, batchers: map[bool]*batcher{}}
-	if operatorURL != "" {
-		n.operator, n.unusable = dial(operatorURL, config, open)
+func (c *Client) newNode(nodeURL string) *node {
+	n := &node{}
+	n.opinion.Store(&opinion{})
+	n.main = c.newPort(n, nodeURL)
+	if operatorURL := c.operatorURLs[nodeURL]; operatorURL != "" {
+		n.operator = c.newPort(n, operatorURL)
 	}
-	if n.unusable == nil {
-		n.conn, n.unusable = dial(nodeURL, config, open)
-	}
-	n.suspect.Store(n.unusable != nil)
 	return n
 }
 
-func (n *node) close() {
-	for _, conn := range []*grpc.ClientConn{n.conn, n.operator} {
-		if conn != nil {
-			_ = conn.Close() // it fails only when already closed
-		}
+// portFor returns the operator port for a call that needs a key, as long as that port works.
+func (n *node) portFor(c *call) *port {
+	if n.operator != nil && c.unary != nil && c.group.service == "" && n.operator.works() {
+		return n.operator
 	}
+	return n.main
 }
 
-func (n *node) hear(now instant) {
-	n.heard.Store(int64(now))
-	n.suspect.Store(false)
+// port is one address. Its connection opens on first use.
+type port struct {
+	client *Client
+	node   *node
+	url    string
+	// Exactly one of parsed and unusable is set.
+	parsed   *url.URL
+	unusable error
+
+	// link takes the new calls. It is nil between connections.
+	link atomic.Pointer[link]
+	// failed is set while the port seems dead, paused or out of reach.
+	failed atomic.Bool
+	// reached says that it has ever taken a connection.
+	reached atomic.Bool
+
+	// mu orders the changes of link.
+	mu sync.Mutex
+	// failures counts the links in a row that have failed.
+	failures int
+	dialAt   instant
 }
 
-func (n *node) lastOpinion() opinion {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.opinion
+func (c *Client) newPort(n *node, portURL string) *port {
+	p := &port{client: c, node: n, url: portURL}
+	p.parsed, p.unusable = parseURL(portURL)
+	p.failed.Store(p.unusable != nil)
+	return p
 }
 
-// parseURL accepts only a URL that a key or a token may be sent to.
-func parseURL(nodeURL string) (*url.URL, error) {
-	u, err := url.Parse(nodeURL)
-	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil ||
-		u.Path != "" && u.Path != "/" {
-		return nil, reason.Invalid.Errorf("%.200q is not a node's URL; use https://HOST:PORT, or http://127.0.0.1:PORT",
-			nodeURL)
+// works reports whether a call should go there. If not, it has the port dialed, so that a later call may.
+func (p *port) works() bool {
+	if !p.failed.Load() {
+		return true
 	}
-	if ip, _ := netip.ParseAddr(u.Hostname()); u.Scheme == "http" && !ip.IsLoopback() && u.Hostname() != "localhost" {
-		return nil, reason.Invalid.Errorf("%s would send keys and tokens over the network in plain text; use https",
-			nodeURL)
-	}
-	return u, nil
+	p.connect()
+	return false
 }
 
-func addressOf(u *url.URL) string {
-	if u.Scheme == "https" {
-		return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443"))
+// connect returns the link for new calls, which may still be dialing. It returns nil if the client is closed.
+func (p *port) connect() *link {
+	if l := p.link.Load(); l != nil {
+		return l
 	}
-	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link.Load() == nil {
+		p.link.Store(p.startLink(p.dialAt))
+	}
+	return p.link.Load()
 }
 
-func dial(nodeURL string, config *tls.Config, open DialFunc) (*grpc.ClientConn, error) {
-	u, err := parseURL(nodeURL)
-	if err != nil {
-		return nil, err
-	}
-	options := append(rpc.DialOptions(),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff: backoff.Config{
-				BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 300 * time.Millisecond,
-			},
-			MinConnectTimeout: 5 * time.Second,
-		}))
-	if u.Scheme == "https" {
-		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config)))
-	} else {
-		options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithContextDialer(dialLoopback))
-	}
-	if open != nil {
-		options = append(options, grpc.WithContextDialer(open))
-	}
-	conn, err := grpc.NewClient("passthrough:///"+addressOf(u), options...)
-	if err != nil {
-		return nil, reason.Invalid.Errorf("%.200q cannot be dialed (%v); check the URL", nodeURL, err)
-	}
-	return conn, nil
+func (p *port) connected() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.failures = 0
+	p.reached.Store(true)
+	p.failed.Store(false)
 }
 
-// whatToCheck is the advice for a node that does not answer. gRPC obeys the same variables as package http.
-func whatToCheck(nodeURL string) string {
-	if u, err := url.Parse(nodeURL); err == nil && u.Scheme == "https" {
-		if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: u}); proxy != nil {
-			return fmt.Sprintf("HTTPS_PROXY sends the connection through %s, so first check that this proxy "+
-				"lets it pass, or add %s to NO_PROXY", proxy.Host, u.Hostname())
-		}
+// drop makes the next call dial again. After a failure it waits for a random time first,
+// so that the clients of a server do not all come back at once.
+func (p *port) drop(l *link, failed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link.CompareAndSwap(l, nil) && failed {
+		p.failed.Store(true)
+		p.failures = min(max(p.failures+1, firstDialFailures), maxDialFailures)
+		p.dialAt = p.client.now() + backoff.Delay(p.failures)
 	}
-	return "check that the cluster runs, and its URLs and CA"
-}
-
-// dialLoopback checks the resolved address, and bypasses any proxy that the environment names.
-func dialLoopback(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: func(_, resolved string, _ syscall.RawConn) error {
-		if to, _ := netip.ParseAddrPort(resolved); !to.Addr().IsLoopback() {
-			return fmt.Errorf("%s is not a loopback address, so it needs https", resolved)
-		}
-		return nil
-	}}
-	return dialer.DialContext(ctx, "tcp", address)
-}
-
-// delay returns how much longer than at best the node's last answers took. It needs the mutex.
-func (n *node) delay() (longest time.Duration) {
-	for _, b := range n.batchers {
-		longest = max(longest, time.Duration(b.delay.Load()))
-	}
-	return longest
 }

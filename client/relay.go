@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -9,10 +8,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -72,24 +69,19 @@ func (r *relay) Invoke(ctx context.Context, method string, request, reply any, _
 func (r *relay) NewStream(
 	ctx context.Context, stream *grpc.StreamDesc, method string, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	hosts := r.client.routes.Load().hosts
-	n := cmp.Or(firstResponsive(hosts), hosts[0])
-	if n.unusable != nil {
-		return nil, n.unusable
+	u, err := r.route(ctx, method, nil)
+	if err != nil {
+		return nil, err
 	}
-	return n.conn.NewStream(withKey(ctx, r.key), stream, method, options...)
-}
-
-// withKey replaces whatever key the context carries.
-func withKey(ctx context.Context, key string) context.Context {
-	return metadata.NewOutgoingContext(ctx, metadata.Pairs(rpc.KeyHeader, "Bearer "+key))
+	u.anyNode = true
+	return u.NewStream(ctx, stream, method, options...)
 }
 
 // RefreshMap asks for a newer map, and fails if no node answers. A client that makes calls does this by itself.
 func (c *Client) RefreshMap(ctx context.Context) error {
 	nodes := slices.Concat(c.routes.Load().all, c.routes.Load().unlisted)
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return c.fetchMap(ctx, nodes)
+	return c.refresh(ctx, nodes)
 }
 
 // CheckURL returns why keys and tokens may not be sent to the URL, or nil.

@@ -4,16 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -30,26 +28,31 @@ const (
 type routes struct {
 	*topology.Map
 	groups map[topology.GroupID]*group
-	// watched has the same groups, for the watcher.
-	watched []*group
-	byID    map[topology.NodeID]*node
-	byName  map[string]*node
-	all     []*node
+	byID   map[topology.NodeID]*node
+	byName map[string]*node
+	all    []*node
 	// unlisted has the URLs that the client was given and the map lacks, such as a forwarded port.
 	unlisted []*node
 	// hosts has the nodes that hold a shard.
 	hosts []*node
 }
 
-// authorityNodes returns every way to a node that serves the Authority's calls, for whichever shard.
-func (r *routes) authorityNodes() []*node {
-	nodes := r.hosts
+// givenWaysTo returns the given URLs at which a node has answered that serves the group's calls.
+// They are the only way in where the map's URLs cannot be reached, as behind a balancer.
+func (r *routes) givenWaysTo(g *group) (ways []*node) {
+	if len(r.unlisted) == 0 {
+		return nil
+	}
+	serving := r.hosts
+	if g.service != "" {
+		serving = r.members(r.Partitions(g.service)...)
+	}
 	for _, n := range r.unlisted {
-		if slices.Contains(r.hosts, r.byID[topology.NodeID(n.id.Load())]) {
-			nodes = slices.Concat([]*node{n}, nodes)
+		if slices.Contains(serving, r.byID[topology.NodeID(n.id.Load())]) {
+			ways = append(ways, n)
 		}
 	}
-	return nodes
+	return ways
 }
 
 // named returns the way to one node, or nil. A given URL at which it has answered goes before the map's, which
@@ -57,7 +60,7 @@ func (r *routes) authorityNodes() []*node {
 func (r *routes) named(name string) *node {
 	listed := r.byName[name]
 	for _, n := range r.unlisted {
-		if listed != nil && r.byID[topology.NodeID(n.id.Load())] == listed && !n.suspect.Load() {
+		if listed != nil && r.byID[topology.NodeID(n.id.Load())] == listed && !n.main.failed.Load() {
 			return n
 		}
 	}
@@ -100,18 +103,42 @@ func (r *routes) members(groups ...*topology.Group) []*node {
 func (c *Client) connect(ctx context.Context, urls []string) error {
 	for _, url := range urls {
 		n := c.nodeAt(url)
-		if n.unusable != nil {
-			return n.unusable
+		if err := cmp.Or(n.main.unusable, cmp.Or(n.operator, n.main).unusable); err != nil {
+			return err
 		}
 		c.seeds = append(c.seeds, n)
 	}
-	return c.fetchMap(ctx, c.seeds)
+	if err := c.fetchMap(ctx, c.seeds); err != nil {
+		return err
+	}
+	c.spreadOverEdges(ctx)
+	return nil
+}
+
+// spreadOverEdges draws the client's edge, since a whole fleet may have been given the same list.
+func (c *Client) spreadOverEdges(ctx context.Context) {
+	first, given := c.edge.Load(), c.routes.Load().unlisted
+	if first == nil || len(given) < 2 {
+		return
+	}
+	if drawn := given[rand.N(len(given))]; drawn != first {
+		ctx, cancel := context.WithTimeout(ctx, failTicks*watchTick)
+		defer cancel()
+		if c.askMap(ctx, drawn) == nil && drawn.id.Load() == 0 {
+			c.edge.Store(drawn)
+		}
+	}
+	for _, n := range given {
+		if l := n.main.link.Load(); l != nil && n != c.edge.Load() {
+			l.closeIfIdle()
+		}
+	}
 }
 
 // nodeAt needs mapMu once the client runs.
 func (c *Client) nodeAt(url string) *node {
 	if c.nodes[url] == nil {
-		c.nodes[url] = newNode(url, c.operatorURLs[url], c.tls, c.dial)
+		c.nodes[url] = c.newNode(url)
 	}
 	return c.nodes[url]
 }
@@ -145,38 +172,24 @@ func (c *Client) fetchMap(ctx context.Context, nodes []*node) error {
 
 // askMap asks one node for the map and its leaders, and applies the answer.
 func (c *Client) askMap(ctx context.Context, n *node) error {
-	if n.unusable != nil {
-		return n.unusable
-	}
-	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
-	defer cancel()
-	defer context.AfterFunc(c.life, cancel)()
-	// The call needs no key, but a node keeps a connection that has shown one.
-	key, _ := metadata.FromOutgoingContext(c.life)
-	ctx = metadata.NewOutgoingContext(ctx, key)
 	askedAt, request := c.now(), &apiv1.GetMapRequest{}
 	if known := c.routes.Load(); known != nil {
 		request.KnownVersion = known.Proto.Version
 	}
-	answer, err := apiv1.NewClusterClient(n.keyedConn(ctx)).GetMap(ctx, request)
+	answer, err := c.getMap(ctx, n, request)
 	if err != nil {
-		return reason.Unavailable.Errorf("%s did not answer (%s); %s", n.url, messageOf(rpc.FromGRPC(err)),
-			whatToCheck(n.url))
+		cause := strings.TrimSuffix(messageOf(err), tryAnother)
+		return reason.Unavailable.Errorf("%s did not answer (%s); %s", n.main.url,
+			strings.Replace(cause, n.main.url, "it", 1), whatToCheck(n.main.url))
 	}
 	now := c.now()
-	r, err := c.adopt(topology.Whole(answer))
+	r, err := c.adopt(n, answer)
 	if err != nil {
-		return reason.Unavailable.Errorf("%s answered with a map that cannot be used (%v); check the URL", n.url, err)
+		return reason.Unavailable.Errorf("%s answered with a map that cannot be used (%v); check the URL",
+			n.main.url, err)
 	}
 	n.id.Store(answer.Node)
-	n.hear(now)
-	n.mu.Lock()
-	n.opinion, n.roundTrip = opinion{askedAt, answer.Leaders}, min(now-askedAt, cmp.Or(n.roundTrip, time.Second))
-	// A client whose calls all wait for upstreams has no other measure of the node.
-	for _, b := range n.batchers {
-		b.noteDelay(now - askedAt - n.roundTrip)
-	}
-	n.mu.Unlock()
+	n.opinion.Store(&opinion{askedAt, answer.Leaders})
 	for id := range answer.Leaders {
 		if g := r.groups[topology.GroupID(id)]; g != nil {
 			g.followMajority(r, now)
@@ -185,8 +198,15 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	return nil
 }
 
+func (c *Client) getMap(ctx context.Context, n *node, request *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
+	via := &unary{group: c.ungrouped, options: Options{Once: true, Timeout: mapTimeout}, at: n}
+	return apiv1.NewClusterClient(via).GetMap(ctx, request)
+}
+
 // adopt returns the newest routes, which are this map's if it is newer.
-func (c *Client) adopt(p *apiv1.ClusterMap) (*routes, error) {
+// The first answer also decides whether the client calls edges or nodes.
+func (c *Client) adopt(from *node, answer *apiv1.GetMapResponse) (*routes, error) {
+	p := topology.Whole(answer)
 	c.mapMu.Lock()
 	defer c.mapMu.Unlock()
 	old := c.routes.Load()
@@ -222,7 +242,10 @@ func (c *Client) adopt(p *apiv1.ClusterMap) (*routes, error) {
 		r.groups[listed.ID].setMembers(r.members(listed))
 	}
 	r.unlisted = slices.DeleteFunc(slices.Clone(c.seeds), func(n *node) bool { return slices.Contains(r.all, n) })
-	r.hosts, r.watched = r.members(r.Shards...), slices.Collect(maps.Values(r.groups))
+	r.hosts = r.members(r.Shards...)
+	if old.Map == nil && answer.Edge != "" {
+		c.edge.Store(from)
+	}
 	c.routes.Store(r)
 	return r, nil
 }
@@ -233,7 +256,7 @@ func (c *Client) findPartition(ctx context.Context, service string, at seat) (*g
 	if g := r.partition(service, at); g != nil {
 		return g, nil
 	}
-	if err := c.fetchMap(ctx, slices.Concat(r.members(r.Shards...), c.seeds)); err != nil {
+	if err := c.refresh(ctx, slices.Concat(r.hosts, c.seeds)); err != nil {
 		return nil, err
 	}
 	if g := c.routes.Load().partition(service, at); g != nil {
@@ -242,13 +265,35 @@ func (c *Client) findPartition(ctx context.Context, service string, at seat) (*g
 	return nil, reason.Invalid.Errorf("this cluster has no service %.60q; check its spelling, or add it", service)
 }
 
+// refresh gets a map that is no older than its own call. Callers that come together share one question.
+func (c *Client) refresh(ctx context.Context, nodes []*node) error {
+	calledAt := c.now()
+	select {
+	case c.refreshing <- struct{}{}:
+		defer func() { <-c.refreshing }()
+	case <-ctx.Done():
+		return reason.Unavailable.Errorf("the call ended before any node gave the cluster's map; try again")
+	}
+	if c.refreshed.askedAt < calledAt {
+		if edge := c.edge.Load(); edge != nil {
+			nodes = slices.Concat([]*node{edge}, c.routes.Load().unlisted)
+		}
+		askedAt := c.now()
+		err := c.fetchMap(ctx, nodes)
+		if ctx.Err() != nil {
+			return err
+		}
+		c.refreshed.askedAt, c.refreshed.err = askedAt, err
+	}
+	return c.refreshed.err
+}
+
 // AskNode asks whatever node is at the URL for its id and its map, once.
 func AskNode(ctx context.Context, url string, config *tls.Config) (*apiv1.GetMapResponse, error) {
-	conn, err := dial(url, config, nil)
-	if err != nil {
+	if err := CheckURL(url); err != nil {
 		return nil, err
 	}
-	defer conn.Close()
-	answer, err := apiv1.NewClusterClient(conn).GetMap(ctx, &apiv1.GetMapRequest{})
-	return answer, rpc.FromGRPC(err)
+	c := newClient(Config{TLS: config})
+	defer c.Close()
+	return c.getMap(ctx, c.nodeAt(url), &apiv1.GetMapRequest{})
 }

@@ -8,12 +8,12 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -57,7 +57,7 @@ func (c *Client) CommitFunc(
 ) {
 	t, commit, err := commitCall(ctx, service, request)
 	if err == nil {
-		commit.options, commit.done = options, func(answer any, err error) { done(committed(answer, err)) }
+		commit.options, commit.done = options, func(answer []byte, err error) { done(committed(answer, err)) }
 		err = c.submitTo(service, seatOfToken(t, service), commit)
 	}
 	if err != nil {
@@ -76,7 +76,7 @@ func (c *Client) submitTo(service string, at seat, streamed *call) error {
 			err = g.submit(streamed)
 		}
 		if err != nil {
-			streamed.done(nil, err)
+			streamed.tell(nil, err)
 		}
 	})
 	if !started {
@@ -98,15 +98,15 @@ func commitCall(ctx context.Context, service string, request *apiv1.CommitReques
 		return t, nil, errNotText("its key or token is not UTF-8")
 	}
 	body, err := (&apiv1.CommitRequest{Token: narrowed, Key: request.Key, Payload: request.Payload}).MarshalVT()
-	commit := &call{ctx: ctx, field: rpc.FieldCommit, body: body}
+	commit := &call{ctx: ctx, op: framing.Commit, body: body}
 	return t, commit, cmp.Or(err, limits.Count("bytes of request", len(body), maxStreamed))
 }
 
-func committed(answer any, err error) (*apiv1.CommitResponse, error) {
+func committed(answer []byte, err error) (*apiv1.CommitResponse, error) {
+	a, err := sinkAnswer(answer, err)
 	if err != nil {
 		return nil, err
 	}
-	a := answer.(*apiv1.SinkAnswer)
 	if a.Receipt == nil {
 		return nil, reason.OutcomeUnknown.Errorf(
 			"the node answered with neither a receipt nor an error; try again with the same key")
@@ -206,10 +206,7 @@ func (s *Sink) Settle(ctx context.Context, request *apiv1.SettleRequest) (*apiv1
 // Start makes the request's Admit, Check or Settle with a callback, under the rules of CommitFunc.
 func (s *Sink) Start(ctx context.Context, request *apiv1.SinkCall, done func(*apiv1.SinkAnswer, error)) {
 	c := s.newCall(ctx)
-	c.done = func(answer any, err error) {
-		a, _ := answer.(*apiv1.SinkAnswer)
-		done(a, err)
-	}
+	c.done = func(answer []byte, err error) { done(sinkAnswer(answer, err)) }
 	at, err := s.write(c, request)
 	if err == nil {
 		err = s.client.submitTo(s.service, at, c)
@@ -240,7 +237,7 @@ func (s *Sink) writeAdmit(c *call, request *apiv1.AdmitRequest) (token.Token, er
 	if err != nil {
 		return t, err
 	}
-	return t, c.write(rpc.FieldAdmit, &apiv1.AdmitRequest{
+	return t, c.write(framing.Admit, &apiv1.AdmitRequest{
 		Token: narrowed, Key: request.Key, PayloadDigest: request.PayloadDigest,
 		Holder: request.Holder, Operation: request.Operation, GiveUp: request.GiveUp,
 		Voidable: request.Voidable, Read: request.Read, VoidScope: request.VoidScope, Exclusive: request.Exclusive,
@@ -253,21 +250,20 @@ func (s *Sink) writeCheck(c *call, request *apiv1.CheckPermitRequest) (seat, err
 	own := &apiv1.CheckPermitRequest{Permit: request.GetPermit()}
 	if request.GetToken() == "" {
 		permit, err := s.parsePermit(own.Permit)
-		return seatOfPermit(permit), cmp.Or(err, c.write(rpc.FieldCheck, own))
+		return seatOfPermit(permit), cmp.Or(err, c.write(framing.Check, own))
 	}
 	t, narrowed, err := narrow(request.Token, s.service)
 	own.Token = narrowed
-	return seatOfToken(t, s.service), cmp.Or(err, c.write(rpc.FieldCheck, own))
+	return seatOfToken(t, s.service), cmp.Or(err, c.write(framing.Check, own))
 }
 
 func (s *Sink) writeSettle(c *call, request *apiv1.SettleRequest) (permitid.ID, error) {
 	permit, err := s.parsePermit(request.GetPermit())
-	c.awaited = true // A revoke may be waiting for it.
-	return permit, cmp.Or(err, c.write(rpc.FieldSettle, request))
+	return permit, cmp.Or(err, c.write(framing.Settle, request))
 }
 
-func (c *call) write(field protowire.Number, request proto.Message) (err error) {
-	c.field = field
+func (c *call) write(op framing.Op, request proto.Message) (err error) {
+	c.op = op
 	c.body, err = encode(request, maxStreamed)
 	return err
 }
@@ -302,9 +298,5 @@ func (s *Sink) await(c *call, at seat, unwritten error) (*apiv1.SinkAnswer, erro
 	if err != nil {
 		return nil, err
 	}
-	answer, err := g.await(c)
-	if err != nil {
-		return nil, err
-	}
-	return answer.(*apiv1.SinkAnswer), nil
+	return sinkAnswer(g.await(c))
 }

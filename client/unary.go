@@ -6,21 +6,18 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 // unary is a grpc.ClientConnInterface that makes calls through a group, so that
-// they are routed, moved off a silent node and retried like streamed ones.
+// they are routed, moved off a silent node and retried like batched ones.
 type unary struct {
 	group   *group
 	options Options
@@ -34,6 +31,8 @@ type unary struct {
 	anyNode bool
 	// anyPort says that each of a node's ports answers it alike, also one that is a single service's own.
 	anyPort bool
+	// at, if set, is the node to ask.
+	at *node
 	// relayedKey, if set, is sent in place of the client's key.
 	relayedKey *string
 }
@@ -62,14 +61,13 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 		reader := *u
 		u, reader.reads = &reader, true
 	}
-	c := &call{ctx: ctx, options: u.options, body: body, unary: u, method: method}
+	c := u.newCall(ctx, method, body)
 	answer, err := u.group.await(c)
 	if err != nil {
 		return err
 	}
-	if err := proto.Unmarshal(answer.([]byte), reply.(proto.Message)); err != nil {
-		return reason.OutcomeUnknown.Errorf(
-			"the node's answer cannot be read (%v); check the versions of client and cluster", err)
+	if err := decode(answer, reply.(proto.Message)); err != nil {
+		return c.verdict(err)
 	}
 	// The errors inside this reply must be true of the earlier attempts too.
 	if batch, ok := reply.(*apiv1.RebindBatchResponse); ok {
@@ -97,47 +95,12 @@ func (u *unary) checkVersion(ctx context.Context, request any) error {
 	return declared.CheckVersion(topology.Version(answer.GetMap().GetClusterVersion()), request)
 }
 
-func (u *unary) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return nil, reason.Invalid.Errorf("the client opens its own streams; use its methods")
-}
-
-// invoke makes a unary attempt on a goroutine of its own.
-func (g *group) invoke(c *call, now instant) {
-	ctx, cancel := context.WithCancel(g.client.life)
-	if key := c.unary.relayedKey; key != nil {
-		ctx = withKey(ctx, *key)
+func (u *unary) newCall(ctx context.Context, method string, body []byte) *call {
+	c := &call{ctx: ctx, options: u.options, body: body, unary: u, method: method, pinned: u.at}
+	if u.relayedKey != nil {
+		c.key, c.relayed = *u.relayedKey, true
 	}
-	if g.service != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, rpc.ServiceHeader, g.service)
-	}
-	c.sentAt, c.cancel = now, cancel
-	id, n := c.id, c.node
-	g.client.start(func() {
-		var reply emptypb.Empty
-		err := g.callOnce(ctx, n, c, &reply)
-		var out endings
-		g.mu.Lock()
-		if c.id == id {
-			g.conclude(c, []byte(reply.ProtoReflect().GetUnknown()), err, g.client.now(), &out)
-		}
-		g.mu.Unlock()
-		g.deliver(out)
-	})
-}
-
-func (g *group) callOnce(ctx context.Context, n *node, c *call, reply *emptypb.Empty) error {
-	if n.unusable != nil {
-		return reason.Unavailable.Errorf("%s", messageOf(n.unusable))
-	}
-	conn := n.conn
-	if g.service == "" {
-		conn = n.keyedConn(ctx)
-	}
-	err := rpc.FromGRPC(conn.Invoke(ctx, c.method, raw(c.body), reply))
-	if err == nil {
-		n.hear(g.client.now())
-	}
-	return err
+	return c
 }
 
 // pages yields the items of every page. After an error it stops.

@@ -1,121 +1,157 @@
 package client
 
 import (
-	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// tick is how soon a retry, a timeout or an ended context is noticed. While every call
-	// is answered within one, the watcher looks only every calmTick, since a fleet has thousands of clients.
-	tick, calmTick = 10 * time.Millisecond, 30 * time.Millisecond
-	// A group rests for sweepRest times as long as its last sweep held its lock,
-	// so that a long queue cannot starve the callers and answers that would shorten it.
-	sweepRest = 5
-	maxRest   = 250 * time.Millisecond
-	// probeInterval spaces the questions to one node while one of its groups is stalled.
-	probeInterval = 50 * time.Millisecond
-	// silenceLimit, plus two round trips, is how long a probed node may say nothing before it is suspect.
-	silenceLimit = 200 * time.Millisecond
-	// A node whose answers have been late may be silent for silentDelays of their delay as well. Otherwise
-	// a crowded fleet sends every call again through a follower, and stays crowded.
-	silentDelays = 4
-	// refreshInterval is how often a busy client asks some node for a newer map.
-	refreshInterval = 2 * time.Second
+	// watchTick is how soon a timeout, an ended context or a change of leader is noticed.
+	watchTick = 50 * time.Millisecond
+	// A job rests for restFactor times as long as it took, and a node for as long after a question.
+	// So the slower things get, the less the client adds.
+	restFactor = 4
+	maxRest    = 250 * time.Millisecond
+	// A busy client asks for a newer map this often. Through an edge it needs none to route a call.
+	refreshInterval, edgeRefreshInterval = 2 * time.Second, 30 * time.Second
 )
 
-// watch is the one timer behind all calls. It sleeps while there are none.
-func (c *Client) watch() {
-	timer := time.NewTimer(tick)
-	defer timer.Stop()
-	for refreshedAt := c.now(); ; {
-		select {
-		case <-c.life.Done():
+// ticker runs a job every so often, for as long as the job has work. Otherwise it costs nothing.
+type ticker struct {
+	interval time.Duration
+	timer    *time.Timer
+	armed    atomic.Bool
+	running  sync.Mutex
+}
+
+func (t *ticker) init(c *Client, interval time.Duration, job func(now instant) (more bool)) {
+	t.interval = interval
+	t.timer = time.AfterFunc(math.MaxInt64, func() {
+		if !c.enter() {
 			return
-		case <-timer.C:
 		}
-		if now := c.now(); now-refreshedAt > refreshInterval {
-			known := slices.Concat(c.routes.Load().all, c.seeds)
-			c.probe(known[rand.N(len(known))], now, true)
-			refreshedAt = now
+		defer c.running.Done()
+		t.running.Lock()
+		defer t.running.Unlock()
+		// This comes first, so that work that comes too late for the job wakes the ticker again.
+		t.armed.Store(false)
+		if began := c.now(); job(began) {
+			t.armed.Store(true)
+			t.timer.Reset(max(interval, min(restFactor*(c.now()-began), maxRest)))
 		}
-		// Clear the flag before the sweep. A call that arrives too late for the sweep then wakes the watcher again.
-		c.watching.Store(false)
-		if next := c.sweep(); next > 0 {
-			c.watching.Store(true)
-			timer.Reset(next)
-			continue
-		}
-		select {
-		case <-c.life.Done():
-		case <-c.wake:
-		}
-		timer.Reset(calmTick)
+	})
+	t.timer.Stop()
+}
+
+func (t *ticker) wake() {
+	if !t.armed.Load() && !t.armed.Swap(true) {
+		t.timer.Reset(t.interval)
 	}
 }
 
-func (c *Client) wakeWatcher() {
-	if !c.watching.Load() && !c.watching.Swap(true) {
-		signal(c.wake)
+// watcher sweeps the open calls, and asks who leads when they stall. While answers come, it sends nothing.
+type watcher struct {
+	ticker
+	mu      sync.Mutex
+	doubted []*group
+
+	// The rest belongs to the sweep.
+	// slow has the groups whose calls have waited long at a node that is alive.
+	slow        map[*group]*node
+	questions   budget
+	refreshedAt instant
+}
+
+// doubt has the group's members asked who leads, unless it answers meanwhile. An edge does that for its callers.
+func (g *group) doubt() {
+	if g.client.edge.Load() == nil && !g.doubted.Load() && !g.doubted.Swap(true) {
+		w := &g.client.watcher
+		w.mu.Lock()
+		w.doubted = append(w.doubted, g)
+		w.mu.Unlock()
+		w.wake()
 	}
 }
 
-// sweep returns how soon the next is due, or 0 if no group is in use.
-func (c *Client) sweep() (next time.Duration) {
-	for _, g := range c.routes.Load().watched {
-		if g.heldCalls.Load() == 0 && !g.used.Load() {
-			continue
+func (c *Client) watch(now instant) (busy bool) {
+	w := &c.watcher
+	clear(w.slow)
+	for l := range c.links.Range {
+		busy = l.(*link).sweep(now) || busy
+	}
+	r := c.routes.Load()
+	if r == nil {
+		return busy
+	}
+	if edge := c.edge.Load(); edge != nil {
+		if now-w.refreshedAt > edgeRefreshInterval {
+			w.refreshedAt = now
+			c.ask(edge, now)
 		}
-		now := c.now()
-		if now < g.restUntil {
-			next = tick
-			continue
+		return busy
+	}
+	stalled := c.askAboutDoubted(r, now)
+	c.askAboutSlow(now)
+	if now-w.refreshedAt > refreshInterval {
+		w.refreshedAt = now
+		known := slices.Concat(r.all, r.unlisted)
+		if !stalled { // A stalled group may have moved to nodes that the client has never used.
+			known = slices.DeleteFunc(known, func(n *node) bool { return !n.isConnected() })
 		}
-		found := g.sweep()
-		g.restUntil = now + found.held + min(sweepRest*found.held, maxRest)
-		if next = cmp.Or(next, calmTick); found.late {
-			next = tick
+		if len(known) > 0 {
+			c.ask(known[rand.N(len(known))], now)
 		}
-		for _, n := range found.doubted {
-			c.probe(n, now, found.troubled)
-		}
-		for _, n := range c.routes.Load().unlisted {
-			// It may be the only way in, and no group has it as a member.
-			if len(found.doubted) > 0 && n.suspect.Load() {
-				c.probe(n, now, true)
+	}
+	return busy
+}
+
+func (n *node) isConnected() bool {
+	return n.main.link.Load() != nil || n.operator != nil && n.operator.link.Load() != nil
+}
+
+// askAboutDoubted reports whether any of those groups has stalled.
+func (c *Client) askAboutDoubted(r *routes, now instant) (stalled bool) {
+	c.watcher.mu.Lock()
+	doubted := c.watcher.doubted
+	c.watcher.doubted = nil
+	c.watcher.mu.Unlock()
+	for _, g := range doubted {
+		if g.doubted.Store(false); g.isStalled(now) {
+			stalled = true
+			// A given URL may be the only way in, and no group has it as a member.
+			for _, n := range slices.Concat(g.lead.Load().members, r.unlisted) {
+				c.ask(n, now)
 			}
 		}
 	}
-	return next
+	return stalled
 }
 
-// probe asks a node who leads, which also shows that it is awake. Unless it is needed, it is paced.
-func (c *Client) probe(n *node, now instant, needed bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	rest := restDelays * n.crowding(now)
-	if n.probing {
-		if now-max(n.probedAt, instant(n.heard.Load())) > silenceLimit+2*n.roundTrip+silentDelays*n.delay()+rest {
-			n.suspect.Store(true)
+// askAboutSlow finds a leader that is cut off from its peers. If the one peer that is asked disagrees, all are asked.
+func (c *Client) askAboutSlow(now instant) {
+	for g, at := range c.watcher.slow {
+		peers := slices.DeleteFunc(slices.Clone(g.lead.Load().members), func(n *node) bool { return n == at })
+		recent := func(n *node) bool { return instant(n.askAt.Load()) > now-stallAfter && !n.main.failed.Load() }
+		if len(peers) > 0 && !slices.ContainsFunc(peers, recent) &&
+			c.watcher.questions.take(questionPace, c.answers.Load(), now) {
+			c.ask(peers[rand.N(len(peers))], now)
 		}
+	}
+}
+
+// ask asks a node for the map and its leaders, unless it is being asked or has just been.
+func (c *Client) ask(n *node, now instant) {
+	if now < instant(n.askAt.Load()) || n.asking.Swap(true) {
 		return
 	}
-	if n.probedAt != 0 && now-n.probedAt < probeInterval+rest {
-		return
-	}
-	n.probes.earn(probePace, int(n.answers.Swap(0)))
-	if !needed && !n.suspect.Load() && !n.probes.take(probePace, now) {
-		return
-	}
-	n.probedAt = now
-	n.probing = c.start(func() {
-		if c.askMap(c.life, n) != nil {
-			n.suspect.Store(true)
-		}
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.probing = false
+	n.askAt.Store(int64(now))
+	c.start(func() {
+		_ = c.askMap(c.life, n) // A node that does not answer has no say.
+		n.askAt.Store(int64(c.now() + min(restFactor*(c.now()-now), maxRest)))
+		n.asking.Store(false)
 	})
 }

@@ -1,0 +1,207 @@
+package client
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/wire/framing"
+)
+
+const (
+	// A write costs both ends as much as tens of the calls in it. So calls with callbacks leave at most once in each
+	// beat. All links have the same beats, so one wake-up serves them all, and the nodes' rounds coincide.
+	beat = time.Millisecond
+	// A batch ends at batchCalls calls, or with the call that takes it past batchBytes.
+	batchCalls, batchBytes = 1024, 1 << 20
+	// maxStreamed bounds one batched request, so that a batch always fits in a frame.
+	maxStreamed = 4 << 20
+	// Every system's socket takes this much without waiting for its peer.
+	socketRoom = 8 << 10
+	// callOverhead is more than the bytes around a request, apart from its key.
+	callOverhead = 128
+	// With up to fewCalls open, a blocked caller does not let others join its batch.
+	fewCalls = 4
+)
+
+type haste bool
+
+const atOnce, withNextBatch haste = true, false
+
+type senderState uint8
+
+const (
+	resting senderState = iota
+	awaitingBeat
+	writing
+)
+
+// sender is the part of a link that writes. It has a goroutine only while it does.
+type sender struct {
+	sending senderState
+	// queue has the ids of the unsent attempts. Some may have ended.
+	queue []uint32
+	// control has other frames to send.
+	control  []byte
+	nextBeat instant
+	timer    *time.Timer
+	// written counts bytes, generously. The server is known to have read the first of them.
+	written, read int
+
+	// Whoever is writing owns these, without the mutex.
+	batch  []numbered
+	frames []byte
+	key    string
+}
+
+type numbered struct {
+	id uint32
+	*call
+}
+
+// sendAndUnlock sees that whatever is queued gets written. It never waits for the network.
+func (l *link) sendAndUnlock(h haste) {
+	if l.wire == nil || l.sending == writing || len(l.queue)+len(l.control) == 0 ||
+		l.sending == awaitingBeat && h == withNextBatch {
+		l.mu.Unlock()
+		return
+	}
+	now := l.port.client.now()
+	if h == withNextBatch && now < l.nextBeat {
+		l.rest()
+		l.mu.Unlock()
+		return
+	}
+	l.sending = writing
+	if h == atOnce && len(l.calls) > fewCalls || !l.fitsInSocket() {
+		l.mu.Unlock()
+		go l.keepWriting()
+		return
+	}
+	// Waking another thread would cost more than the write.
+	if l.write(now) {
+		go l.keepWriting()
+	} else {
+		l.rest()
+	}
+	l.mu.Unlock()
+}
+
+// rest leaves whatever is queued to the next beat.
+func (l *link) rest() {
+	if l.sending = resting; len(l.queue)+len(l.control) == 0 {
+		return
+	}
+	wait := l.nextBeat - l.port.client.now()
+	if l.sending = awaitingBeat; l.timer == nil {
+		l.timer = time.AfterFunc(wait, l.onBeat)
+	} else {
+		l.timer.Reset(wait)
+	}
+}
+
+func (l *link) fitsInSocket() bool {
+	_, direct := l.wire.(socketWire)
+	room := socketRoom - (l.written - l.read) - len(l.control)
+	for i := 0; i < len(l.queue) && room >= 0; i++ {
+		if c := l.calls[l.queue[i]]; c != nil {
+			room -= c.size()
+		}
+	}
+	return direct && room >= 0
+}
+
+func (c *call) size() int { return len(c.body) + len(c.key) + callOverhead }
+
+func (l *link) onBeat() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sending == awaitingBeat {
+		l.sending = writing
+		l.writeAll()
+	}
+}
+
+func (l *link) keepWriting() {
+	runtime.Gosched() // Answers wake callers in bursts. Letting them run first saves most writes.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writeAll()
+}
+
+// writeAll writes until only calls that can wait for the next beat are left.
+func (l *link) writeAll() {
+	for more := true; more; {
+		more = l.write(l.port.client.now())
+	}
+	l.rest()
+}
+
+// write sends one batch, and reports whether another must follow at once. It lets go of the mutex meanwhile.
+func (l *link) write(now instant) (more bool) {
+	l.nextBeat = now.Truncate(beat) + beat
+	l.frames, l.written, l.control = append(l.frames[:0], l.control...), l.written+len(l.control), l.control[:0]
+	if l.state == draining {
+		l.queue = nil // The next sweep moves those calls.
+	}
+	taken, before := 0, l.written
+	for ; taken < len(l.queue) && len(l.batch) < batchCalls && l.written-before < batchBytes; taken++ {
+		if c := l.calls[l.queue[taken]]; c != nil {
+			l.written += c.size()
+			c.sentAt, c.offset, l.batch = now, l.written, append(l.batch, numbered{l.queue[taken], c})
+		}
+	}
+	l.queue = slices.Delete(l.queue, 0, taken)
+	full := len(l.queue) > 0
+	l.mu.Unlock()
+	l.encode()
+	if len(l.frames) > 0 {
+		// The reader hears of a broken connection too, and first takes the answers that have arrived.
+		_, _ = l.wire.Write(l.frames)
+	}
+	if clear(l.batch); cap(l.frames) > batchBytes/4 {
+		l.frames = nil
+	}
+	l.batch = l.batch[:0]
+	l.mu.Lock()
+	return full || slices.ContainsFunc(l.queue, func(id uint32) bool { return l.calls[id] != nil && l.calls[id].awaited })
+}
+
+// encode appends the batch to the frames. It reads only what never changes in a call.
+func (l *link) encode() {
+	if !slices.IsSortedFunc(l.batch, byFrame) {
+		slices.SortFunc(l.batch, func(a, b numbered) int { return cmp.Or(byFrame(a, b), cmp.Compare(a.id, b.id)) })
+	}
+	for rest := l.batch; len(rest) > 0; {
+		first := rest[0]
+		if first.key != l.key {
+			l.key, l.frames = first.key, framing.Append(l.frames, framing.Key, 0, []byte(first.key))
+		}
+		if first.unary != nil {
+			head := framing.CallHead{Method: first.method, Service: first.group.service}
+			l.frames, rest = framing.AppendCall(l.frames, first.id, head, first.body), rest[1:]
+			continue
+		}
+		begin, service := len(l.frames), first.group.service
+		l.frames = framing.Begin(l.frames, first.kind(), 0)
+		for ; len(rest) > 0 && byFrame(first, rest[0]) == 0; rest = rest[1:] {
+			c := rest[0]
+			if l.frames = framing.AppendBatched(l.frames, c.op, uint64(c.id), c.body); c.group.service != service {
+				service = "" // The node then finds each call's in its narrowed token, or its permit.
+			}
+		}
+		if service != "" {
+			l.frames = framing.AppendService(l.frames, service)
+		}
+		l.frames = framing.End(l.frames, begin)
+	}
+}
+
+// byFrame orders calls so that those that can share a frame stand together.
+func byFrame(a, b numbered) int {
+	if a.key != b.key {
+		return cmp.Compare(a.key, b.key)
+	}
+	return cmp.Or(cmp.Compare(b.kind(), a.kind()), cmp.Compare(a.named, b.named))
+}

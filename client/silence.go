@@ -1,0 +1,67 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/wire/framing"
+)
+
+// Silence is counted in the watcher's ticks, and not by the clock, so a client that has itself stalled blames nobody.
+const (
+	// After pingTicks the server is pinged once. A call that only waits for an upstream then sees that it is alive.
+	pingTicks = 3
+	// After doubtTicks the node's peers are asked whether they have elected another.
+	doubtTicks = 6
+	// After failTicks calls go elsewhere, if they can.
+	failTicks = 12
+	// After these the connection is closed. A balancer may then choose another edge, but a node has only itself.
+	balancedCloseTicks, closeTicks = 20, 300
+	// A server whose pong was late may be silent for lateFactor times that long as well, for lateLapse.
+	// Otherwise a crowded fleet would send every call again elsewhere, and stay crowded.
+	lateFactor         = 4
+	maxLate, lateLapse = 500 * time.Millisecond, 5 * time.Second
+)
+
+var errSilent = errors.New("the server fell silent")
+
+// silence says for how long a link with open calls has heard nothing.
+type silence struct {
+	quiet int
+	// pingedAt is 0 unless a ping is unanswered.
+	pingedAt instant
+	late     time.Duration
+	lateAt   instant
+}
+
+func (s *silence) pong(now instant) {
+	if took := min(now-s.pingedAt, maxLate); s.pingedAt != 0 && (took >= s.late || now-s.lateAt > lateLapse) {
+		s.late, s.lateAt = took, now
+	}
+	s.pingedAt = 0
+}
+
+// listen counts a tick, and reports whether the server may have stopped. It needs the mutex.
+func (l *link) listen(now instant) (silent bool) {
+	if l.quiet++; l.quiet >= pingTicks && l.pingedAt == 0 && l.wire != nil {
+		l.pingedAt, l.control = now, framing.Append(l.control, framing.Ping, 0, nil)
+	}
+	p, quiet := l.port, l.quiet
+	if now-l.lateAt < lateLapse {
+		quiet -= int(lateFactor * l.late / watchTick)
+	}
+	switch {
+	case l.state == draining:
+	case l.state == dialing && p == p.node.operator:
+		// A firewall may drop this port's packets, and the ordinary port serves as well.
+		if quiet >= pingTicks {
+			p.failed.Store(true)
+		}
+	case quiet >= failTicks:
+		p.failed.Store(true)
+	}
+	if l.wire != nil && (quiet >= closeTicks || quiet >= balancedCloseTicks && p.client.edge.Load() == p.node) {
+		l.hangUp(errSilent)
+	}
+	return quiet >= doubtTicks
+}
