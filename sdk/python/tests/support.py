@@ -41,6 +41,7 @@ class ScriptedNode(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.answers, self.forever = list(answers), forever
         self.members, self.authority, self.version = [self.url], "", 1
+        self.id, self.edge = "1", ""
         self.before_map: Callable[[], object] = lambda: None
         self.requests: list[tuple[dict[str, str], dict[str, Any]]] = []
         self.connections: list[socket.socket] = []
@@ -59,7 +60,8 @@ class ScriptedNode(ThreadingHTTPServer):
             {"kind": "sink", "service": "mail", "members": members},
             {"kind": "authority", "members": ["0"] if self.authority else members},
         ]
-        return {"node": "1", "map": {"clusterId": "c", "version": str(self.version), "nodes": nodes, "groups": groups}}
+        whole = {"clusterId": "c", "version": str(self.version), "nodes": nodes, "groups": groups}
+        return {"edge": self.edge, "map": whole} if self.edge else {"node": self.id, "map": whole}
 
 
 class _Handler(BaseHTTPRequestHandler):

@@ -10,6 +10,7 @@ from urllib.request import Request
 from support import TOKEN, ScriptedNode, told, vectors
 
 from rootfence import CarrierSpec, Client, kind_of, narrow, protected_opener
+from rootfence._budget import Budget
 
 
 class ClientTest(unittest.TestCase):
@@ -171,10 +172,49 @@ class ClientTest(unittest.TestCase):
     def test_a_node_that_refuses_connections_did_nothing(self) -> None:
         node, dead = self.start(), self.enterContext(socket.socket())
         dead.bind(("127.0.0.1", 0))
-        node.members = [f"http://127.0.0.1:{dead.getsockname()[1]}"]
+        node.id, node.members = "none of mail's", [f"http://127.0.0.1:{dead.getsockname()[1]}"]
         self.assertEqual(self.commit(0.05), "UNAVAILABLE")
         node.members, node.version = [node.url], 2
         self.assertEqual(self.commit(), "committed", "the client follows a service that moved")
+
+    def test_every_call_goes_to_one_of_the_given_edges_until_it_dies(self) -> None:
+        node, *edges = self.start(), self.start(), self.start()
+        for edge in edges:
+            edge.edge, edge.members = "edge", node.members
+        self.client = self.enterContext(Client([edge.url for edge in edges], key="secret"))
+        self.assertEqual(self.commit(), "committed")
+        other, used = sorted(edges, key=lambda edge: len(edge.requests))
+        used.forever = "FORBIDDEN"
+        self.assertEqual(told(self.client.spawn, TOKEN, CarrierSpec("child", ["mail"])), "FORBIDDEN")
+        self.assertEqual(told(self.client.revoke, "r", reason="r"), "FORBIDDEN")
+        used.forever = "hang up"
+        self.assertEqual(self.commit(), "committed")
+        self.assertEqual([len(n.requests) for n in (node, used, other)], [0, 4, 1])
+
+    def test_the_given_url_serves_if_the_maps_were_never_reached(self) -> None:
+        balancer, dead = self.start(), self.enterContext(socket.socket())
+        dead.bind(("127.0.0.1", 0))
+        balancer.members = [f"http://127.0.0.1:{dead.getsockname()[1]}"]
+        self.assertEqual(self.commit(5), "committed")
+
+    def test_only_new_work_that_was_overloaded_waits_for_the_budget(self) -> None:
+        with mock.patch.object(Budget, "take", return_value=False):
+            node = self.start("OVERLOADED")
+            self.assertEqual([self.commit(0.3), len(node.requests)], ["OVERLOADED", 1])
+            self.start("UNAVAILABLE", "hang up", "STALE_VIEW")
+            self.assertEqual(self.commit(), "committed")
+            self.start("OVERLOADED", "FORBIDDEN")
+            self.assertEqual(told(self.client.revoke, "r", reason="r"), "FORBIDDEN")
+
+    def test_retries_are_a_share_of_what_is_served(self) -> None:
+        with mock.patch("time.monotonic", return_value=0.0) as clock:
+            budget = Budget()
+            self.assertEqual(sum(iter(budget.take, False)), 32)
+            for i in range(55):
+                budget.earn(retried=i < 2)
+            self.assertEqual(sum(iter(budget.take, False)), 7)
+            clock.return_value = 2.0
+            self.assertEqual(sum(iter(budget.take, False)), 4)
 
     def test_a_silent_node_is_left_for_another(self) -> None:
         second, first = self.start(), self.start("silence")

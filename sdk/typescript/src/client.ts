@@ -104,7 +104,8 @@ export class Client {
       if (!Array.isArray(reply.carriers) || reply.carriers.length !== carriers.length) throw unreadable("carriers");
       return reply.carriers as { -readonly [Index in keyof Specs]: Carrier };
     };
-    return persist(() => this.#cluster.attempt(authority, "Authority/Spawn", { token, carriers }).then(read), options);
+    const attempt = () => this.#cluster.attempt(authority, "Authority/Spawn", { token, carriers }).then(read);
+    return persist(attempt, options, { newWork: true });
   }
 
   /** Makes an effect, at most once for each key of a carrier. Look at the outcome: the service may decline. */
@@ -114,7 +115,8 @@ export class Client {
       throw new RootfenceError("TOO_LARGE", `the payload has ${payload.length} bytes; send at most ${maxPayload}`);
     }
     const request = { token: narrow(effect.token, service), key: effect.key, payload: payload.toString("base64") };
-    return persist(() => this.#cluster.attempt(service, "Sink/Commit", request).then(readReceipt), options);
+    const attempt = () => this.#cluster.attempt(service, "Sink/Commit", request).then(readReceipt);
+    return persist(attempt, options, { newWork: true });
   }
 
   /** Creates a root, or gets a live one's token again. The client's key needs the issuer role. */
@@ -283,7 +285,7 @@ export class Client {
     };
     try {
       const stops = method === "Revoke" || method === "Suspend";
-      return await persist(() => this.#authority(method, body).then(read, remember), options, stops);
+      return await persist(() => this.#authority(method, body).then(read, remember), options, { stops });
     } catch (error) {
       // A later failure must not hide that the roots are already cut or changed.
       throw unacknowledged ?? error;
@@ -299,7 +301,11 @@ export class Client {
  * Repeats a call that changes something. Its error speaks for all the attempts.
  * A call that `stops` exact epochs does so also if it cannot check its request id.
  */
-async function persist<T>(attempt: () => Promise<T>, options: CallOptions, stops = false): Promise<T> {
+async function persist<T>(
+  attempt: () => Promise<T>,
+  options: CallOptions,
+  { stops = false, newWork = false } = {},
+): Promise<T> {
   const { retryForMs = defaultRetryForMs } = options;
   let uncertain = false;
   const again = (reason: string) => {
@@ -307,7 +313,7 @@ async function persist<T>(attempt: () => Promise<T>, options: CallOptions, stops
     return kindOf(reason) !== "final" && reason !== "SUSPENDED";
   };
   try {
-    return await retry(attempt, retryForMs, again);
+    return await retry(attempt, retryForMs, again, { newWork });
   } catch (error) {
     const reason = reasonOf(error);
     // REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.

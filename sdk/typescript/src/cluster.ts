@@ -1,13 +1,14 @@
-// Chooses a node for each attempt. A service's calls stay with one node until it fails, and then move on.
+// Chooses a node or an edge for each attempt. A service's calls stay with one until it fails, and then move on.
 import type { SecureContextOptions } from "node:tls";
 import { isTransient, messageOf, RootfenceError, reasonOf } from "./errors.js";
 import type { Json } from "./messages.js";
-import { Node, Silence } from "./node.js";
+import { Node, originOf, Silence } from "./node.js";
 import { authority, quote } from "./token.js";
 
 const minTimeoutMs = 1000;
 const maxTimeoutMs = 8000;
 const mapIntervalMs = 1000;
+const newWork = ["Authority/Spawn", "Sink/Commit", "Sink/Admit"];
 const noAuthority = "this node is no authority";
 /** A client that is served asks for the map this often, so that it hears of new nodes before the last old one goes. */
 const refreshIntervalMs = 30_000;
@@ -31,7 +32,9 @@ export class Cluster {
   readonly #timeouts = new Map<string, number>();
   /** The URLs that the client was given, and the id of the node that has answered at each. */
   readonly #given = new Map<Node, string | undefined>();
-  #authorities = new Set<string>();
+  #members = new Map<string, Set<string>>();
+  /** The first map decides whether every call goes to the given edges. */
+  #edges: string[] = [];
   #routes = new Map<string, string[]>();
   #map: ClusterMap | undefined;
   #mapAskedAt = -Infinity;
@@ -40,13 +43,14 @@ export class Cluster {
   constructor(urls: readonly string[], tls: SecureContextOptions) {
     if (urls.length === 0) throw new RootfenceError("INVALID", "the client has no URL; name at least one node");
     this.#tls = tls;
-    for (const url of shuffled(urls)) this.#given.set(this.#node(url), undefined);
+    for (const url of shuffled(urls)) this.#given.set(this.#node(originOf(url)), undefined);
   }
 
   /** Sends a request once, to a node of the service or of the authority. */
   async attempt(service: string, method: string, request: Json, key = ""): Promise<Json> {
     const mapped = await this.#choose(service);
-    const node = (service === authority && key && (await this.#chooseGiven(mapped))) || mapped;
+    const prefersGiven = service === authority && key && this.#edges.length === 0;
+    const node = (prefersGiven && (await this.#chooseGiven(mapped))) || mapped;
     if (performance.now() - this.#mapAskedAt > refreshIntervalMs) {
       this.#mapAskedAt = performance.now();
       await this.#askMap(node);
@@ -81,24 +85,38 @@ export class Cluster {
       return reply;
     } catch (error) {
       if (error instanceof RootfenceError && error.cause instanceof Silence) allowTwice(timeoutMs);
-      if (isTransient(reasonOf(error))) node.failedAt = performance.now();
+      // Moving on from an overload would only add handshakes, and questions for the map.
+      const stays = reasonOf(error) === "OVERLOADED" && newWork.includes(method);
+      if (isTransient(reasonOf(error)) && !stays) node.failedAt = performance.now();
       throw error;
     }
   }
 
   async #choose(service: string): Promise<Node> {
-    const best = () => byHealth((this.#routes.get(service) ?? []).map((url) => this.#node(url)))[0];
-    let node = best();
+    let node = this.#best(service);
     // When every node of the service has failed, it may have moved.
     if (!node || (node.failedAt && !this.#fetching && performance.now() - this.#mapAskedAt > mapIntervalMs)) {
       this.#fetching ??= this.#fetchMap().finally(() => {
         this.#fetching = undefined;
       });
       await this.#fetching;
-      node = best();
+      node = this.#best(service);
     }
     if (node) return node;
     throw new RootfenceError("INVALID", `this cluster has no service ${quote(service)}; check its spelling, or add it`);
+  }
+
+  #best(service: string): Node | undefined {
+    const nodes = (this.#routes.get(service) ?? []).map((url) => this.#node(url));
+    if (nodes.every((node) => node.failedAt && !node.reached)) {
+      // The map's URLs cannot be reached from here, as behind a load balancer.
+      nodes.push(...[...this.#given.keys()].filter((node) => this.#leadsTo(node, service)));
+    }
+    return byHealth(nodes)[0];
+  }
+
+  #leadsTo(given: Node, service: string): boolean {
+    return this.#members.get(service)?.has(this.#given.get(given) ?? "") ?? false;
   }
 
   /** A URL that was given may be an operator port, or the only way to its node, so calls with a key prefer it. */
@@ -106,7 +124,7 @@ export class Cluster {
     for (const node of byHealth([...this.#given.keys()])) {
       if (node.failedAt > mapped.failedAt) break;
       if (this.#given.get(node) === undefined) await this.#askMap(node);
-      if (this.#authorities.has(this.#given.get(node) ?? "")) return node;
+      if (this.#leadsTo(node, authority)) return node;
     }
     return undefined;
   }
@@ -135,7 +153,7 @@ export class Cluster {
     try {
       const answer = await this.#post(node, "", "Cluster/GetMap", "{}");
       const map = answer.map as ClusterMap;
-      this.#adopt({ ...map, groups: [...map.groups, ...((answer.addedPartitions ?? []) as Group[])] });
+      this.#adopt({ ...map, groups: [...map.groups, ...((answer.addedPartitions ?? []) as Group[])] }, answer.edge);
       if (this.#given.has(node)) this.#given.set(node, String(answer.node));
       // A node that is cut off from its groups still has a map, so this says nothing of its health.
       node.failedAt = failedAt;
@@ -146,7 +164,7 @@ export class Cluster {
     }
   }
 
-  #adopt(map: ClusterMap): void {
+  #adopt(map: ClusterMap, edge: unknown): void {
     if (this.#map && map.clusterId !== this.#map.clusterId) {
       throw new Error(`its map is not that of cluster ${this.#map.clusterId}`);
     }
@@ -156,10 +174,16 @@ export class Cluster {
       const service = group.service || authority;
       members.set(service, new Set([...(members.get(service) ?? []), ...group.members]));
     }
+    if (edge && !this.#map) {
+      this.#edges = [...this.#given.keys()]
+        .map(({ url }) => url)
+        .filter((url) => !map.nodes.some((n) => n.url === url));
+    }
     const nodes = shuffled(map.nodes);
-    const urlsOf = (ids: Set<string>) => nodes.filter(({ id }) => ids.has(id)).map(({ url }) => url);
+    const urlsOf = (ids: Set<string>) =>
+      this.#edges.length > 0 ? this.#edges : nodes.filter(({ id }) => ids.has(id)).map(({ url }) => url);
     this.#routes = new Map([...members].map(([service, ids]) => [service, urlsOf(ids)]));
-    this.#authorities = members.get(authority) ?? new Set();
+    this.#members = members;
     this.#map = map;
   }
 }

@@ -1,5 +1,6 @@
 // What a caller may conclude from a failure, and when to try again.
 import { setTimeout as sleep } from "node:timers/promises";
+import { budget } from "./budget.js";
 
 /** final: repeating is of no use. retryable: nothing happened. unknown: ask again with the same key. */
 export type Kind = "final" | "retryable" | "unknown";
@@ -63,16 +64,36 @@ export function backoff(failures: number): number {
   return (Math.min(4 * 2 ** failures, 80 + 10 * failures, 1000) * (1 + Math.random())) / 2;
 }
 
-/** Repeats a call while `again` says so. No attempt starts after `ms`, and none is cut short by them. */
-export async function retry<T>(call: () => Promise<T>, ms: number, again = isTransient): Promise<T> {
+/** No election will end an overload, and retries prolong it, so the wait doubles all the way to two seconds. */
+function backoffAfterOverload(failures: number): number {
+  return (Math.min(16 * 2 ** failures, 2000) * (1 + Math.random())) / 2;
+}
+
+/**
+ * Repeats a call while `again` says so. No attempt starts after `ms`, and none is cut short by them.
+ * After OVERLOADED, `newWork` also waits for the budget. A settlement or a revoke ends work, and never does.
+ */
+export async function retry<T>(
+  call: () => Promise<T>,
+  ms: number,
+  again = isTransient,
+  { newWork = false } = {},
+): Promise<T> {
   const deadline = performance.now() + ms;
-  for (let failures = 1; ; failures++) {
+  let paced = false;
+  for (let failures = 0; ; ) {
     try {
-      return await call();
+      const answer = await call();
+      if (newWork) budget.earn(paced);
+      return answer;
     } catch (error) {
-      const wait = backoff(failures);
-      if (!again(reasonOf(error)) || !(performance.now() + wait <= deadline)) throw error;
-      await sleep(wait);
+      if (!again(reasonOf(error))) throw error;
+      paced = newWork && reasonOf(error) === "OVERLOADED";
+      do {
+        const wait = (paced ? backoffAfterOverload : backoff)(++failures);
+        if (!(performance.now() + wait <= deadline)) throw error;
+        await sleep(wait);
+      } while (paced && !budget.take());
     }
   }
 }

@@ -165,7 +165,7 @@ export class Guard {
       return reason === "UNAVAILABLE" || (lost && isTransient(reason));
     };
     try {
-      return await retry(ask, this.#patienceMs, again);
+      return await retry(ask, this.#patienceMs, again, { newWork: true });
     } catch (error) {
       const reason = reasonOf(error);
       if (!lost || reason === "REVOKED") throw error;

@@ -15,6 +15,8 @@ export class Silence extends Error {}
 export class Node {
   readonly url: string;
   failedAt = 0;
+  /** It has ever taken a connection. */
+  reached = false;
   readonly #secure: boolean;
   readonly #agent: http.Agent;
 
@@ -35,6 +37,7 @@ export class Node {
     let sent = false;
     const send = (socket: Socket) => {
       sent = this.#secure || isLoopback(socket.remoteAddress ?? "");
+      this.reached ||= sent;
       if (sent) request.end(body);
       else request.destroy(new Error("it is not at a loopback address, so it needs https"));
     };

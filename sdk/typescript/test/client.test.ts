@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
+import { Budget } from "../src/budget.js";
 import { Client, kindOf, narrow } from "../src/index.js";
 import { scriptedNode, token, told, vectors } from "./support.js";
 
@@ -42,6 +43,7 @@ test("a node that refuses connections did nothing, and a service that moved is f
   const [node, dead] = [await scriptedNode(t), await scriptedNode(t)];
   dead.server.close();
   node.members = [dead.url];
+  node.id = "none of mail's";
   const client = new Client(node.url);
   assert.equal(await commit(client, 50), "UNAVAILABLE");
   node.members = [node.url];
@@ -188,4 +190,46 @@ test("a given URL that also leads to a sink is left for the map's", async (t) =>
   const client = new Client(balancer.url, { key: "secret" });
   const revoke = () => told(() => client.revoke({ roots: ["r"], reason: "r" }));
   assert.deepEqual([await revoke(), await revoke(), balancer.requests.length], ["FORBIDDEN", "FORBIDDEN", 1]);
+});
+
+test("every call goes to one of the given edges until it dies", async (t) => {
+  const answers = ["committed", "FORBIDDEN", "FORBIDDEN", "hang up"];
+  const [node, ...edges] = [await scriptedNode(t), await scriptedNode(t, answers), await scriptedNode(t, answers)];
+  for (const edge of edges) Object.assign(edge, { edge: "edge", members: node.members });
+  const urls = edges.map(({ url }) => url);
+  const client = new Client(urls, { key: "secret" });
+  assert.equal(await commit(client), "committed");
+  assert.equal(await told(() => client.spawn(token, [{ name: "child", services: ["mail"] }])), "FORBIDDEN");
+  assert.equal(await told(() => client.revoke({ roots: ["r"], reason: "r" })), "FORBIDDEN");
+  assert.equal(await commit(client), "committed");
+  assert.deepEqual([node.requests.length, ...edges.map(({ requests }) => requests.length).sort()], [0, 1, 4]);
+});
+
+test("the given URL serves if the map's were never reached", async (t) => {
+  const [balancer, dead] = [await scriptedNode(t), await scriptedNode(t)];
+  // The dead node keeps its port, and fails each handshake.
+  balancer.members = [dead.url.replace("http:", "https:")];
+  assert.equal(await commit(new Client(balancer.url), 5000), "committed");
+});
+
+test("only new work that was overloaded waits for the budget", async (t) => {
+  t.mock.method(Budget.prototype, "take", () => false);
+  const overloaded = await scriptedNode(t, ["OVERLOADED"]);
+  assert.deepEqual([await commit(new Client(overloaded.url), 300), overloaded.requests.length], ["OVERLOADED", 1]);
+  const electing = await scriptedNode(t, ["UNAVAILABLE", "hang up", "STALE_VIEW"]);
+  assert.equal(await commit(new Client(electing.url)), "committed");
+  const operator = new Client((await scriptedNode(t, ["OVERLOADED", "FORBIDDEN"])).url, { key: "secret" });
+  assert.equal(await told(() => operator.revoke({ roots: ["r"], reason: "r" })), "FORBIDDEN");
+});
+
+test("retries are a share of what is served", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const budget = new Budget();
+  const takeAll = (): number => (budget.take() ? 1 + takeAll() : 0);
+  assert.equal(takeAll(), 32);
+  for (let i = 0; i < 55; i++) budget.earn(i < 2);
+  assert.equal(takeAll(), 7);
+  now = 2000;
+  assert.equal(takeAll(), 4);
 });

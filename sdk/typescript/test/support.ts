@@ -40,7 +40,7 @@ export async function scriptedNode(t: TestContext, answers: string[] = [], forev
         { kind: "authority", members: node.authority ? ["0"] : members },
       ];
       const map = { clusterId: "c", version: String(node.version), nodes, groups };
-      response.end(JSON.stringify({ node: "1", map }));
+      response.end(JSON.stringify(node.edge ? { edge: node.edge, map } : { node: node.id, map }));
       return;
     }
     const answer = answers.shift() ?? forever;
@@ -56,7 +56,7 @@ export async function scriptedNode(t: TestContext, answers: string[] = [], forev
   t.after(() => server.close().closeAllConnections());
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
   const requests: { headers: IncomingHttpHeaders; body: unknown }[] = [];
-  const node = { server, url, requests, members: [url], authority: "", version: 1, connections: 0 };
+  const node = { server, url, requests, members: [url], authority: "", id: "1", edge: "", version: 1, connections: 0 };
   server.on("connection", () => node.connections++);
   return node;
 }

@@ -148,11 +148,11 @@ def perform(request: Any) -> dict[str, object]:
         case "certificate":
             return vars(client.get_certificate(root))
     request.setdefault("allow", None)
-    return perform_as_agent(*(request[field] for field in ("op", "token", "service", "key", "times", "allow")))
+    return perform_as_agent(*(request[field] for field in ("op", "token", "service", "key", "times", "bytes", "allow")))
 
 
 def perform_as_agent(
-    op: str, token: str, service: str, key: str, times: int, allow: list[str] | None
+    op: str, token: str, service: str, key: str, times: int, size: int, allow: list[str] | None
 ) -> dict[str, object]:
     if op == "spawn":
         return {"token": client.spawn(token, CarrierSpec(key, [service], allow=allow))[0].token}
@@ -165,9 +165,9 @@ def perform_as_agent(
     began = time.process_time()
     for each in [f"{key}-{n}" for n in range(times)] or [key]:
         if op == "commit":
-            receipt = client.commit(token, service, each, each)
+            receipt = client.commit(token, service, each, bytes(size) or each)
         else:
-            receipt = guard.run(token, each, each, (lambda _: None) if times else act, voidable=True)
+            receipt = guard.run(token, each, bytes(size) or each, (lambda _: None) if times else act, voidable=True)
     cpu = (time.process_time() - began) * 1e6
     return {"outcome": receipt.outcome, "replayed": receipt.replayed, "result": receipt.result.decode(), "cpu": cpu}
 

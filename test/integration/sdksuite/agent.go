@@ -2,7 +2,7 @@
 
 // Package sdksuite tests a client in another language against a running cluster.
 //
-// A driver is a small program on the installed client. Its arguments are a node's URL,
+// A driver is a small program on the installed client. Its arguments are the URL of a node or an edge,
 // an upstream's URL and a CA file, which may be empty; its key is in ROOTFENCE_KEY.
 // It reads a request from each line of its input, runs them all at once, and prints a reply to each.
 package sdksuite
@@ -44,6 +44,8 @@ type request struct {
 	Key string `json:"key"`
 	// Times repeats the call in a row, with new keys and an act that does nothing.
 	Times int `json:"times"`
+	// Bytes, if set, is the size of a payload of zeros.
+	Bytes int `json:"bytes"`
 
 	// Allow is a spawned carrier's scope, and Operation the call that "answer" names.
 	Allow     []string `json:"allow,omitempty"`

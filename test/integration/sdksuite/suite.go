@@ -25,6 +25,7 @@ func Run(t *testing.T, driver Driver) {
 	}
 	small := local.Spec{Colocate: true}
 	run("calls over TLS", local.Spec{TLS: true, Partitions: 2}, calls)
+	run("calls through an edge", local.Spec{TLS: true, Colocate: true, Edges: 1}, calls)
 	run("paused before its effect", small, pausedBeforeItsEffect)
 	run("killed before its effect", small, killedBeforeItsEffect)
 	run("killed after its effect", small, killedAfterItsEffect)
@@ -239,20 +240,22 @@ func protectedAPI(t *testing.T, driver Driver) {
 	w.expectKeys("the ledger", w.ledger(proxiedService), key)
 }
 
-// Cost measures calls made one after another, and the driver's CPU for each.
+// Cost measures small and large calls through an edge, made one after another, and the driver's CPU for each.
 func Cost(b *testing.B, driver Driver) {
-	w := newWorld(b, driver, local.Spec{Colocate: true})
+	w := newWorld(b, driver, local.Spec{TLS: true, Colocate: true, Edges: 1})
 	a, runs := w.agent(), 0
 	for _, effect := range []func(string) request{w.atomic, w.guarded} {
-		b.Run(effect("").Op, func(b *testing.B) {
-			runs++
-			r := effect(fmt.Sprint(runs))
-			r.Times = b.N
-			got := a.begin(r)()
-			if got.told() != "committed" {
-				b.Fatalf("got %+v", got)
-			}
-			b.ReportMetric(got.CPU/float64(b.N), "client-cpu-µs/op")
-		})
+		for _, size := range []int{64, 48 << 10, 1 << 20} {
+			b.Run(fmt.Sprint(effect("").Op, "/bytes=", size), func(b *testing.B) {
+				runs++
+				r := effect(fmt.Sprint(runs))
+				r.Times, r.Bytes = b.N, size
+				got := a.begin(r)()
+				if got.told() != "committed" {
+					b.Fatalf("got %+v", got)
+				}
+				b.ReportMetric(got.CPU/float64(b.N), "client-cpu-µs/op")
+			})
+		}
 	}
 }

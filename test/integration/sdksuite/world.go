@@ -67,9 +67,10 @@ func newGrownWorld(t testing.TB, driver Driver, spec local.Spec, partitions uint
 	return w
 }
 
-// agent starts a driver that is told of only one node.
+// agent starts a driver that is told of only one edge or, if there is none, one node.
 func (w *world) agent() *agent {
-	return startAgent(w.t, w.driver, w.key, w.cluster.File.Nodes[0].URL, w.upstream.URL, w.cluster.File.CAFile)
+	url := append(w.cluster.EdgeURLs(""), w.cluster.File.Nodes[0].URL)[0]
+	return startAgent(w.t, w.driver, w.key, url, w.upstream.URL, w.cluster.File.CAFile)
 }
 
 func (w *world) resolver() *agent {

@@ -21,6 +21,7 @@ interface Request {
   service: string;
   key: string;
   times: number;
+  bytes: number;
   status: number;
   read: boolean;
   voidable: boolean;
@@ -136,7 +137,7 @@ async function perform(request: Request): Promise<object> {
   return performAsAgent(request);
 }
 
-async function performAsAgent({ op, token, service, key, times, allow }: Request): Promise<object> {
+async function performAsAgent({ op, token, service, key, times, bytes, allow }: Request): Promise<object> {
   if (op === "spawn")
     return { token: (await client.spawn(token, [{ name: key, services: [service], allow }]))[0].token };
   if (op === "headers") return { headers: protectedHeaders(token, service, key) };
@@ -146,7 +147,7 @@ async function performAsAgent({ op, token, service, key, times, allow }: Request
     return {};
   }
   const call = (key: string) => {
-    const effect = { token, key, payload: key };
+    const effect = { token, key, payload: bytes ? new Uint8Array(bytes) : key };
     if (op === "commit") return client.commit(service, effect);
     return guard.run({ ...effect, voidable: true }, times ? () => {} : act);
   };

@@ -112,7 +112,9 @@ class Client:
             except (KeyError, TypeError, ValueError):
                 raise unreadable("carriers") from None
 
-        return _persist(lambda: read(self._cluster.attempt(AUTHORITY, "Authority/Spawn", request)), retry_for)
+        return _persist(
+            lambda: read(self._cluster.attempt(AUTHORITY, "Authority/Spawn", request)), retry_for, new_work=True
+        )
 
     def commit(
         self, token: str, service: str, key: str, payload: bytes | str = b"", *, retry_for: float = _RETRY_FOR
@@ -125,7 +127,9 @@ class Client:
         if len(data) > _MAX_PAYLOAD:
             raise Error("TOO_LARGE", f"the payload has {len(data)} bytes; send at most {_MAX_PAYLOAD}")
         request = {"token": narrow(token, service), "key": key, "payload": to_base64(data)}
-        return _persist(lambda: read_receipt(self._cluster.attempt(service, "Sink/Commit", request)), retry_for)
+        return _persist(
+            lambda: read_receipt(self._cluster.attempt(service, "Sink/Commit", request)), retry_for, new_work=True
+        )
 
     def create_root(
         self,
@@ -345,7 +349,7 @@ class Client:
         return self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key)
 
 
-def _persist(attempt: Callable[[], T], seconds: float, *, stops: bool = False) -> T:
+def _persist(attempt: Callable[[], T], seconds: float, *, stops: bool = False, new_work: bool = False) -> T:
     """Repeat a call that changes something. Its error speaks for all the attempts.
 
     A call that `stops` exact epochs does so also if it cannot check its request id.
@@ -358,7 +362,7 @@ def _persist(attempt: Callable[[], T], seconds: float, *, stops: bool = False) -
         return error.kind != "final" and error.reason != "SUSPENDED"
 
     try:
-        return retry(attempt, seconds, again)
+        return retry(attempt, seconds, again, new_work=new_work)
     except Error as error:
         # REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
         holds = error.reason == "REVOKED" or (error.reason == "KEY_REUSED" and not stops)

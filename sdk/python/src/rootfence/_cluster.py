@@ -1,4 +1,4 @@
-"""Chooses a node for each attempt. A service's calls stay with one node until it fails, and then move on."""
+"""Chooses a node or an edge for each attempt. A service's calls stay with one until it fails, and then move on."""
 
 import contextlib
 import functools
@@ -18,6 +18,7 @@ from ._token import AUTHORITY
 _MIN_TIMEOUT = 1.0
 _MAX_TIMEOUT = 8.0
 _MAP_INTERVAL = 1.0
+_NEW_WORK = ("Authority/Spawn", "Sink/Commit", "Sink/Admit")
 _NO_AUTHORITY = "this node is no authority"
 # A client that is served asks for the map this often, so that it hears of new nodes before the last old one goes.
 _REFRESH_INTERVAL = 30.0
@@ -37,7 +38,9 @@ class Cluster:
         self._map_asked_at = float("-inf")
         # The URLs that the client was given, and the id of the node that has answered at each.
         self._given: dict[Node, str | None] = dict.fromkeys(random.sample(list(self._nodes.values()), len(self._nodes)))
-        self._authorities: set[str] = set()
+        # The first map decides whether every call goes to the given edges.
+        self._edges: list[str] = []
+        self._members: dict[str, set[str]] = {}
         begin_in_each_process(self)
 
     def begin(self) -> None:
@@ -50,7 +53,7 @@ class Cluster:
         except UnicodeEncodeError:
             raise Error("INVALID", "a text field is not valid Unicode; send plain text") from None
         mapped = self._choose(service)
-        node = self._choose_given(mapped) if key and service == AUTHORITY else mapped
+        node = self._choose_given(mapped) if key and service == AUTHORITY and not self._edges else mapped
         if time.monotonic() - self._map_asked_at > _REFRESH_INTERVAL:
             self._map_asked_at = time.monotonic()
             with self._holding_map():
@@ -84,7 +87,8 @@ class Cluster:
         except Error as error:
             if isinstance(error, Silence):
                 self._timeouts[service, method] = min(2 * timeout, _MAX_TIMEOUT)
-            if is_transient(error):
+            # Moving on from an overload would only add handshakes, and questions for the map.
+            if is_transient(error) and not (error.reason == "OVERLOADED" and method in _NEW_WORK):
                 node.failed_at = time.monotonic()
             raise
         self._timeouts[service, method] = min(max(2 * (time.monotonic() - began), _MIN_TIMEOUT), _MAX_TIMEOUT)
@@ -114,7 +118,7 @@ class Cluster:
             if self._given[node] is None:
                 with self._holding_map():
                     self._ask_map(node)
-            if self._given[node] in self._authorities:
+            if self._given[node] in self._members.get(AUTHORITY, ()):
                 return node
         return mapped
 
@@ -129,7 +133,11 @@ class Cluster:
             lock.release()
 
     def _best(self, service: str) -> Node | None:
-        return min(map(self._node, self._routes.get(service, ())), key=lambda n: n.failed_at, default=None)
+        nodes = [self._node(url) for url in self._routes.get(service, ())]
+        if all(node.failed_at and not node.reached for node in nodes):
+            # The map's URLs cannot be reached from here, as behind a load balancer.
+            nodes += [node for node, known in self._given.items() if known in self._members.get(service, ())]
+        return min(nodes, key=lambda n: n.failed_at, default=None)
 
     def _node(self, url: str) -> Node:
         return self._nodes.get(url) or self._nodes.setdefault(url, Node(url, self._tls))
@@ -171,8 +179,11 @@ class Cluster:
         members: dict[str, set[str]] = {}
         for group in cluster_map["groups"] + answer.get("addedPartitions", []):
             if group["kind"] in ("sink", AUTHORITY):
-                members.setdefault(group.get("service") or AUTHORITY, set()).update(urls[m] for m in group["members"])
-        # Each client has its own order, which spreads a fleet over the nodes.
-        self._routes = {service: random.sample(list(nodes), len(nodes)) for service, nodes in members.items()}
-        self._authorities = {m for g in cluster_map["groups"] if g["kind"] == AUTHORITY for m in g["members"]}
-        self._map_id, self._map_version = cluster_map["clusterId"], version
+                members.setdefault(group.get("service") or AUTHORITY, set()).update(group["members"])
+        if answer.get("edge") and not self._routes:
+            self._edges = [node.url for node in self._given if node.url not in urls.values()]
+        # Each client has its own order, which spreads a fleet over the nodes or the edges.
+        self._routes = {
+            service: self._edges or random.sample([urls[m] for m in ids], len(ids)) for service, ids in members.items()
+        }
+        self._members, self._map_id, self._map_version = members, cluster_map["clusterId"], version

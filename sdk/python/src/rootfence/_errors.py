@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable
 from typing import Any, Literal, TypeVar
 
+from ._budget import budget
+
 Kind = Literal["final", "retryable", "unknown"]
 T = TypeVar("T")
 
@@ -60,16 +62,42 @@ def backoff(failures: int) -> float:
     return random.uniform(limit / 2, limit)
 
 
-def retry(call: Callable[[], T], seconds: float, again: Callable[[Error], bool] = is_transient) -> T:
-    """Repeat a call while `again` says so. No attempt starts after `seconds`, and none is cut short by them."""
+def _backoff_after_overload(failures: int) -> float:
+    """No election will end an overload, and retries prolong it, so the wait doubles all the way to two seconds."""
+    limit = min(0.016 * (1 << min(failures, 10)), 2.0)
+    return random.uniform(limit / 2, limit)
+
+
+def retry(
+    call: Callable[[], T], seconds: float, again: Callable[[Error], bool] = is_transient, *, new_work: bool = False
+) -> T:
+    """Repeat a call while `again` says so. No attempt starts after `seconds`, and none is cut short by them.
+
+    After OVERLOADED, `new_work` also waits for the budget. A settlement or a revoke ends work, and never does.
+    """
     deadline = time.monotonic() + seconds
-    failures = 0
+    failures, paced = 0, False
+
+    def pause(wait: float) -> bool:
+        in_time = time.monotonic() + wait <= deadline
+        if in_time:
+            time.sleep(wait)
+        return in_time
+
     while True:
         try:
-            return call()
+            answer = call()
         except Error as error:
             failures += 1
-            wait = backoff(failures)
-            if not again(error) or time.monotonic() + wait > deadline:
+            paced = new_work and error.reason == "OVERLOADED"
+            delay = _backoff_after_overload if paced else backoff
+            if not again(error) or not pause(delay(failures)):
                 raise
-        time.sleep(wait)
+            while paced and not budget.take():
+                failures += 1
+                if not pause(delay(failures)):
+                    raise
+        else:
+            if new_work:
+                budget.earn(retried=paced)
+            return answer

@@ -169,7 +169,7 @@ class Guard:
             return error.reason == "UNAVAILABLE" or (lost and is_transient(error))
 
         try:
-            return retry(ask, self._patience, again)
+            return retry(ask, self._patience, again, new_work=True)
         except BaseException as error:
             if isinstance(error, Error) and (not lost or error.reason == "REVOKED"):
                 raise

@@ -26,6 +26,8 @@ class Node:
     def __init__(self, url: str, tls: Callable[[], ssl.SSLContext]) -> None:
         self.url = url
         self.failed_at = 0.0
+        self.reached = False
+        """It has ever taken a connection."""
         self._host, self._port, secure = parse_url(url)
         self._tls = tls if secure else None
         self._idle: deque[http.client.HTTPConnection] = deque()
@@ -37,7 +39,7 @@ class Node:
         except OSError as cause:
             failure = Silence if isinstance(cause, TimeoutError) else Error
             raise failure("UNAVAILABLE", f"{self.url} cannot be reached ({cause}); check the URL and CA") from cause
-        reusable = False
+        self.reached, reusable = True, False
         try:
             connection.request("POST", f"/rootfence.v1.{method}", body, {"Content-Type": "application/json", **headers})
             with connection.getresponse() as response:
