@@ -56,8 +56,8 @@ func New(sink Sink, log *slog.Logger) *Guard {
 	g := &Guard{sink: sink, log: cmp.Or(log, slog.Default()), leftovers: newLeftovers()}
 	g.lanes.init(sink)
 	g.heartbeat = newHeartbeat(&g.lanes.ending)
-	if batches, ok := sink.(BatchSink); ok {
-		g.service.Store(new(batches.Service()))
+	if named, ok := sink.(interface{ Service() string }); ok {
+		g.service.Store(new(named.Service()))
 	}
 	return g
 }
