@@ -50,6 +50,9 @@ func HolderPrefix(lockName string) string {
 	return base64.RawURLEncoding.EncodeToString(sum[:tagBytes]) + "."
 }
 
+// HolderPrefix is the function of that name, for this lock.
+func (l *Lock) HolderPrefix() string { return l.name }
+
 // newHolder returns a nonce, which names the lock and this process if there is a lock.
 func (g *Guard) newHolder(scope KeyScope) string {
 	if l := g.lock; l != nil {

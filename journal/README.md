@@ -112,6 +112,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The MCP gateway relays JSON-RPC itself](mcp-relay.md)
 - [What the adapters still got wrong](what-the-adapters-still-got-wrong.md)
 - [The proxy without guesses](the-proxy-without-guesses.md)
+- [Edges serve the proxies, as holders that the control group lists](proxies-at-edges.md)
 - [A running proxy's settings, long calls and jobs](settings-and-jobs.md)
 - [Credentials that change, sign and expire](real-credentials.md)
 - [A fence evicts the root](a-fence-evicts-the-root.md)

@@ -44,7 +44,9 @@ type rig struct {
 	upstream *httptest.Server
 	nodes    []string
 	proxies  []string
-	roots    atomic.Int32
+	// edges has URLs whose user is the host name to send.
+	edges []string
+	roots atomic.Int32
 
 	credentialFile string
 }
@@ -76,6 +78,9 @@ func newRigOn(
 		if node.ProxyURL != "" {
 			r.nodes, r.proxies = append(r.nodes, node.Name), append(r.proxies, node.ProxyURL)
 		}
+	}
+	for _, edge := range r.File.Edges {
+		r.edges = append(r.edges, strings.Replace(edge.URL, "//", "//"+service+".example@", 1))
 	}
 	return r
 }
@@ -134,12 +139,12 @@ func (r *rig) root(t testing.TB) *guardtest.Root {
 
 // request is written to the socket as it is, since a client would tidy it up.
 type request struct {
-	line, token, key, body string
-	headers                []string
+	line, host, token, key, body string
+	headers                      []string
 }
 
 func (q request) text() string {
-	lines := append([]string{q.line + " HTTP/1.1", "Host: proxy"}, q.headers...)
+	lines := append([]string{q.line + " HTTP/1.1", "Host: " + cmp.Or(q.host, "proxy")}, q.headers...)
 	if !slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, "Content-Length") }) {
 		lines = append(lines, fmt.Sprint("Content-Length: ", len(q.body)))
 	}
@@ -166,7 +171,11 @@ func (a reply) outcome() string { return a.header.Get("Rootfence-Outcome") }
 func (a reply) replayed() bool { return a.header.Get("Rootfence-Replayed") == "true" }
 
 func (q request) sendOnce(ctx context.Context, proxy string) reply {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(proxy, "http://"))
+	address := strings.TrimPrefix(proxy, "http://")
+	if host, edge, isEdge := strings.Cut(address, "@"); isEdge {
+		q.host, address = host, edge
+	}
+	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		return reply{}
 	}

@@ -64,6 +64,9 @@ No node has to restart. Start the edge with "rootfence edge --config".`,
 			if err := plan.SaveEdges(dir); err != nil {
 				return err
 			}
+			if err := createEdgeKey(command, cluster, plan.EdgeKey(e)); err != nil {
+				return err
+			}
 			added := addedNode{Name: e.Name, Host: e.Host, URL: e.URL(), Config: config.EdgePath(dir, e.Name)}
 			return output.print(command, added, func(w io.Writer) error {
 				say(w, "Added %s at %s. Copy its directory to %s, and start it there:", e.Name, added.URL, e.Host)
@@ -86,13 +89,16 @@ No node has to restart. Start the edge with "rootfence edge --config".`,
 func newEdgeRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "remove NAME",
-		Short:   "Forget an edge that has been stopped for good",
+		Short:   "Forget an edge, and revoke the key with which it serves proxies",
 		Example: "  rootfence edge remove edge-3",
 		Args:    cobra.ExactArgs(1),
 	}
 	cluster := addClusterFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		return cluster.editPlanOffline(func(plan *config.Plan, dir string) error {
+			if err := revokeEdgeKey(command, cluster, plan, args[0]); err != nil {
+				return err
+			}
 			if err := plan.RemoveEdge(dir, args[0]); err != nil {
 				return err
 			}

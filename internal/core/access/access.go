@@ -47,7 +47,10 @@ func (r Role) RevokerFor() (key string, ok bool) { return strings.CutPrefix(stri
 func (r Role) includes(other Role) bool {
 	_, succeeds := r.IssuerFor()
 	_, limited := r.RevokerFor()
-	return r == other || succeeds && other == Issuer || limited && other == LimitedRevoker
+	service, isEdges := r.EdgeFor()
+	named, isService := other.Service()
+	return r == other || isEdges && isService && service == named ||
+		succeeds && other == Issuer || limited && other == LimitedRevoker
 }
 
 // Service returns the role that admits and settles the effects of one service.
@@ -165,7 +168,7 @@ func (keys Keys) RevokesOnly(secret string, lifting ...Role) (issuers []string) 
 func alternatives(roles []Role) string {
 	var text strings.Builder
 	for _, role := range roles {
-		if role != Operator && role != LimitedRevoker {
+		if role != Operator && role != LimitedRevoker && role != Edge {
 			text.WriteString(string(role) + " or ")
 		}
 	}

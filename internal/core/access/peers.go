@@ -71,7 +71,9 @@ func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Me
 			return p.IsAuthority(from) // Those nodes take the signals of identity providers.
 		}
 		return request.Event.GetAction() == "vouch" && request.Event.Target == p.Map().Node(from).GetName()
-	case *pb.WatchControl, *pb.GetGauges, *pb.GetScrub:
+	case *pb.WatchControl:
+		return request.Edge == nil || p.IsAuthority(from)
+	case *pb.FindEdgesBehind, *pb.GetGauges, *pb.GetScrub:
 		return true // Every node serves the Cluster API.
 	case *pb.ChangeControl:
 		return true // The control group checks the operator's key in it.

@@ -69,7 +69,7 @@ func TestASinkMayAskOtherGroupsForAlmostNothing(t *testing.T) {
 		}
 		slices.Sort(allowed)
 		// An empty Delivered has no leaf, and so says nothing.
-		want := []string{"ChangeControl", "Delivered", "GetGauges", "GetScrub", "WatchControl"}
+		want := []string{"ChangeControl", "Delivered", "FindEdgesBehind", "GetGauges", "GetScrub", "WatchControl"}
 		if !slices.Equal(allowed, want) {
 			t.Errorf("a node of mail may send group %d these: %v", to, allowed)
 		}

@@ -54,6 +54,7 @@ type snapshot struct {
 	state    *pb.ControlState
 	topology *topology.Map
 	keys     access.Keys
+	ownEdges access.OwnEdges
 	// since is when this node learnt it, and removed when it learnt of each node's removal.
 	since   time.Time
 	removed map[string]time.Time
@@ -81,7 +82,7 @@ func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
 	}
 	now := time.Now()
 	return &snapshot{
-		state: state, topology: m, keys: access.Index(state.Keys),
+		state: state, topology: m, keys: access.Index(state.Keys), ownEdges: access.FindOwnEdges(state.Keys),
 		since: now, removed: removals(state, c.snapshot.Load(), now),
 	}, nil
 }
@@ -100,9 +101,12 @@ type lease struct {
 
 func (l *lease) isSuspect() bool { return !l.suspectSince.IsZero() }
 
-// holds reads two clocks: the monotonic one stops while a machine is suspended, and the wall clock can be set back.
-func (l *lease) holds(now time.Time) bool {
-	return now.Sub(l.asked) < KeyLease && now.Round(0).Sub(l.asked) < KeyLease
+func (l *lease) holds(now time.Time) bool { return LeaseHolds(l.asked, now) }
+
+// LeaseHolds reports whether a poll that was sent at that time, and answered, still gives a lease.
+// It reads two clocks: the monotonic one stops while a machine is suspended, and the wall clock can be set back.
+func LeaseHolds(asked, now time.Time) bool {
+	return now.Sub(asked) < KeyLease && now.Round(0).Sub(asked) < KeyLease
 }
 
 // NewCache starts from the newer of the initial state and the one saved in dataDir.
@@ -232,7 +236,11 @@ func (c *Cache) KeyName(key string) string {
 // AuthorizeLastKnown checks a key without a lease, so it may honour a revoked one.
 // It is for the calls that an operator needs to bring the control group back.
 func (c *Cache) AuthorizeLastKnown(key string, anyOf ...access.Role) (actor string, err error) {
-	return c.snapshot.Load().keys.Authorize(key, anyOf...)
+	s := c.snapshot.Load()
+	if s.ownEdges.AllowsShared(anyOf) {
+		anyOf = append(append(make([]access.Role, 0, 8), anyOf...), access.Edge)
+	}
+	return s.keys.Authorize(key, anyOf...)
 }
 
 // awaitLease hides the moment without a lease after a start, a pause or a step of

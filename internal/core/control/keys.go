@@ -56,7 +56,7 @@ func (d *draft) createKey(wanted *pb.StoredKey) (*apiv1.AuditEvent, error) {
 
 // checkRoles returns a new key's roles, sorted and distinct. An issuer may be the revoker of its own roots.
 func (d *draft) checkRoles(key string, roles []string) ([]string, error) {
-	const choices = "operator, issuer, issuer:KEY, revoker, revoker:KEY, auditor or service:NAME"
+	const choices = "operator, issuer, issuer:KEY, revoker, revoker:KEY, auditor, service:NAME, edge or edge:NAME"
 	if len(roles) == 0 {
 		return nil, reason.Invalid.Errorf("the key has no role; give it %s", choices)
 	}
@@ -65,7 +65,7 @@ func (d *draft) checkRoles(key string, roles []string) ([]string, error) {
 	}
 	for _, text := range roles {
 		switch role := access.Role(text); role {
-		case access.Operator, access.Issuer, access.Revoker, access.Auditor:
+		case access.Operator, access.Issuer, access.Revoker, access.Auditor, access.Edge:
 		default:
 			name, namesKey := role.IssuerFor()
 			if issuer, ok := role.RevokerFor(); ok {
@@ -80,6 +80,9 @@ func (d *draft) checkRoles(key string, roles []string) ([]string, error) {
 				continue
 			}
 			service, ok := role.Service()
+			if !ok {
+				service, ok = role.EdgeFor()
+			}
 			if !ok {
 				return nil, reason.Invalid.Errorf("the role %.60q is unknown; use %s", text, choices)
 			}

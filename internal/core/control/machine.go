@@ -81,5 +81,5 @@ func (m *machine) Checkpoint() store.Checkpoint {
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
-	return &role{machine: m, leader: leader, proposed: m.state()}
+	return &role{machine: m, leader: leader, proposed: m.state(), edges: map[string]edgePoll{}}
 }

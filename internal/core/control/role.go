@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxWatches = 4 * limits.Nodes
+	maxWatches = 4*limits.Nodes + 2*maxEdges
 	// watchTick rounds the ends of watches, so that one confirmation of the leadership answers many.
 	watchTick = 250 * time.Millisecond
 )
@@ -26,6 +26,8 @@ type role struct {
 	watches  []watch
 	// holdEnds says when each hold expires, by its id.
 	holdEnds map[string]replica.Instant
+	// edges has what this leader has heard from each edge, by its holder.
+	edges map[string]edgePoll
 }
 
 type watch struct {
@@ -38,6 +40,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.WatchControl:
 		r.watch(request, replica.AnswerTo(request, reply))
+	case *pb.FindEdgesBehind:
+		r.leader.Read(func() { reply(r.edgesBehind(request.Version), nil) })
 	case *pb.ChangeControl:
 		r.change(request, replica.AnswerTo(request, reply))
 	case *pb.RaiseVersion:
@@ -73,6 +77,10 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 func (r *role) watch(request *pb.WatchControl, reply replica.Answer[*pb.ControlState]) {
 	if len(r.watches) >= maxWatches {
 		reply(nil, reason.Overloaded.Errorf("the control group holds %d polls already; try again", maxWatches))
+		return
+	}
+	if request.Edge != nil && !r.hearEdge(request) {
+		r.joinEdge(request.Edge, reply)
 		return
 	}
 	wait := min(time.Duration(request.WaitMs)*time.Millisecond, pollWait)
@@ -117,7 +125,7 @@ func (r *role) propose(entry *pb.ControlEntry, applied func()) {
 // Step ends old holds, and answers the watches that have news or have waited long enough.
 func (r *role) Step() replica.Instant {
 	now, version := r.leader.Now(), r.machine.state().Version
-	wake := r.expireHolds(now)
+	wake := min(r.expireHolds(now), r.dropSilentEdges(now))
 	var due []watch
 	held := r.watches[:0]
 	for _, w := range r.watches {

@@ -29,6 +29,9 @@ func (c *Cluster) addEdges(plan *config.Plan) error {
 }
 
 func (c *Cluster) runEdges(ctx context.Context, plan *config.Plan) error {
+	if err := c.createEdgeKeys(ctx, plan); err != nil {
+		return err
+	}
 	for i, planned := range plan.Edges {
 		if err := awaitRelease(ctx, func() error { return checkFree(planned.Listen) }); err != nil {
 			return fmt.Errorf("the port of %s is taken: %w; if that edge was started by hand, stop it first",

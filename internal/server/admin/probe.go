@@ -90,7 +90,9 @@ func (s *Server) answerQuestions(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case q := <-s.questions:
-			if q.probe.Examination == nil {
+			if q.probe.Trial != nil {
+				examining.Go(func() { s.send(q.from, s.answer(q.probe)) }) // It may wait for an edge.
+			} else if q.probe.Examination == nil {
 				s.takeDebt(q.from, q.probe.Owed)
 				answer := s.answer(q.probe)
 				answer.Note = s.hear(q.from, q.probe.Note)
@@ -112,7 +114,7 @@ func (s *Server) answer(asked *pb.Probe) *pb.Probe {
 		answer.Version--
 	}
 	if trial := asked.Trial; trial != nil {
-		answer.Refusal, answer.Proxy = s.refusalOf(trial.Service, trial.Settings), s.proxyOf(trial.Service)
+		answer.Refusal, answer.Proxy = s.try(trial), s.proxyOf(trial.Service)
 	}
 	if asked.Version < state.Version && s.config.Authority {
 		answer.State = state

@@ -47,6 +47,7 @@ func (s *Server) SetService(ctx context.Context, request *apiv1.SetServiceReques
 	}
 	state, unconfirmed, err := s.commit(ctx, change)
 	if onlyLooks := proto.Size(request.Settings) == 0 && !request.Replace; err == nil && !onlyLooks {
+		unconfirmed = append(unconfirmed, s.edgesBehind(ctx, state)...)
 		err = s.outlastLeases(ctx, unconfirmed)
 	}
 	if err != nil {
@@ -150,13 +151,13 @@ func (s *Server) holdUnused(ctx context.Context, hold *pb.ServiceHold, header st
 	}
 	// The proposal goes on if the caller hangs up, and endHold must know of it.
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_Hold{Hold: hold}}
-	_, unconfirmed, err := s.commit(context.WithoutCancel(ctx), change)
+	state, unconfirmed, err := s.commit(context.WithoutCancel(ctx), change)
 	if err != nil {
 		return err
 	}
-	if s.outlastLeases(ctx, unconfirmed) != nil {
-		return reason.Unavailable.Errorf("nothing was set, since a node did not answer; try again, and wait %v",
-			control.KeyLease)
+	if s.outlastLeases(ctx, append(unconfirmed, s.edgesBehind(ctx, state)...)) != nil {
+		return reason.Unavailable.Errorf("nothing was set, since a node or an edge did not answer; "+
+			"try again, and wait %v", control.KeyLease)
 	}
 	// A deposed leader would not have counted the latest requests.
 	return s.checkUnused(ctx, hold.Service, header, &pb.GetGauges{Confirmed: true})

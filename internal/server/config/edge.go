@@ -50,6 +50,8 @@ type EdgeKeys struct {
 	Version int `json:"version"`
 	// Stage is Plan.AuthorityStage as it was when these were written.
 	Stage string `json:"stage"`
+	// APIKey has the role of an edge, with which it serves proxies. It also seals their former secrets.
+	APIKey string `json:"apiKey"`
 	// Identity is shown to callers.
 	Identity KeyPair `json:"identity"`
 	// Authorities is the PEM certificates of the cluster's CAs.

@@ -133,6 +133,7 @@ func (p *Plan) AddEdge(n NewEdge) (*EdgePlacement, error) {
 		return nil, fmt.Errorf("edge %s: %w", n.Name, err)
 	}
 	p.Edges = append(p.Edges, e)
+	p.drawEdgeKey(e.Name)
 	return e, nil
 }
 
@@ -202,6 +203,7 @@ func (p *Plan) RemoveEdge(dir, name string) error {
 		return fmt.Errorf("no edge is named %q; `rootfence status` shows the names", name)
 	}
 	p.Edges = slices.DeleteFunc(p.Edges, func(e *EdgePlacement) bool { return e == removed })
+	delete(p.Secrets.EdgeKeys, name)
 	if err := os.Remove(filepath.Join(dir, edgesDir, name, keysFile)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -249,6 +251,7 @@ func (p *Plan) writeEdgeKeys(dir string, e *EdgePlacement) error {
 	}
 	return WriteJSON(filepath.Join(dir, edgesDir, e.Name, keysFile), &EdgeKeys{
 		Version: Version, Stage: p.AuthorityStage(), Identity: identity, Authorities: s.authorityCertificates(),
+		APIKey: s.EdgeKeys[e.Name],
 	})
 }
 

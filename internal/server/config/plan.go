@@ -160,6 +160,7 @@ func (p *Plan) Write(dir string) error {
 	}
 	state := control.InitialState(p.Map, p.Secrets.OperatorKey)
 	proto.Merge(state, p.inherited)
+	p.addEdgeKeysTo(state)
 	for _, node := range p.Nodes {
 		if err := p.WriteNode(dir, node, state); err != nil {
 			return err

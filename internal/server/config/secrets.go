@@ -18,6 +18,8 @@ type Secrets struct {
 	// Revision rises with every change, so that a node can say which one it runs with.
 	Revision    uint64 `json:"revision"`
 	OperatorKey string `json:"operatorKey"`
+	// EdgeKeys has the edges' API keys, by the edges' names.
+	EdgeKeys map[string]string `json:"edgeKeys,omitempty"`
 	// Tokens has the master keys, from which each service's are derived.
 	Tokens SecretList `json:"tokens"`
 	// Signing has the keys of "authority" and of each service.

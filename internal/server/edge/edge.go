@@ -15,12 +15,14 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/base/priority"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/edgeproxy"
 	"github.com/rootfence/rootfence/internal/server/keypair"
 	"github.com/rootfence/rootfence/internal/server/port"
 	"github.com/rootfence/rootfence/internal/server/tuning"
@@ -44,6 +46,7 @@ type edge struct {
 	certificates *keypair.Served
 	pool         *connlimit.Pool
 	uplink       *uplink
+	proxies      *edgeproxy.Proxies
 	door         *intake.Door
 	// life ends when the edge takes no more calls.
 	life context.Context
@@ -75,6 +78,10 @@ func Run(ctx context.Context, c *config.Edge, log *slog.Logger) (err error) {
 		return err
 	}
 	defer e.uplink.Close()
+	if e.proxies, err = edgeproxy.Start(ctx, c, e.uplink.access(), log); err != nil {
+		return err
+	}
+	defer e.proxies.Close()
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; check that this edge is not running already, and that the address is this machine's",
@@ -116,7 +123,7 @@ func (e *edge) pools() port.Pools { return port.Pools{"client": e.pool} }
 
 func (e *edge) problems() []string {
 	self := "edge " + e.config.Name
-	return append(e.certificates.Problems(self, time.Now()), e.pools().Problems(self)...)
+	return slices.Concat(e.certificates.Problems(self, time.Now()), e.pools().Problems(self), e.proxies.Problems())
 }
 
 // untilStopped ends a call that waits, such as a revoke, while its caller can still be told.

@@ -35,7 +35,9 @@ func (e *edge) serve(ctx context.Context, p *port.Port) {
 	web := rpcserver.NewConnectServer(counted.Observe, rpcserver.Callers{})
 	e.register(calls)
 	e.register(web)
-	p.Serve(ctx, e.routes(web, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect))), calls.Server)
+	p.Drain = port.EffectDrainTimeout
+	routes := e.routes(web, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect)))
+	p.Serve(ctx, e.proxies.Handler(routes), calls.Server)
 }
 
 func (e *edge) register(server grpc.ServiceRegistrar) {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/sealednote"
@@ -46,6 +47,8 @@ type Set struct {
 
 	mu     sync.RWMutex
 	byName map[string]*Hosted
+	// changes counts the calls of Add and Remove.
+	changes atomic.Uint64
 }
 
 // Add implements a service, in place of any that has its name. The keys seal its former secrets.
@@ -83,6 +86,7 @@ func (s *Set) Add(listed config.Service, keys config.SecretList) (*Hosted, error
 	if s.byName == nil {
 		s.byName = map[string]*Hosted{}
 	}
+	s.changes.Add(1)
 	s.byName[name] = &Hosted{code, upstream}
 	return s.byName[name], nil
 }
@@ -91,6 +95,7 @@ func (s *Set) Add(listed config.Service, keys config.SecretList) (*Hosted, error
 func (s *Set) Remove(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.changes.Add(1)
 	delete(s.byName, name)
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/control"
-	"github.com/rootfence/rootfence/internal/server/admin"
 	"github.com/rootfence/rootfence/internal/server/hosting"
 	"github.com/rootfence/rootfence/internal/server/port"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -20,7 +19,7 @@ import (
 // clusterView implements hosting.Cluster. A service's code may call it before the node has either of its parts.
 type clusterView struct {
 	cache atomic.Pointer[control.Cache]
-	admin atomic.Pointer[admin.Server]
+	edges atomic.Pointer[hosting.Edges]
 }
 
 func (v *clusterView) State() *pb.ControlState {
@@ -36,7 +35,7 @@ func (v *clusterView) AwaitLeased() bool {
 }
 
 func (v *clusterView) TellPeers(ctx context.Context, service string, note []byte) (answers [][]byte, all bool) {
-	if running := v.admin.Load(); running != nil {
+	if running := v.edges.Load(); running != nil {
 		return running.TellPeers(ctx, service, note)
 	}
 	return nil, false

@@ -49,7 +49,9 @@ type ControlState struct {
 	// From version 5.
 	ToolServers []*ToolServers `protobuf:"bytes,160,rep,name=tool_servers,json=toolServers,proto3" json:"tool_servers,omitempty"`
 	// From version 5.
-	Holds         []*ServiceHold `protobuf:"bytes,152,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*ServiceHold `protobuf:"bytes,152,rep,name=holds,proto3" json:"holds,omitempty"`
+	// From version 6. Every edge that may have a lease on the settings.
+	Edges         []*EdgeHolder `protobuf:"bytes,170,rep,name=edges,proto3" json:"edges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,156 @@ func (x *ControlState) GetHolds() []*ServiceHold {
 	return nil
 }
 
+func (x *ControlState) GetEdges() []*EdgeHolder {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
+// An edge that serves proxies.
+type EdgeHolder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of its permits' holders. No two live processes have the same, though they may have the same name.
+	Holder        string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EdgeHolder) Reset() {
+	*x = EdgeHolder{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeHolder) ProtoMessage() {}
+
+func (x *EdgeHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeHolder.ProtoReflect.Descriptor instead.
+func (*EdgeHolder) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EdgeHolder) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *EdgeHolder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Asks which edges may have a lease on a state before this version. Reply: EdgesBehind.
+type FindEdgesBehind struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindEdgesBehind) Reset() {
+	*x = FindEdgesBehind{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindEdgesBehind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindEdgesBehind) ProtoMessage() {}
+
+func (x *FindEdgesBehind) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindEdgesBehind.ProtoReflect.Descriptor instead.
+func (*FindEdgesBehind) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FindEdgesBehind) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type EdgesBehind struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EdgesBehind) Reset() {
+	*x = EdgesBehind{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgesBehind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgesBehind) ProtoMessage() {}
+
+func (x *EdgesBehind) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgesBehind.ProtoReflect.Descriptor instead.
+func (*EdgesBehind) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EdgesBehind) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // Has a service's proxies refuse the requests of which they would leave out a header, while one is being allowed.
 type ServiceHold struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -201,7 +353,7 @@ type ServiceHold struct {
 
 func (x *ServiceHold) Reset() {
 	*x = ServiceHold{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +365,7 @@ func (x *ServiceHold) String() string {
 func (*ServiceHold) ProtoMessage() {}
 
 func (x *ServiceHold) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +378,7 @@ func (x *ServiceHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHold.ProtoReflect.Descriptor instead.
 func (*ServiceHold) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ServiceHold) GetService() string {
@@ -255,7 +407,7 @@ type ToolServers struct {
 
 func (x *ToolServers) Reset() {
 	*x = ToolServers{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +419,7 @@ func (x *ToolServers) String() string {
 func (*ToolServers) ProtoMessage() {}
 
 func (x *ToolServers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +432,7 @@ func (x *ToolServers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToolServers.ProtoReflect.Descriptor instead.
 func (*ToolServers) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ToolServers) GetService() string {
@@ -320,7 +472,7 @@ type UpstreamSecrets struct {
 
 func (x *UpstreamSecrets) Reset() {
 	*x = UpstreamSecrets{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +484,7 @@ func (x *UpstreamSecrets) String() string {
 func (*UpstreamSecrets) ProtoMessage() {}
 
 func (x *UpstreamSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +497,7 @@ func (x *UpstreamSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpstreamSecrets.ProtoReflect.Descriptor instead.
 func (*UpstreamSecrets) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpstreamSecrets) GetService() string {
@@ -387,7 +539,7 @@ type NoteSecrets struct {
 
 func (x *NoteSecrets) Reset() {
 	*x = NoteSecrets{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +551,7 @@ func (x *NoteSecrets) String() string {
 func (*NoteSecrets) ProtoMessage() {}
 
 func (x *NoteSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +564,7 @@ func (x *NoteSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteSecrets.ProtoReflect.Descriptor instead.
 func (*NoteSecrets) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NoteSecrets) GetService() string {
@@ -440,7 +592,7 @@ type NoteToolServer struct {
 
 func (x *NoteToolServer) Reset() {
 	*x = NoteToolServer{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +604,7 @@ func (x *NoteToolServer) String() string {
 func (*NoteToolServer) ProtoMessage() {}
 
 func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +617,7 @@ func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteToolServer.ProtoReflect.Descriptor instead.
 func (*NoteToolServer) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NoteToolServer) GetService() string {
@@ -495,7 +647,7 @@ type FirstUpstream struct {
 
 func (x *FirstUpstream) Reset() {
 	*x = FirstUpstream{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +659,7 @@ func (x *FirstUpstream) String() string {
 func (*FirstUpstream) ProtoMessage() {}
 
 func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +672,7 @@ func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstUpstream.ProtoReflect.Descriptor instead.
 func (*FirstUpstream) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FirstUpstream) GetService() string {
@@ -549,7 +701,7 @@ type ConfiguredHeaders struct {
 
 func (x *ConfiguredHeaders) Reset() {
 	*x = ConfiguredHeaders{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +713,7 @@ func (x *ConfiguredHeaders) String() string {
 func (*ConfiguredHeaders) ProtoMessage() {}
 
 func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +726,7 @@ func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredHeaders.ProtoReflect.Descriptor instead.
 func (*ConfiguredHeaders) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfiguredHeaders) GetService() string {
@@ -613,7 +765,7 @@ type ConfiguredProxy struct {
 
 func (x *ConfiguredProxy) Reset() {
 	*x = ConfiguredProxy{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +777,7 @@ func (x *ConfiguredProxy) String() string {
 func (*ConfiguredProxy) ProtoMessage() {}
 
 func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +790,7 @@ func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredProxy.ProtoReflect.Descriptor instead.
 func (*ConfiguredProxy) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfiguredProxy) GetFirst() *FirstUpstream {
@@ -686,7 +838,7 @@ type ServiceSettings struct {
 
 func (x *ServiceSettings) Reset() {
 	*x = ServiceSettings{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +850,7 @@ func (x *ServiceSettings) String() string {
 func (*ServiceSettings) ProtoMessage() {}
 
 func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +863,7 @@ func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSettings.ProtoReflect.Descriptor instead.
 func (*ServiceSettings) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServiceSettings) GetService() string {
@@ -739,7 +891,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +903,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +916,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredKey) GetKey() *apiv1.Key {
@@ -784,16 +936,18 @@ func (x *StoredKey) GetHash() []byte {
 // A linearizable read, held until there is a version after the given one or wait_ms has passed.
 // Reply: ControlState, with only its version unless that is newer.
 type WatchControl struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	WaitMs  uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// From version 6. The edge that an authority node asks for. It is in the state before it gets an answer.
+	Edge          *EdgeHolder `protobuf:"bytes,3,opt,name=edge,proto3" json:"edge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +959,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +972,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchControl) GetVersion() uint64 {
@@ -833,6 +987,13 @@ func (x *WatchControl) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *WatchControl) GetEdge() *EdgeHolder {
+	if x != nil {
+		return x.Edge
+	}
+	return nil
 }
 
 // Reply: ControlState, with the change in it.
@@ -873,7 +1034,7 @@ type ChangeControl struct {
 
 func (x *ChangeControl) Reset() {
 	*x = ChangeControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1046,7 @@ func (x *ChangeControl) String() string {
 func (*ChangeControl) ProtoMessage() {}
 
 func (x *ChangeControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1059,7 @@ func (x *ChangeControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControl.ProtoReflect.Descriptor instead.
 func (*ChangeControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeControl) GetSecret() string {
@@ -1244,7 +1405,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1417,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1430,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -1296,7 +1457,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1469,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1482,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -1343,7 +1504,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1516,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1529,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -1400,7 +1561,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1573,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1586,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -1489,7 +1650,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1662,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1675,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1601,7 +1762,7 @@ type OwedBound struct {
 
 func (x *OwedBound) Reset() {
 	*x = OwedBound{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1774,7 @@ func (x *OwedBound) String() string {
 func (*OwedBound) ProtoMessage() {}
 
 func (x *OwedBound) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1787,7 @@ func (x *OwedBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedBound.ProtoReflect.Descriptor instead.
 func (*OwedBound) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OwedBound) GetDigest() []byte {
@@ -1661,7 +1822,7 @@ type Examination struct {
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1834,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1847,7 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Examination) GetPeers() []uint64 {
@@ -1713,7 +1874,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1886,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1899,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -1768,7 +1929,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1941,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1954,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -1821,7 +1982,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x1brootfence/v1/webhooks.proto\"\xca\x06\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x1brootfence/v1/webhooks.proto\"\x84\a\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -1837,7 +1998,16 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\asuspect\x18( \x01(\bR\asuspect\x12N\n" +
 	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\x12F\n" +
 	"\ftool_servers\x18\xa0\x01 \x03(\v2\".rootfence.internal.v1.ToolServersR\vtoolServers\x129\n" +
-	"\x05holds\x18\x98\x01 \x03(\v2\".rootfence.internal.v1.ServiceHoldR\x05holds\"7\n" +
+	"\x05holds\x18\x98\x01 \x03(\v2\".rootfence.internal.v1.ServiceHoldR\x05holds\x128\n" +
+	"\x05edges\x18\xaa\x01 \x03(\v2!.rootfence.internal.v1.EdgeHolderR\x05edges\"8\n" +
+	"\n" +
+	"EdgeHolder\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"+\n" +
+	"\x0fFindEdgesBehind\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"#\n" +
+	"\vEdgesBehind\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"7\n" +
 	"\vServiceHold\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"Q\n" +
@@ -1874,10 +2044,11 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\"D\n" +
 	"\tStoredKey\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.rootfence.v1.KeyR\x03key\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"A\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"x\n" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xc5\v\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x125\n" +
+	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xc5\v\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -1968,117 +2139,122 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
-	(*ServiceHold)(nil),                 // 1: rootfence.internal.v1.ServiceHold
-	(*ToolServers)(nil),                 // 2: rootfence.internal.v1.ToolServers
-	(*UpstreamSecrets)(nil),             // 3: rootfence.internal.v1.UpstreamSecrets
-	(*NoteSecrets)(nil),                 // 4: rootfence.internal.v1.NoteSecrets
-	(*NoteToolServer)(nil),              // 5: rootfence.internal.v1.NoteToolServer
-	(*FirstUpstream)(nil),               // 6: rootfence.internal.v1.FirstUpstream
-	(*ConfiguredHeaders)(nil),           // 7: rootfence.internal.v1.ConfiguredHeaders
-	(*ConfiguredProxy)(nil),             // 8: rootfence.internal.v1.ConfiguredProxy
-	(*ServiceSettings)(nil),             // 9: rootfence.internal.v1.ServiceSettings
-	(*StoredKey)(nil),                   // 10: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 11: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 12: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 13: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                     // 14: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 15: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 16: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 17: rootfence.internal.v1.Probe
-	(*OwedBound)(nil),                   // 18: rootfence.internal.v1.OwedBound
-	(*Examination)(nil),                 // 19: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 20: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 21: rootfence.internal.v1.AuditCursor
-	nil,                                 // 22: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 23: rootfence.v1.ClusterMap
-	(*apiv1.KeyFingerprints)(nil),       // 24: rootfence.v1.KeyFingerprints
-	(*apiv1.Webhook)(nil),               // 25: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 26: rootfence.v1.Provider
-	(*Observation)(nil),                 // 27: rootfence.internal.v1.Observation
-	(*apiv1.NoteSecretsRequest)(nil),    // 28: rootfence.v1.NoteSecretsRequest
-	(*apiv1.ProxySettings)(nil),         // 29: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 30: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 31: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 32: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 33: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 34: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 35: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 36: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 37: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 38: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 39: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 40: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 41: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 42: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 43: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 44: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 45: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 46: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 47: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 48: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 49: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 50: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 51: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 52: rootfence.internal.v1.UncheckedEvent
+	(*EdgeHolder)(nil),                  // 1: rootfence.internal.v1.EdgeHolder
+	(*FindEdgesBehind)(nil),             // 2: rootfence.internal.v1.FindEdgesBehind
+	(*EdgesBehind)(nil),                 // 3: rootfence.internal.v1.EdgesBehind
+	(*ServiceHold)(nil),                 // 4: rootfence.internal.v1.ServiceHold
+	(*ToolServers)(nil),                 // 5: rootfence.internal.v1.ToolServers
+	(*UpstreamSecrets)(nil),             // 6: rootfence.internal.v1.UpstreamSecrets
+	(*NoteSecrets)(nil),                 // 7: rootfence.internal.v1.NoteSecrets
+	(*NoteToolServer)(nil),              // 8: rootfence.internal.v1.NoteToolServer
+	(*FirstUpstream)(nil),               // 9: rootfence.internal.v1.FirstUpstream
+	(*ConfiguredHeaders)(nil),           // 10: rootfence.internal.v1.ConfiguredHeaders
+	(*ConfiguredProxy)(nil),             // 11: rootfence.internal.v1.ConfiguredProxy
+	(*ServiceSettings)(nil),             // 12: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 13: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 14: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 15: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 16: rootfence.internal.v1.RaiseVersion
+	(*Founded)(nil),                     // 17: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 18: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 19: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 20: rootfence.internal.v1.Probe
+	(*OwedBound)(nil),                   // 21: rootfence.internal.v1.OwedBound
+	(*Examination)(nil),                 // 22: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 23: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 24: rootfence.internal.v1.AuditCursor
+	nil,                                 // 25: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 26: rootfence.v1.ClusterMap
+	(*apiv1.KeyFingerprints)(nil),       // 27: rootfence.v1.KeyFingerprints
+	(*apiv1.Webhook)(nil),               // 28: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 29: rootfence.v1.Provider
+	(*Observation)(nil),                 // 30: rootfence.internal.v1.Observation
+	(*apiv1.NoteSecretsRequest)(nil),    // 31: rootfence.v1.NoteSecretsRequest
+	(*apiv1.ProxySettings)(nil),         // 32: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 33: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 34: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 35: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 36: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 37: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 38: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 39: rootfence.v1.SetAddressRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 40: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 41: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 42: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 43: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 44: rootfence.v1.GrowServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 45: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 46: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 47: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 48: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 49: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 50: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 51: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 52: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 53: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 54: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 55: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	23, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	10, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	24, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	25, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	26, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	27, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	9,  // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
-	3,  // 7: rootfence.internal.v1.ControlState.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
-	6,  // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
-	2,  // 9: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
-	1,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
-	28, // 11: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
-	6,  // 12: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	7,  // 13: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	29, // 14: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	30, // 15: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	31, // 16: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	32, // 17: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	33, // 18: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	34, // 19: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	35, // 20: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	36, // 21: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	37, // 22: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	38, // 23: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
-	10, // 24: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	39, // 25: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	40, // 26: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	41, // 27: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	42, // 28: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	43, // 29: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	44, // 30: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	45, // 31: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	46, // 32: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	47, // 33: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	48, // 34: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	1,  // 35: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	49, // 36: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 37: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	49, // 38: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	50, // 39: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	0,  // 40: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	51, // 41: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	9,  // 42: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	20, // 43: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	8,  // 44: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	19, // 45: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	18, // 46: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	52, // 47: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	22, // 48: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	26, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	13, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	27, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	28, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	29, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	30, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	12, // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	6,  // 7: rootfence.internal.v1.ControlState.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
+	9,  // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
+	5,  // 9: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
+	4,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
+	1,  // 11: rootfence.internal.v1.ControlState.edges:type_name -> rootfence.internal.v1.EdgeHolder
+	31, // 12: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
+	9,  // 13: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	10, // 14: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	32, // 15: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	33, // 16: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	1,  // 17: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
+	34, // 18: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	35, // 19: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	36, // 20: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	37, // 21: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	38, // 22: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	39, // 23: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	40, // 24: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	41, // 25: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	13, // 26: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	42, // 27: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	43, // 28: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	44, // 29: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	45, // 30: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	46, // 31: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	47, // 32: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	48, // 33: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	49, // 34: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	50, // 35: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	51, // 36: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	4,  // 37: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	52, // 38: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 39: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	52, // 40: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	53, // 41: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	0,  // 42: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	54, // 43: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	12, // 44: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	23, // 45: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	11, // 46: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	22, // 47: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	21, // 48: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	55, // 49: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	25, // 50: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2089,7 +2265,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 	file_rootfence_internal_v1_observe_proto_init()
 	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_scrub_proto_init()
-	file_rootfence_internal_v1_control_proto_msgTypes[12].OneofWrappers = []any{
+	file_rootfence_internal_v1_control_proto_msgTypes[15].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
 		(*ChangeControl_ReplaceNode)(nil),
@@ -2117,7 +2293,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,8 @@ func (*FirstUpstream) ReplyType() *Empty        { return nil }
 func (*ConfiguredHeaders) ReplyType() *Empty    { return nil }
 func (*RecordEvent) ReplyType() *Empty          { return nil }
 
+func (*FindEdgesBehind) ReplyType() *EdgesBehind { return nil }
+
 func (*NoteToolServer) ReplyType() *apiv1.NoteToolServerResponse { return nil }
 func (*NoteSecrets) ReplyType() *apiv1.NoteSecretsResponse       { return nil }
 

@@ -1,0 +1,114 @@
+// Package edgeproxy serves the services' reverse proxies at an edge's one port.
+//
+// Invariants:
+//   - An edge has no configuration of its own for a proxy. It runs what the service's nodes offer.
+//   - It sends a request only under a lease on the settings, which it gets once the control group lists it.
+//   - A node decides each admission, and each request without a token. So a revoke, a declaration and the end of
+//     observe mode need no word from an edge. The nodes also run the resolvers.
+package edgeproxy
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/hosting"
+	"github.com/rootfence/rootfence/internal/server/port"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// Proxies is all of one edge's proxies.
+type Proxies struct {
+	config *config.Edge
+	log    *slog.Logger
+	// client has the edge's own key, and makes no call of a caller's choosing.
+	client   *client.Client
+	self     *pb.EdgeHolder
+	lock     *guard.Lock
+	services *hosting.Set
+	// ownNames are the edge's host names, which choose no service.
+	ownNames []string
+
+	// life outlasts the callers' requests, which need the lease and their settlements.
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	lease atomic.Pointer[lease]
+	// following starts followSettings, which owns authorityTurn.
+	following     sync.Once
+	authorityTurn int
+	// byService has a *proxy for each service that has been offered.
+	byService sync.Map
+	// refusal is why a node last refused the edge's key, or nil.
+	refusal atomic.Pointer[error]
+
+	mu    sync.Mutex
+	nodes map[string]*sinkNode
+}
+
+// Start takes the edge's lock file, and follows the nodes' offers until Close.
+func Start(ctx context.Context, c *config.Edge, access client.Config, log *slog.Logger) (*Proxies, error) {
+	if err := os.MkdirAll(c.DataDir, 0o700); err != nil {
+		return nil, err
+	}
+	p := &Proxies{config: c, log: log, nodes: map[string]*sinkNode{}, ownNames: ownNames(c)}
+	p.lock, p.self = hosting.Lock(c.DataDir, log), &pb.EdgeHolder{Name: c.Name, Holder: rand.Text()}
+	if p.lock != nil {
+		p.self.Holder = p.lock.HolderPrefix()
+	}
+	p.services = &hosting.Set{Process: "edge " + c.Name, DataDir: c.DataDir, Cluster: p, Implement: p.implement}
+	p.lease.Store(&lease{})
+	access.Key = c.Keys.APIKey
+	var err error
+	if p.client, err = client.New(ctx, access); err != nil {
+		return nil, err
+	}
+	p.life, p.end = context.WithCancel(context.WithoutCancel(ctx))
+	p.running.Go(p.followMap)
+	return p, nil
+}
+
+// Close is for when the port has drained. It waits a moment for the last settlements.
+func (p *Proxies) Close() {
+	p.end()
+	p.running.Wait()
+	settling, cancel := context.WithTimeout(context.Background(), port.DrainTimeout)
+	defer cancel()
+	for service, each := range p.byService.Range {
+		if err := each.(*proxy).guard.Close(settling); err != nil {
+			p.log.Warn("permits may stay open", "service", service, "error", err)
+		}
+	}
+	p.client.Close()
+}
+
+// Problems says what the proxies need of an operator. Anyone may read it, so it names no file or upstream.
+func (p *Proxies) Problems() []string {
+	problems, self := p.services.Problems(), p.services.Process
+	if refusal := p.refusal.Load(); refusal != nil {
+		problems = append(problems, fmt.Sprintf("%s can serve no proxy, since nodes refuse its key (%v); "+
+			"run `rootfence edge add` for it again", self, *refusal))
+	}
+	state := cmp.Or(p.State(), &pb.ControlState{})
+	for name, each := range p.byService.Range {
+		service := name.(string)
+		err := cmp.Or(each.(*proxy).unusable, p.services.CheckSettings(service, control.FindSettings(state, service)))
+		if err != nil {
+			problems = append(problems, fmt.Sprintf("%s cannot use the settings of %s; check that its "+
+				"machine has the credential file, and see its log", self, service))
+		}
+	}
+	slices.Sort(problems)
+	return problems
+}

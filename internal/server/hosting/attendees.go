@@ -1,0 +1,128 @@
+package hosting
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const maxAttendees = 4096
+
+// attendees are the edges that have polled a node lately. A node cannot call an edge, so its questions go out in the
+// answers to those polls, and their answers come with the next.
+type attendees struct {
+	mu       sync.Mutex
+	byHolder map[string]*attendee
+}
+
+// attendee needs the lock of its attendees.
+type attendee struct {
+	name   string
+	seenAt time.Time
+	serves func(service string) bool
+	// questions are by nonce, and asked says that there may be a new one.
+	questions map[uint64]question
+	asked     chan struct{}
+}
+
+type question struct {
+	probe  *pb.Probe
+	answer chan *pb.Probe
+}
+
+// reply has no answer if the edge was silent.
+type reply struct {
+	edge   string
+	answer *pb.Probe
+}
+
+func (all *attendees) forgetSilent() {
+	maps.DeleteFunc(all.byHolder, func(_ string, a *attendee) bool { return time.Since(a.seenAt) > control.KeyLease })
+}
+
+// enter notes a poll, and delivers its answers.
+func (all *attendees) enter(poll *pb.Attendance, serves func(string) bool) (a *attendee, isFirst bool, _ error) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.forgetSilent()
+	a = all.byHolder[poll.Edge.GetHolder()]
+	if isFirst = a == nil; isFirst {
+		if len(all.byHolder) >= maxAttendees {
+			return nil, false, reason.Overloaded.Errorf("%d edges poll this node already; stop some", maxAttendees)
+		}
+		if all.byHolder == nil {
+			all.byHolder = map[string]*attendee{}
+		}
+		a = &attendee{questions: map[uint64]question{}, asked: make(chan struct{}, 1)}
+		all.byHolder[poll.Edge.GetHolder()] = a
+	}
+	a.name, a.seenAt, a.serves = poll.Edge.GetName(), time.Now(), serves
+	for _, answer := range poll.Answers {
+		if q, isOpen := a.questions[answer.Nonce]; isOpen {
+			q.answer <- answer
+			delete(a.questions, answer.Nonce)
+		}
+	}
+	return a, isFirst, nil
+}
+
+// await holds a poll until there is a question or other news.
+func (all *attendees) await(ctx context.Context, a *attendee, hasNews func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, PollWait)
+	defer cancel()
+	for ctx.Err() == nil && !hasNews() && len(all.unanswered(a)) == 0 {
+		select {
+		case <-a.asked:
+		case <-time.After(offerInterval):
+		}
+	}
+}
+
+func (all *attendees) unanswered(a *attendee) (probes []*pb.Probe) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, q := range a.questions {
+		probes = append(probes, q.probe)
+	}
+	return probes
+}
+
+// ask puts a question to each edge of a service, except the one with the sender's holder.
+func (all *attendees) ask(ctx context.Context, service, sender string, probe *pb.Probe) []*reply {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.forgetSilent()
+	probe.Nonce = rand.Uint64()
+	var replies []*reply
+	for holder, a := range all.byHolder {
+		if holder == sender || !a.serves(service) {
+			continue
+		}
+		r, q := &reply{edge: a.name}, question{probe, make(chan *pb.Probe, 1)}
+		replies, a.questions[probe.Nonce] = append(replies, r), q
+		select {
+		case a.asked <- struct{}{}:
+		default:
+		}
+		asking.Go(func() {
+			select {
+			case r.answer = <-q.answer:
+			case <-ctx.Done():
+				all.mu.Lock()
+				defer all.mu.Unlock()
+				delete(a.questions, probe.Nonce)
+			}
+		})
+	}
+	return replies
+}
