@@ -17,13 +17,28 @@ A node without the provider's keys, or without a lease, stored that bound under 
 The token travels with the debt for its bound, so it is shared with the other nodes and survives a restart. The retry checks the signature of each stored token, and takes its bound only if it has the same id, events and subjects.
 It does not check the times again, since an expired token is the usual reason to sign anew. They were checked when it came.
 
-Anyone can send such tokens while a node cannot check them. So a shard keeps four for an id, of at most 8 KiB each, and size counts against the node's allowance. Whatever is not kept only revokes more.
+Anyone can send such tokens while a node cannot check them. So a shard keeps four for an id, and size counts against the node's allowance. Whatever is not kept only revokes more.
 
 A bearer token of Global Token Revocation is not kept. It does not cover its subject, so whoever read it in the archive could revoke anybody's roots.
 
 **Tests.** `TestAnEventThatIsSignedAnewTakesOnlyAGenuineEarlierBound`, `TestAShardKeepsTheFirstFewUncheckedEventsOfAnID` and `TestNoShardIsGivenABearerToken`.
-`TestARetryThatIsSignedAnewRevokesEveryLiveRootIfTheFirstTokenIsOfNoUse` has the cases that remain: the first token was too large, came in a flood, or has a key that is no longer published.
-To believe a token without its key, or to store all that strangers send, would be worse than to revoke too much.
+
+## A first token that was of no use
+
+Three cases were left at first: the token had over 8 KiB, came in a flood, or had a key that was no longer published at the retry.
+
+The limit of size is gone. It protected nothing, since the allowance already counts bytes.
+
+A node that lacks only its lease can still fetch the keys. It now checks the signature at once, and fixes a second bound under what the event says and the URL of the keys. That needs no stored token and no allowance, and outlasts a change of keys.
+Its settings may be old, so it revokes nothing. A retry looks under the current URL, and so finds no bound that rests on another.
+
+Two cases have no fix. In both, the keys could not be fetched at the first delivery.
+
+- **The key is withdrawn before it can be fetched.** In a second history, a stranger signed that token with a key of their own, and the provider's first delivery is the retry. No node ever sees either key, so it cannot tell the two apart.
+  The second needs every live root revoked. Fetching the keys in the background would help only if they came back before the withdrawal and the retry came after it, so we did not build that.
+- **A flood.** Without keys the genuine token looks like every forged one, and a stranger can send more than any store holds. Once it is dropped, the cluster is as it would be had that delivery been lost.
+
+`TestARetryThatIsSignedAnewSparesLaterRootsIfItsFirstTokenCanBeChecked` has all these cases, and three of them failed before.
 
 ## An event whose node died has no fix
 

@@ -143,6 +143,7 @@ func (r *Receiver) take(
 	provider := control.FindProvider(r.config.Cache.State(), name)
 	if !current {
 		r.leaveUnchecked(ctx, provider, d)
+		r.leaveSigned(ctx, provider, d)
 		return errStale
 	}
 	if provider == nil {
@@ -160,7 +161,7 @@ func (r *Receiver) takeFrom(
 	if errors.Is(err, errNoKeys) {
 		r.leaveUnchecked(ctx, provider, d)
 	} else if err == nil && s.kind != "" {
-		s.deliveryKeys = [][]byte{d.key(provider)}
+		s.deliveryKeys = [][]byte{d.key(provider), s.signedKey(provider)}
 		result, err = r.revoke(ctx, provider, s)
 	}
 	refused, isRefusal := errors.AsType[*refusal](err)

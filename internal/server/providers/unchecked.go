@@ -23,8 +23,8 @@ import (
 // Anyone can send what a node cannot check, so it fixes the bounds of only so many.
 const uncheckedAtOnce, uncheckedPerSecond = maxOwed / 2, 1
 
-// A token is stored only up to maxUnchecked bytes, and counts as one more for each uncheckedUnit of them.
-const maxUnchecked, uncheckedUnit = 8 << 10, 2 << 10
+// A token that is stored counts as one more for each uncheckedUnit of its bytes.
+const uncheckedUnit = 2 << 10
 
 // delivery is what a provider sent. Only Global Token Revocation has a body beside its token.
 type delivery struct {
@@ -65,13 +65,31 @@ func (r *Receiver) leaveUnchecked(ctx context.Context, p *apiv1.Provider, d deli
 		return
 	}
 	owed, text := debt{Key: d.key(p)}, strings.TrimSpace(d.token)
-	if !d.bearer && len(text) <= maxUnchecked && r.config.Caller.Map().ClusterVersion() >= topology.SixthVersion {
+	version := max(r.config.Caller.Map().ClusterVersion(), r.config.Cache.Map().ClusterVersion())
+	if !d.bearer && version >= topology.SixthVersion {
 		token := sha256.Sum256(tokenName(p, id))
 		owed.Unchecked = &pb.UncheckedEvent{Token: token[:], Text: []byte(text)}
 	}
 	if r.unchecked.covers(owed) {
 		r.debts.incur(ctx, owed)
 	}
+}
+
+// leaveSigned fixes the bounds of an event whose signature a node without a lease can check. The retry then needs
+// neither the first token nor its key, which the provider may replace meanwhile. The provider may be nil.
+func (r *Receiver) leaveSigned(ctx context.Context, p *apiv1.Provider, d delivery) {
+	if p == nil || d.bearer || d.claimedID(p) == "" {
+		return
+	}
+	if s, err := r.readEvent(context.WithoutCancel(ctx), p, d.token); err == nil && s.kind != "" {
+		r.debts.incur(ctx, debt{Key: s.signedKey(p)})
+	}
+}
+
+// signedKey covers the URL of the keys, so it finds nothing that was checked by settings which have changed since.
+func (s *signal) signedKey(p *apiv1.Provider) []byte {
+	_, _, said := s.digests(p)
+	return boundKey(sha256.Sum256(fmt.Appendf(nil, "signed %q %x", p.KeysUrl, said)))
 }
 
 // findUnchecked gives the signal the keys of its earlier deliveries that no node could check. One counts only if the

@@ -40,8 +40,10 @@ func padded(key ed25519.PrivateKey, id, who string, spaces int) delivery {
 }
 
 // keysAt serves the provider's keys without a network.
-func keysAt(r *Receiver, p *apiv1.Provider) {
-	keys := []jose.JSONWebKey{{Key: corpKey.Public()}}
+func keysAt(r *Receiver, p *apiv1.Provider) { publish(r, p, corpKey) }
+
+func publish(r *Receiver, p *apiv1.Provider, key ed25519.PrivateKey) {
+	keys := []jose.JSONWebKey{{Key: key.Public()}}
 	r.keys.source(p.KeysUrl).last.Store(&fetched{began: time.Now().Add(time.Hour), keys: keys})
 }
 
@@ -88,30 +90,46 @@ func TestAnEventThatIsSignedAnewTakesOnlyAGenuineEarlierBound(t *testing.T) {
 	}
 }
 
-// The first token proves nothing if it was not kept, or its key is gone. The retry must still succeed.
-func TestARetryThatIsSignedAnewRevokesEveryLiveRootIfTheFirstTokenIsOfNoUse(t *testing.T) {
+// Only a first token that nobody can ever check, or that a flood has crowded out, proves nothing.
+func TestARetryThatIsSignedAnewSparesLaterRootsIfItsFirstTokenCanBeChecked(t *testing.T) {
 	const ada = "ada@example.com"
 	p := proto.CloneOf(corp)
 	p.EmailLabel = "owner"
 	formerKey := signingKey(3)
+	const atOnce = 2 + maxToken/uncheckedUnit
 	for name, c := range map[string]struct {
-		key ed25519.PrivateKey
+		// key signs the first token, and published is the provider's key then, if the node can get it.
+		key, published ed25519.PrivateKey
+		// formerURL is that of the keys, in the settings of the node that has no lease.
+		formerURL string
 		// padding and flood are the bytes added to the first token, and the number of others that came before it.
 		padding, flood int
 		want           int64
 	}{
-		"it is of use":           {corpKey, maxUnchecked / 2, 1, 101},
-		"it is too large":        {corpKey, maxUnchecked, 0, 201},
-		"its key is unpublished": {formerKey, 0, 0, 201},
-		"it comes in a flood":    {corpKey, 0, uncheckedAtOnce, 201},
+		"it is large":                     {key: corpKey, padding: maxToken * 2 / 3, flood: 1, want: 101},
+		"its key has been replaced":       {key: formerKey, published: formerKey, want: 101},
+		"it comes in a flood":             {key: corpKey, published: corpKey, flood: atOnce, want: 101},
+		"it is forged":                    {key: strangersKey, published: corpKey, want: 201},
+		"its key was at a former URL":     {key: formerKey, published: formerKey, formerURL: "former", want: 201},
+		"no node has ever had its key":    {key: formerKey, want: 201},
+		"it comes in a flood, and no key": {key: corpKey, flood: atOnce, want: 201},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, stale, other := twoNodes(t)
+				stale.unchecked.limit.SetBurst(atOnce)
+				then := proto.CloneOf(p)
+				then.KeysUrl = c.formerURL
+				stale.config.Cache.State().Providers[0] = then
+				if c.published != nil {
+					publish(stale, then, c.published)
+				}
 				for i := range c.flood {
 					stale.leaveUnchecked(t.Context(), p, disabled(strangersKey, fmt.Sprint("flood-", i), ada))
 				}
-				stale.leaveUnchecked(t.Context(), p, padded(c.key, "1", ada, c.padding))
+				if err := stale.take(t.Context(), p.Name, padded(c.key, "1", ada, c.padding), nil); !comesAgain(err) {
+					t.Fatalf("without a lease it gets %v", err)
+				}
 				s.newest = 200
 				time.Sleep(time.Minute) // The clock is synctest's.
 				keysAt(other, p)
