@@ -69,10 +69,21 @@ func (a *Server) takeList(
 		_, err = concludeRevoke(states, false)
 		return nil, err
 	}
-	if a.config.Caller.Map().ClusterVersion() >= topology.SixthVersion {
+	if err := a.checkWholeBundles(); err == nil {
 		index.Selection = a.recognize(ctx, index.RequestedBy, roots, states[0])
+	} else if reason.Of(err).Temporary() {
+		return nil, err
 	}
 	return roots, nil
+}
+
+// checkWholeBundles returns nil if the cluster's version lets an index say what it is the whole of.
+func (a *Server) checkWholeBundles() error {
+	m, leased := a.config.Caller.Map(), true
+	if a.config.Leased != nil {
+		m, leased = a.config.Leased()
+	}
+	return m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, "a whole bundle")
 }
 
 // takeWhole returns the final epochs of an incident or a period, and puts the others into the index as pending.
@@ -80,7 +91,7 @@ func (a *Server) takeWhole(
 	ctx context.Context, r *apiv1.SignIndexRequest, index *certificate.Index,
 ) (final []ident.Root, err error) {
 	var whole wholeList
-	switch err = a.config.Caller.Map().ClusterVersion().Require(topology.SixthVersion, "a whole bundle"); {
+	switch err = a.checkWholeBundles(); {
 	case err != nil:
 	case r.IncidentId != "":
 		whole, err = a.listIncident(ctx, r.IncidentId)

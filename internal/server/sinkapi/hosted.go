@@ -55,13 +55,13 @@ func (h *hosted) prepare(m *topology.Map, call *apiv1.SinkCall, op *sink.Op) (*t
 	case call.Commit != nil:
 		err = h.prepareCommit(call.Commit, op)
 	case call.Admit != nil:
-		err = h.prepareAdmit(m.ClusterVersion(), call.Admit, op)
+		err = h.prepareAdmit(call.Admit, op)
 	case call.Check.GetToken() != "":
 		err = h.prepareTokenCheck(call.Check, op)
 	case call.Check != nil:
 		err = h.preparePermit(sink.Check, call.Check.Permit, op)
 	default:
-		err = h.prepareSettle(m.ClusterVersion(), call.Settle, op)
+		err = h.prepareSettle(call.Settle, op)
 	}
 	// Calling the wrong kind of service is the deeper mistake, so it is reported first.
 	partitions := m.Partitions(h.name)
@@ -127,7 +127,7 @@ func (h *hosted) prepareCommit(r *apiv1.CommitRequest, op *sink.Op) error {
 	return limits.Count("bytes of payload", len(r.Payload), limits.Payload)
 }
 
-func (h *hosted) prepareAdmit(version topology.Version, r *apiv1.AdmitRequest, op *sink.Op) error {
+func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 	kind, call := sink.Admit, cmp.Or(r.Call, r.Operation)
 	if r.GiveUp {
 		kind, call = sink.GiveUp, token.NoCall
@@ -142,7 +142,7 @@ func (h *hosted) prepareAdmit(version topology.Version, r *apiv1.AdmitRequest, o
 	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
 	op.Exclusive = r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
-	if err := takeTraits(version, r, op); err != nil {
+	if err := takeTraits(h.server.config.Leased, r, op); err != nil {
 		return err
 	}
 	h.applyPatterns(r, op)
@@ -180,7 +180,7 @@ func OpOn(permit permitid.ID, kind sink.OpKind) sink.Op {
 	return sink.Op{Kind: kind, Carrier: permit.Carrier, Layout: permit.Layout, Key: permit.Key, Attempt: permit.Attempt}
 }
 
-func (h *hosted) prepareSettle(version topology.Version, r *apiv1.SettleRequest, op *sink.Op) error {
+func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
 	if err := h.preparePermit(sink.Settle, r.Permit, op); err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (h *hosted) prepareSettle(version topology.Version, r *apiv1.SettleRequest,
 		!strings.HasPrefix(r.ExternalRef, externalref.Started) {
 		op.SetEmptyAnswer()
 	}
-	return cmp.Or(CheckSettlement(r), takeOutlasts(version, r, op))
+	return cmp.Or(CheckSettlement(r), takeOutlasts(h.server.config.Leased, r, op))
 }
 
 // CheckSettlement checks all of a settlement but its permit.

@@ -12,32 +12,41 @@ import (
 // No log may hold traits before cluster version 6. Until then they are dropped if the request's text says the same,
 // as that of rootfence's own adapters does. Any other request that states them is refused.
 
+// leasedMap is Config.Leased. The replicas' map lags behind it after a start on an empty disk.
+type leasedMap func() (*topology.Map, bool)
+
+func (newest leasedMap) checkTraits(what string) error {
+	m, leased := newest()
+	return m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, what)
+}
+
 // takeTraits gives an Admit the traits that its request states.
-func takeTraits(version topology.Version, r *apiv1.AdmitRequest, op *sink.Op) error {
+func takeTraits(newest leasedMap, r *apiv1.AdmitRequest, op *sink.Op) error {
 	stated, err := traits.Stated(r)
 	switch {
 	case err != nil || stated.Adapter == 0:
 		return err
 	case r.Upstream != "" && !declared.IsPlace(r.Upstream):
 		return reason.Invalid.Errorf(`the upstream is %.40q; send "@" and 16 hexadecimal digits`, r.Upstream)
-	case version >= topology.SixthVersion:
+	}
+	if err := newest.checkTraits("a permit's adapter, upstream or outlasts"); err == nil {
 		op.Traits = stated
-	case !stated.FitsScope(r.VoidScope):
-		return version.Require(topology.SixthVersion, "a permit's adapter, upstream or outlasts")
+	} else if !stated.FitsScope(r.VoidScope) {
+		return err
 	}
 	return nil
 }
 
 // takeOutlasts is takeTraits for a Settle.
-func takeOutlasts(version topology.Version, r *apiv1.SettleRequest, op *sink.Op) error {
+func takeOutlasts(newest leasedMap, r *apiv1.SettleRequest, op *sink.Op) error {
 	stated, err := traits.ParseOutlasts(r.Outlasts)
-	switch {
-	case err != nil || stated == 0:
+	if err != nil || stated == 0 {
 		return err
-	case version >= topology.SixthVersion:
+	}
+	if err := newest.checkTraits("a settlement's outlasts"); err == nil {
 		op.Traits.Outlasts = stated
-	case stated != traits.OfReference(r.ExternalRef):
-		return version.Require(topology.SixthVersion, "a settlement's outlasts")
+	} else if stated != traits.OfReference(r.ExternalRef) {
+		return err
 	}
 	return nil
 }

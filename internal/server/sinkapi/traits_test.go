@@ -4,12 +4,42 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
+
+func mapAt(version topology.Version, leased bool) leasedMap {
+	plan := must.Get(config.Generate(config.Description{
+		DataDir: "data", Machines: []config.Machine{{Host: "127.0.0.1"}},
+		Services: []config.ServiceDescription{{Name: "api", External: true, Partitions: 1}},
+	}))
+	plan.Map.ClusterVersion = uint32(version)
+	return func() (*topology.Map, bool) { return must.Get(topology.New(plan.Map)), leased }
+}
+
+func TestOnlyAConfirmedMapSaysThatTheClusterIsTooOldForTraits(t *testing.T) {
+	lagging, _ := mapAt(topology.FifthVersion, false)()
+	id := permitid.ID{Cluster: lagging.Proto.ClusterId, Service: "api", Attempt: 1}
+	id.Carrier = must.Get(ident.ParseCarrier("run/1/1"))
+	call := &apiv1.SinkCall{Settle: &apiv1.SettleRequest{Permit: id.String(), Outcome: "open", Outlasts: "job"}}
+	for want, newest := range map[reason.Reason]leasedMap{
+		reason.Invalid:   mapAt(topology.FifthVersion, true),
+		reason.StaleView: mapAt(topology.FifthVersion, false),
+		"":               mapAt(topology.SixthVersion, true),
+	} {
+		h := &hosted{name: "api", server: &Server{cluster: id.Cluster, config: Config{Leased: newest}}}
+		if _, err := h.prepare(lagging, call, &sink.Op{}); reason.Of(err) != want {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
 
 func TestTraitsAreStoredFromVersionSixAndNeverLostBefore(t *testing.T) {
 	const place = "@0123456789abcdef"
@@ -46,7 +76,7 @@ func TestTraitsAreStoredFromVersionSixAndNeverLostBefore(t *testing.T) {
 		{Adapter: "own", Outlasts: "jobs"}:      malformed,
 		{Adapter: "own", Outlasts: "next_run"}:  malformed,
 	} {
-		check(r, is, func(v topology.Version, op *sink.Op) error { return takeTraits(v, r, op) })
+		check(r, is, func(v topology.Version, op *sink.Op) error { return takeTraits(mapAt(v, true), r, op) })
 	}
 	for r, is := range map[*apiv1.SettleRequest]kind{
 		{Outlasts: "job", ExternalRef: externalref.UnfollowedJob}:     inTheText,
@@ -54,6 +84,6 @@ func TestTraitsAreStoredFromVersionSixAndNeverLostBefore(t *testing.T) {
 		{Outlasts: "job", ExternalRef: "export 7"}:                    onlyStated,
 		{Outlasts: "jobs"}: malformed,
 	} {
-		check(r, is, func(v topology.Version, op *sink.Op) error { return takeOutlasts(v, r, op) })
+		check(r, is, func(v topology.Version, op *sink.Op) error { return takeOutlasts(mapAt(v, true), r, op) })
 	}
 }

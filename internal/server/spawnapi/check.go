@@ -14,9 +14,6 @@ import (
 	"github.com/rootfence/rootfence/token"
 )
 
-var errVersionInDoubt = reason.StaleView.Errorf("this node has not heard from the control group lately, " +
-	"so it cannot tell whether the cluster's version has steps; try again, or try another node")
-
 // checkSpawns returns a request for the spawns that it does not refuse.
 func (a *Server) checkSpawns(spawns []*spawn) (sent, refused []*spawn, request *pb.Spawns) {
 	sent, request = make([]*spawn, 0, len(spawns)), &pb.Spawns{Spawns: relay.Slab[pb.Spawn](len(spawns))}
@@ -98,11 +95,7 @@ func (c *spawnCheck) children(children []*apiv1.CarrierSpec) error {
 
 // takesSteps gives no final refusal by a map that may be old.
 func (c *spawnCheck) takesSteps() error {
-	err := c.ClusterVersion().Require(topology.SixthVersion, "a step")
-	if err != nil && !c.leased {
-		return errVersionInDoubt
-	}
-	return err
+	return c.ClusterVersion().RequireIfLeased(c.leased, topology.SixthVersion, "a step")
 }
 
 func (c *spawnCheck) services(asked []string) ([]string, error) {

@@ -38,3 +38,12 @@ func (v Version) Require(needed Version, what string) error {
 	}
 	return nil
 }
+
+// RequireIfLeased is Require for the version of a map that may be old. Only one under a lease gives a final refusal.
+func (v Version) RequireIfLeased(leased bool, needed Version, what string) error {
+	if v < needed && !leased {
+		return reason.StaleView.Errorf("this node has not heard from the control group lately, "+
+			"so it cannot tell whether the cluster's version has %s; try again, or try another node", what)
+	}
+	return v.Require(needed, what)
+}
