@@ -71,3 +71,19 @@ In the last two the declaration is false, since the read's helper acts. The last
 A hold for each subprocess that is seen during a read would narrow it, and would give a `committed` row to any read that runs `git log`. So the guide now says that the declaration covers a read's processes too.
 
 One claim above has an exception. If the declared time is shorter than a gateway's restart, it can end a killed gateway's spare as `unknown` before the resolver ends it with no row.
+
+## A declared read cannot have both
+
+We tried to restore release 0.5.0's wait in the table's last row, while still ending the permits of a gateway that is lost.
+In one history the gateway is killed during a declared read, and no helper exists. In another it is paused at the same moment, and the server then starts a helper.
+The sink gets the same messages in both. If it ever acknowledges the first without a person, it acknowledges the second while the helper runs.
+
+| attempt | why it fails |
+|---|---|
+| Open a hold as soon as a subprocess is seen | A paused gateway sees none |
+| Let the supervisor kill the server when the gateway is silent | The acknowledgement would rest on a clock, and a whole machine can be paused |
+| Give a spare only to the reads of a server that has started a process before | The first one is uncovered |
+| Hold each `fork` back with a seccomp filter until a hold is open | It would rule the second history out, on Linux. It was not built: without privileges such a filter disables setuid programs for the server and all that it starts |
+
+So the owner chooses. Without the declaration a read has its spare, and with it the certificate names the declaration that it relies on.
+[A script](../test/cases/mcp-temporal/mcp-declared-reads-helper-acts-late.py) shows what a false one costs.

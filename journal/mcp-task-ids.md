@@ -47,8 +47,19 @@ A request about a short id costs one more `tasks/get`, and a `tasks/result` two.
 **What is left.**
 
 - Two tasks with the same id and date, where this gateway never sees the second call's answer. The reply to a poll is byte for byte that of a correct server, and the promises have always excluded it.
-- A task that ends, and whose id passes on, between the gateway's look and its `tasks/cancel` or `tasks/update`. MCP cannot make those depend on a date.
-  Refusing them for short ids would close it, but no correct server that counts could then be given a task's input. It is a known issue, with
-  [a script](../test/cases/mcp-temporal/mcp-cancel-reaches-later-task.py). A `tasks/result` has that window only if the later task is also forgotten before the second look.
+- A `tasks/result` whose id passes on after the first look, if the later task is also forgotten before the second.
+
+## No change under a short id
+
+A task could end, and its id pass on, between the gateway's look and its `tasks/cancel` or `tasks/update`. The request then changed another carrier's task. A second look can hide a wrong answer, but cannot undo a change,
+and MCP cannot make a request depend on a date.
+
+| option | verdict |
+|---|---|
+| Hold back other calls from the look until the answer | Only a stdio process gets all its calls from one gateway. Even there, a call or a change that has timed out may be carried out at any later time |
+| **Refuse both requests for a short id** | Chosen. It has no window, and the refusal names the remedy |
+
+The gateway's own answers to a fenced agent's questions are changes too, so it no longer gives those under a short id. It ends a stdio task with its process, and at a URL the permit waits for a person.
+**The cost** falls on a correct server that counts: its tasks can be neither cancelled nor given input, until it uses random ids.
 
 **Tests.** `TestTaskIDs` in guard/mcpguard. It replaces a case of `TestTasks` that let a poll pass by its date.

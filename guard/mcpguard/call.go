@@ -103,6 +103,9 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 		q.task, err = g.findTask(ctx, q)
 		effect.Call = q.task.call()
 	}
+	if err == nil && m.aboutTask && !m.read && q.task.HasShortID() {
+		err = errShortID
+	}
 	if err != nil {
 		out.respond(refusal(q, err, mcpwire.Fields{}))
 		return

@@ -58,8 +58,9 @@ func badResponses(t *testing.T, r *rig) {
 
 func taskWantsInput(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
-	r.setTask(t, `"status":"input_required","inputRequests":{"sure":{"method":"elicitation/create"}},"ask":true`)
-	a.startTask("")
+	a.startRandomTask()
+	r.setTask(t, randomID+
+		`,"status":"input_required","inputRequests":{"sure":{"method":"elicitation/create"}},"ask":true`)
 	r.awaitPolls(t)
 	if n := len(r.received("tasks/update")) + len(r.received("tasks/result")); n > 0 {
 		t.Errorf("the gateway spoke for a live agent %d times", n)
@@ -75,7 +76,7 @@ func taskWantsInput(t *testing.T, r *rig) {
 		}
 		return nil
 	})
-	r.setTask(t, `"status":"completed","result":{}`)
+	r.setTask(t, randomID+`,"status":"completed","result":{}`)
 	a.expectOutcomes("committed")
 }
 

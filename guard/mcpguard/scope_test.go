@@ -42,12 +42,11 @@ func TestARequestAboutATaskIsCheckedAsItsTool(t *testing.T) {
 			return s
 		}
 		reader, doer := sibling("reader", "tool:read_*"), sibling("doer", "tool:do")
-		r.setTask(t, `"status":"working"`)
-		task := a.startTask("")
+		task := a.startRandomTask()
 		for range 2 {
 			for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel", "tasks/update"} {
 				reader.ask(method, task).expect(t, reason.Forbidden)
-				reader.ask(method, `{"taskId":"t1"}`).expect(t, reason.Forbidden)
+				reader.ask(method, "{"+randomID+"}").expect(t, reason.Forbidden)
 			}
 			doer.ask("tasks/get", task).says(t, "working")
 			r.restart(t)

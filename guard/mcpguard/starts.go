@@ -25,6 +25,11 @@ const startsWait = 3 * time.Second
 var errMayBeAnothers = reason.Unavailable.Errorf(
 	"the tool server may have given this task's id to a call that it has yet to answer; ask again")
 
+// errShortID refuses a change. MCP cannot make one depend on a task's date, and the id may pass on after any look.
+var errShortID = reason.Forbidden.Errorf("this task's id is so short that the tool server could give it to " +
+	"another task, so the gateway neither cancels nor updates it; have the server give its tasks random ids, " +
+	"such as UUIDs")
+
 // taskStarts has the calls that may have begun a task which the gateway does not know.
 type taskStarts struct {
 	// shared means that all roots' tasks have their ids from one process.

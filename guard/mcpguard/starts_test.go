@@ -27,14 +27,48 @@ func TestTaskIDs(t *testing.T) {
 	forEach(t, cluster, "a short one goes to a call at another gateway", httpSetups, taskIDAtAnotherGateway)
 	forEach(t, cluster, "a short one goes to a task that nobody asked for", stdioSetups, taskIDOfAnUnaskedTask)
 	forEach(t, cluster, "a short one goes to a later task with no date", stdioSetups, undatedTasksWithOneID)
+	forEach(t, cluster, "a short one is never changed", allSetups, shortIDIsNeverChanged)
+}
+
+// The id could pass to a later task just after any look.
+func shortIDIsNeverChanged(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"input_required","inputRequests":{"q":{"method":"elicitation/create"}}`)
+	task := a.startTask("")
+	for _, method := range []string{"tasks/cancel", "tasks/update"} {
+		a.ask(method, task).expect(t, reason.Forbidden).says(t, "random ids")
+	}
+	if r.stdio {
+		a.Revoke() // The task ends with its process.
+	} else {
+		a.RevokeAndBeHeldUp()
+		r.awaitPolls(t)
+		a.Force()
+	}
+	for _, method := range []string{"tasks/cancel", "tasks/update", "tasks/result"} {
+		if got := r.received(method); len(got) > 0 {
+			t.Errorf("the server was sent %s", mcpwire.Encode(got[0]))
+		}
+	}
+}
+
+// startRandomTask is startTask for a task that works, and has a random id.
+func (a *agent) startRandomTask() string {
+	a.rig.setTask(a.t, randomID+`,"status":"working"`)
+	result := a.call("", strings.Replace(a.rig.taskOrders(), `"taskId":"t1"`, randomID, 1), "").result()
+	return fmt.Sprintf(`{"taskId":%q}`, result.AnnouncedTask().Text("taskId"))
 }
 
 // expectOutOfReach checks that nobody takes the server's task "t1", which has ended, for the agent's own.
-func (a *agent) expectOutOfReach(task string) {
+// A change is refused for that reason.
+func (a *agent) expectOutOfReach(task string, change reason.Reason) {
 	t, r := a.t, a.rig
 	t.Helper()
-	for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel", "tasks/update"} {
+	for _, method := range []string{"tasks/get", "tasks/result"} {
 		a.ask(method, task).expect(t, reason.NotFound)
+	}
+	for _, method := range []string{"tasks/cancel", "tasks/update"} {
+		a.ask(method, task).expect(t, change)
 	}
 	a.RevokeAndBeHeldUp()
 	r.awaitPolls(t)
@@ -59,7 +93,7 @@ func taskIDAtAnotherGateway(t *testing.T, r *rig) {
 	r.setTask(t, `"status":"working"`)
 	task := a.startTask("first")
 	r.setTask(t, `"createdAt":"later","status":"completed","result":{"of":"another"}`)
-	a.expectOutOfReach(task)
+	a.expectOutOfReach(task, reason.Forbidden)
 }
 
 func taskIDOfAnUnaskedTask(t *testing.T, r *rig) {
@@ -75,10 +109,10 @@ func taskIDOfAnUnaskedTask(t *testing.T, r *rig) {
 	r.awaitCalls(t, 2)
 	r.setTask(t, `"createdAt":"later","status":"completed","result":{"of":"the other"}`)
 	a.ask("tasks/get", task).says(t, `"status":"working"`)
-	a.ask("tasks/cancel", task).expect(t, reason.Unavailable)
+	a.ask("tasks/cancel", task).expect(t, reason.Forbidden)
 	letAnswer()
 	(<-answered).expect(t, "")
-	a.expectOutOfReach(task)
+	a.expectOutOfReach(task, reason.NotFound)
 }
 
 func undatedTasksWithOneID(t *testing.T, r *rig) {
@@ -188,7 +222,7 @@ func taskIDOfALostCall(t *testing.T, r *rig) {
 	a.ask("tools/call", string(mcpwire.Encode(lost))).expect(t, reason.OutcomeUnknown)
 	a.ask("tasks/get", task).expect(t, "").says(t, "working")
 	r.setTask(t, `"createdAt":"later","status":"completed","result":{"of":"the lost call"}`)
-	a.expectOutOfReach(task)
+	a.expectOutOfReach(task, reason.Forbidden)
 }
 
 func (a *agent) isOpen(key string) bool {

@@ -35,7 +35,9 @@ var errAnothersHelpers = errors.New("the task has ended, but only the gateway th
 	"or the next with that one's lock file, can tell whether it has left helpers")
 
 // Only an elicitation can be declined. To any other question every response is an answer, on which the tool would act.
-var errUndeclinable = errors.New("the task waits for a sample or for roots, which its fenced agent cannot give")
+// A response under a short id could reach a later task.
+var errUndeclinable = errors.New("the task waits for input that its fenced agent cannot give, " +
+	"and the gateway declines only an elicitation of a task with a random id")
 
 // externalRef is what a permit keeps of its task. The ledger gets only the task's id, and not that of its session.
 func externalRef(t toolserver.Task) string {
@@ -197,6 +199,8 @@ func (r *taskResolver) observeTask(ctx context.Context, t task, fenced bool) (gu
 		return working, err
 	case state == nil:
 		return working, fmt.Errorf("tasks/get was answered with %.200s", response["error"])
+	case fenced && state.Text("status") == "input_required" && t.HasShortID():
+		return working, errUndeclinable
 	case fenced && state.Text("status") == "input_required" && t.Version == mcpwire.Stateless:
 		responses := mcpwire.Fields{}
 		for name, question := range state.Object("inputRequests") {

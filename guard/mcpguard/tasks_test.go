@@ -39,7 +39,7 @@ func TestTasks(t *testing.T) {
 }
 
 // setTask sets what the server says of every task.
-func (r *rig) setTask(t *testing.T, state string) {
+func (r *rig) setTask(t testing.TB, state string) {
 	next := filepath.Join(r.server.dir, "next")
 	must.Do(t, os.WriteFile(next, []byte(`{"taskId":"t1","createdAt":"noon",`+state+`}`), 0o600))
 	must.Do(t, os.Rename(next, filepath.Join(r.server.dir, "task")))
@@ -153,8 +153,7 @@ func taskOfAnotherGateway(t *testing.T, r *rig) {
 
 func updatesOfATask(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
-	r.setTask(t, `"status":"working"`)
-	task := strings.TrimSuffix(a.startTask(""), "}") + `,"_meta":{"rootfence/key":"k"},"inputResponses":`
+	task := strings.TrimSuffix(a.startRandomTask(), "}") + `,"_meta":{"rootfence/key":"k"},"inputResponses":`
 	a.ask("tasks/update", task+`{"q":{"action":"accept"}}}`).expect(t, "")
 	a.ask("tasks/update", task+`{"q":{"action":"decline"}}}`).expect(t, reason.KeyReused)
 	a.RevokeAndBeHeldUp()
@@ -267,9 +266,10 @@ func taskOfARestartedURL(t *testing.T, r *rig) {
 	a := r.agent(t, r.version)
 	task := a.startTask("")
 	r.setTask(t, `"status":"completed","createdAt":"dusk","result":{}`)
-	for _, method := range []string{"tasks/get", "tasks/result", "tasks/cancel"} {
+	for _, method := range []string{"tasks/get", "tasks/result"} {
 		a.ask(method, task).expect(t, reason.NotFound)
 	}
+	a.ask("tasks/cancel", task).expect(t, reason.Forbidden)
 	a.RevokeAndBeHeldUp()
 	r.awaitPolls(t)
 	a.RevokeAndBeHeldUp()

@@ -32,7 +32,7 @@ func (t Task) HasDateOf(state mcpwire.Object) bool {
 	return t.CreatedAt != "" && state.Text("createdAt") == t.CreatedAt
 }
 
-// callOn is c.call for a request about the task. After an error, no other task was changed, and none is shown.
+// callOn is c.call for a request about the task. It shows no other task.
 func (t Task) callOn(ctx context.Context, c *conn, request Request) (Reply, error) {
 	// A URL with no sessions can restart unseen, so there a long id's date is compared too.
 	if !t.HasShortID() && (t.Run != "" || t.Session != "" || t.CreatedAt == "") {
