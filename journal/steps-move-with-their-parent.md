@@ -85,8 +85,7 @@ The test workers also send heartbeats each second, where the SDKs hold them back
 ## What is left
 
 - A revoke could still end a step before its parent, after a late rebind or a spawn under a suspended or full root. [One rule](a-step-ends-with-its-parent.md) has since closed those.
-- A revoked parent that has met no `REVOKED`, and gets no answer from the authority, ends its rebound child. It cannot be told from a live one. If it waited, every live parent would accept signals that it never reads.
-  If it failed its task instead, a worker that is set to fail workflows on a panic would lose them in an outage.
+- A revoked parent that had met no `REVOKED`, and got no answer from the authority, ended its rebound child. [It now does its task again](bugs/temporal/temporal-outage-ends-rebound-child.md).
 - Steps whose work is over move too, since the cluster cannot know that. A rebind therefore no longer gives a long workflow an empty manifest, and such a workflow must run its activities in children.
 - An activity that an earlier worker spawned is a `job`, and stays one.
 

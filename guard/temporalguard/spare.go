@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	commonpb "go.temporal.io/api/common/v1"
+	"go.temporal.io/sdk/internalbindings"
 	"go.temporal.io/sdk/temporal"
 	"go.temporal.io/sdk/workflow"
 
@@ -65,25 +67,42 @@ func (c *workflowCalls) spareChildren(ctx workflow.Context, end error) {
 		return
 	}
 	env, _ := environmentOf(ctx)
-	guess := func() bool {
+	metRevoked := func() bool {
 		return saysRevoked(end) ||
 			c.metRevoked && workflow.GetVersion(ctx, asksFirstChange, workflow.DefaultVersion, 1) == 1
 	}
-	if env.GetCancellationReason() == cancelReason || c.keepsOrder(ctx) && c.isRevoked(ctx, guess) {
+	if env.GetCancellationReason() == cancelReason || c.keepsOrder(ctx) && c.isRevoked(ctx, metRevoked) {
 		_ = workflow.Await(ctx, func() bool { return c.boundChildren == 0 })
 	}
 }
 
-// isRevoked asks the cluster once, within this workflow task. With no answer it returns the guess.
-func (c *workflowCalls) isRevoked(ctx workflow.Context, guess func() bool) (revoked bool) {
+// isRevoked asks the cluster once, within this workflow task. With no answer, a workflow that has not met
+// REVOKED does its task again.
+func (c *workflowCalls) isRevoked(ctx workflow.Context, metRevoked func() bool) (revoked bool) {
 	ctx = workflow.WithLocalActivityOptions(forOwnActivity(ctx), workflow.LocalActivityOptions{
 		ScheduleToCloseTimeout: workflow.GetInfo(ctx).WorkflowTaskTimeout / 4,
 		RetryPolicy:            &temporal.RetryPolicy{MaximumAttempts: 1},
 	})
-	if workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceIsRevoked, *c.lineage).Get(ctx, &revoked) != nil {
-		return guess()
+	if workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceIsRevoked, *c.lineage).Get(ctx, &revoked) == nil {
+		return revoked
+	}
+	// Only release 0.5.0 has completed a task without knowing, and that must replay as it ran.
+	if revoked = metRevoked(); !revoked && !workflow.IsReplaying(ctx) {
+		failTask(ctx)
 	}
 	return revoked
+}
+
+// failTask has Temporal discard this workflow task and try it again, together with any signal that has come since.
+// It makes a command that the server refuses for having no timeout, since a panic can be set to fail the workflow.
+// See journal/bugs/temporal/temporal-outage-ends-rebound-child.md.
+func failTask(ctx workflow.Context) {
+	var refused internalbindings.ExecuteActivityParams
+	refused.TaskQueueName = workflow.GetInfo(ctx).TaskQueueName
+	refused.ActivityType.Name = "rootfence did not say whether this workflow is revoked, so its task is tried again"
+	env, _ := environmentOf(ctx)
+	env.ExecuteActivity(refused, func(*commonpb.Payloads, error) {})
+	_ = workflow.Await(ctx, func() bool { return false })
 }
 
 func (c *workflowCalls) noteFailure(err error) { c.metRevoked = c.metRevoked || saysRevoked(err) }

@@ -510,6 +510,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [In Go, a codec that is keyed by the activity could not read its result](temporal/temporal-keyed-codec.md) | fixed |
 | [A local activity took another's carrier after a crash](temporal/temporal-local-activity-repeats-after-kill.md) | fixed |
 | [A Go workflow whose converter takes no text was stuck](temporal/temporal-mark-needs-a-string-converter.md) | fixed |
+| [A revoked parent ended its rebound child while the authority was silent](temporal/temporal-outage-ends-rebound-child.md) | fixed |
 | [An application's own failure of the type SUSPENDED was run again for ever](temporal/temporal-own-suspended-error-loops.md) | fixed |
 | [The sweeper cancels a rebound Temporal activity, through its workflow](temporal/temporal-rebound-activity-is-cancelled.md) | fixed |
 | [The sweeper cancelled a rebound child, through its parent](temporal/temporal-rebound-child-is-cancelled.md) | fixed |

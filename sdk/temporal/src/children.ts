@@ -51,6 +51,8 @@ export class ChildRelay {
   /** Set once an activity has failed with REVOKED. A child's failure shows nothing, since it may have other roots. */
   #metRevoked = false;
   #closed = false;
+  /** Fails this workflow task. It is thrown outside the workflow's code, where no setting can make it fail the run. */
+  #failure: Error | undefined;
 
   /** Holds back the start that the SDK is about to make. */
   hold(seq: number, lineage: Promise<Lineage>): void {
@@ -75,7 +77,7 @@ export class ChildRelay {
       if (this.#swept || this.#closed || !this.#running.has(seq) || !patched(asksFirst)) return;
       this.#cancellations.set(seq, { fate: "undecided" });
       this.#asking ??= CancellationScope.nonCancellable(async () => {
-        const fate = (await isRevoked(own, () => this.#metRevoked)) ? "drop" : "send";
+        const fate = (await this.#isRevoked(own, () => this.#metRevoked)) ? "drop" : "send";
         for (const one of this.#cancellations.values()) if (one.fate === "undecided") one.fate = fate;
         this.#asking = undefined;
       });
@@ -102,6 +104,7 @@ export class ChildRelay {
 
   /** Returns the commands that are no longer held back. Call it after `pass` has seen all of an activation's. */
   released(): Command[] {
+    if (this.#failure) throw this.#failure;
     const commands = [...this.#held].flatMap(([seq, { ready }]) => (ready ? this.#release(seq) : []));
     for (const [seq, { command, fate }] of this.#cancellations) {
       if (fate === "undecided") continue;
@@ -143,10 +146,10 @@ export class ChildRelay {
    * A live one must close in this workflow task, or it would accept signals after its code has returned.
    */
   async spare(own: Lineage, end: unknown, mayAsk: () => boolean): Promise<void> {
-    const guess = () => saysRevoked(end) || (this.#metRevoked && patched(asksFirst));
+    const metRevoked = () => saysRevoked(end) || (this.#metRevoked && patched(asksFirst));
     if (this.#bound.size > 0) {
       await CancellationScope.nonCancellable(async () => {
-        if (this.#swept || (mayAsk() && (await isRevoked(own, guess)))) {
+        if (this.#swept || (mayAsk() && (await this.#isRevoked(own, metRevoked)))) {
           await condition(() => this.#bound.size === 0);
         }
       });
@@ -154,15 +157,24 @@ export class ChildRelay {
     while (this.#asking) await this.#asking;
     this.#closed = true;
   }
-}
 
-/** Asks the cluster once, within this workflow task. With no answer it returns the guess. */
-function isRevoked(own: Lineage, guess: () => boolean): Promise<unknown> {
-  const options = {
-    scheduleToCloseTimeout: Math.ceil(workflowInfo().taskTimeoutMs / 4),
-    retry: { maximumAttempts: 1 },
-  };
-  return scheduleLocalActivity(isRevokedType, [own], options).catch(guess);
+  /**
+   * Asks the cluster once, within this workflow task. With no answer, a workflow that has not met REVOKED does its task
+   * again. See journal/bugs/temporal/temporal-outage-ends-rebound-child.md.
+   */
+  #isRevoked(own: Lineage, metRevoked: () => boolean): Promise<unknown> {
+    const options = {
+      scheduleToCloseTimeout: Math.ceil(workflowInfo().taskTimeoutMs / 4),
+      retry: { maximumAttempts: 1 },
+    };
+    return scheduleLocalActivity(isRevokedType, [own], options).catch(() => {
+      if (metRevoked()) return true;
+      // Only release 0.5.0 has completed a task without knowing, and that must replay as it ran.
+      if (workflowInfo().unsafe.isReplaying) return false;
+      this.#failure = new Error("rootfence did not say whether this workflow is revoked, so its task is tried again");
+      return new Promise(() => {});
+    });
+  }
 }
 
 function saysRevoked(error: unknown): boolean {

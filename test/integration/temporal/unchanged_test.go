@@ -166,7 +166,7 @@ func reboundBoundChild(r *rig) {
 }
 
 // closeInAnOutage ends workflows that have running children, while the authority cannot say whether they are revoked.
-// One that stayed open would accept signals, and never read them.
+// Each must close in the task in which its code returns, or it would accept signals and never read them.
 func closeInAnOutage(r *rig) {
 	helper := func(id string) step { return step{Do: "start", ID: id, Steps: []step{sleep}} }
 	runs := []temporalclient.WorkflowRun{
@@ -175,18 +175,51 @@ func closeInAnOutage(r *rig) {
 	}
 	for _, run := range runs {
 		r.untilEvent(run.GetID(), enumspb.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED)
+		r.Until("the start is taken in", func() bool { return r.describe(run.GetID()).PendingWorkflowTask == nil })
 	}
 	r.Each(r.Cluster.Pause, r.Nodes("authority")...)
-	defer r.Each(r.Cluster.Resume, r.Nodes("authority")...)
+	resume := sync.OnceFunc(func() { r.Each(r.Cluster.Resume, r.Nodes("authority")...) })
+	defer resume()
 	for _, run := range runs {
 		r.signal(run.GetID())
+	}
+	for _, run := range runs {
+		r.untilTaskIsPutOff(run)
+	}
+	resume()
+	for _, run := range runs {
+		first := run.GetRunID()
 		r.wantResults(run)
+		tasks := 0
+		for _, event := range r.history(run.GetID(), first).Events {
+			if event.EventType == enumspb.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED {
+				tasks = 0
+			} else if event.EventType == enumspb.EVENT_TYPE_WORKFLOW_TASK_COMPLETED {
+				tasks++
+			}
+		}
+		if tasks != 1 {
+			r.Errorf("%s has closed in task %d after its last signal", run.GetID(), tasks)
+		}
+	}
+}
+
+// untilTaskIsPutOff waits until a task of the run has failed, and requires that the run is still open.
+func (r *rig) untilTaskIsPutOff(run temporalclient.WorkflowRun) {
+	r.Until(run.GetID()+" has put its task off", func() bool {
+		described := r.describe(run.GetID())
+		if described.WorkflowExecutionInfo.CloseTime != nil {
+			r.Fatalf("%s has closed, and could not know whether it was revoked", run.GetID())
+		}
+		return described.PendingWorkflowTask.GetAttempt() > 1
+	})
+	if history := r.history(run.GetID(), "").String(); !strings.Contains(history, "rootfence did not say") {
+		r.Errorf("the history does not say why the task has failed: %s", history[max(0, len(history)-1000):])
 	}
 }
 
 // revokedInAnOutage ends revoked parents of rebound children, while the authority is silent. They were cancelled
-// before, so that they do not hear from the sweeper. One has met REVOKED. The other cannot be told from a live parent,
-// which must close at once, so its child ends with it. That is a known issue.
+// before, so that they do not hear from the sweeper. One has met REVOKED. The other cannot be told from a live parent.
 func revokedInAnOutage(r *rig) {
 	r.createRoot("silent heirs")
 	nextSignal := step{Do: "ignore", Steps: []step{signal}} // In TypeScript a script hears only one signal.
@@ -201,7 +234,7 @@ func revokedInAnOutage(r *rig) {
 	unaware := start("unaware")
 	// A live parent's cancellation must reach its child, although another child has failed with REVOKED.
 	live := r.run("silent", "live", step{Do: "scoped", Steps: []step{
-		{Do: "start", ID: "live heir", Steps: []step{sleep}},
+		{Do: "start", ID: "sleeping heir", Steps: []step{sleep}},
 		{Do: "ignore", Steps: []step{{Do: "child", ID: "left", Steps: []step{signal, {Do: "once", Shielded: true}}}}},
 		nextSignal,
 	}})
@@ -210,7 +243,7 @@ func revokedInAnOutage(r *rig) {
 		_, err := r.temporal.DescribeWorkflow(r.Ctx, "left", "")
 		return err == nil
 	})
-	for _, id := range []string{"live", "live heir"} {
+	for _, id := range []string{"live", "sleeping heir"} {
 		r.Must(r.Rebind(r.untilCarrier("silent", id), "silent heirs"))
 	}
 	start("aware", step{Do: "ignore", Steps: []step{once}}, nextSignal)
@@ -229,19 +262,21 @@ func revokedInAnOutage(r *rig) {
 	for _, id := range []string{"unaware", "aware", "live"} {
 		r.signal(id)
 	}
-	if r.wantResults(live); !r.cancelsChild("live") {
-		r.Errorf("a live workflow has not cancelled its child")
-	}
-	r.wantResults(unaware)
-	if err := r.temporal.GetWorkflow(r.Ctx, "unaware heir", "").Get(r.Ctx, nil); err == nil {
-		r.Errorf("the child of the parent that knew nothing has completed")
-	}
+	r.untilTaskIsPutOff(live)
+	r.untilTaskIsPutOff(unaware)
 	r.Until("the other parent has come to its end", func() bool {
 		return strings.Contains(r.history("aware", "").String(), "rootfenceIsRevoked")
 	})
 	resume()
-	r.signal("aware heir")
-	r.wantResults(r.temporal.GetWorkflow(r.Ctx, "aware heir", ""), fresh)
+	if r.wantResults(live); !r.cancelsChild("live") {
+		r.Errorf("a live workflow has not cancelled its child")
+	}
+	for _, id := range []string{"aware", "unaware"} {
+		r.Until(id+" waits for its child", func() bool { return r.describe(id).PendingWorkflowTask == nil })
+		r.signal(id + " heir")
+		r.wantResults(r.temporal.GetWorkflow(r.Ctx, id+" heir", ""), fresh)
+	}
+	r.wantResults(unaware)
 }
 
 // slowSpawn has the authority silent for longer than the heartbeat timeout of an activity's only attempt.
