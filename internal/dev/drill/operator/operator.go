@@ -30,7 +30,7 @@ const (
 	betweenCalls  = 20 * time.Millisecond
 	// A fetch is repeated for up to fetchPatience, with fetchTimeout for each attempt.
 	fetchTimeout, fetchPatience = 10 * time.Second, 90 * time.Second
-	// checkedOneIn of the roots have their certificates fetched a second time.
+	// checkedOneIn of the orders have their first certificate fetched a second time.
 	checkedOneIn = 16
 )
 
@@ -147,7 +147,7 @@ func (t *task) ask(ctx context.Context, roots []int, wait time.Duration) (heard 
 		if root, ours := t.positions[name]; ours && epoch == record.Epoch {
 			heard[root] = kind
 			t.tell(kind, root, text)
-			if kind == Acknowledged && ident.SlotOf(name)%checkedOneIn == 0 {
+			if kind == Acknowledged && root == 0 && ident.SlotOf(name)%checkedOneIn == 0 {
 				t.fetches.Go(func() { t.checkFinal(ctx, root) })
 			}
 		}
