@@ -22,9 +22,13 @@ func (a *Server) RevokeAndCertify(r *apiv1.RevokeRequest, out apiv1.Authority_Re
 	s.until = time.Now().Add(waitOf(ctx, r.WaitMs))
 
 	response, err := a.revoke(ctx, r, s.report)
+	allEnded := err == nil || reason.Of(err) == reason.Forced
+	if !allEnded {
+		s.cancel() // The caller must ask again for the other epochs, and should not first wait for certificates.
+	}
 	s.followers.Wait()
 	unfinished := s.failure()
-	if unfinished == nil || err != nil && reason.Of(err) != reason.Forced {
+	if unfinished == nil || !allEnded {
 		return err
 	}
 	if err := a.checkKeyAfter(ctx); err != nil {
