@@ -23,6 +23,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The revoke of a finished run is patient](finished-runs.md)
 - [Live roots are indexed by label, in memory](live-roots-by-label.md)
 - [What a named spawn costs, and why its MAC stays](cost-of-a-spawn.md)
+- [One call gives the acknowledgement and the certificate](one-call-to-a-certificate.md)
 - [The control group, and how a revoked API key stays revoked](control-group.md)
 - [A revoke is one state machine](revoke-states.md)
 - [Growing a service without moving anything](growing.md)

@@ -34,3 +34,15 @@ func TestALeafThatAnAcknowledgementNeedsComesFirst(t *testing.T) {
 		t.Errorf("%s comes first", first)
 	}
 }
+
+func TestAFetchThatBringsNoLeafDelaysNoFence(t *testing.T) {
+	g := newRig(t)
+	first, second := g.root(issuer, "first", 0), g.root(issuer, "second", 0)
+	for _, root := range []ident.Root{first, second} {
+		g.child(itself(root), "c")
+		g.want(g.cut(root), "")
+	}
+	if l := g.shardOf(second).role.(*role).links.all[0]; l.applied != 2 {
+		t.Errorf("%d of 2 fences are delivered", l.applied)
+	}
+}
