@@ -81,7 +81,8 @@ func TestOneCallCertifiesEachRootWithoutWaitingForTheSlowest(t *testing.T) {
 		t.Errorf("got %d certificates and %v for %v", certificates, err, byName)
 	}
 	full := errors.New("the disk is full")
-	if err := f.RevokeAndCertify(f.ctx, request, func(*apiv1.RevokeEvent) error { return full }); !errors.Is(err, full) {
+	err = f.RevokeAndCertify(f.ctx, request, func(*apiv1.RevokeEvent) error { return full })
+	if !errors.Is(err, full) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -125,8 +125,8 @@ func (t *trust) open(text string) (*statement, error) {
 		format = "v3"
 		s.unpack()
 	}
-	if payload.PredicateType != "https://github.com/rootfence/rootfence/certificate/"+format || s.Cluster != t.Cluster ||
-		payload.Subject[0].Digest.SHA256 != hex.EncodeToString(manifestDigest(s)) {
+	if payload.PredicateType != "https://github.com/rootfence/rootfence/certificate/"+format ||
+		s.Cluster != t.Cluster || payload.Subject[0].Digest.SHA256 != hex.EncodeToString(manifestDigest(s)) {
 		return nil, errors.New("its type, cluster or subject is wrong")
 	}
 	err := t.checkEvidence(s)
