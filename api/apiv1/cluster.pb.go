@@ -2946,7 +2946,9 @@ type AddServiceRequest struct {
 	Partitions uint32 `protobuf:"varint,3,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// Each node must answer, so that its configuration can be checked. This excuses those that hold no group:
 	// the caller has made their configuration and keys for this service, and starts them afterwards.
-	NewNodes      bool `protobuf:"varint,4,opt,name=new_nodes,json=newNodes,proto3" json:"new_nodes,omitempty"`
+	NewNodes bool `protobuf:"varint,4,opt,name=new_nodes,json=newNodes,proto3" json:"new_nodes,omitempty"`
+	// In place of nodes and partitions: another service, whose nodes, slots and logs this one shares.
+	Beside        string `protobuf:"bytes,5,opt,name=beside,proto3" json:"beside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3007,6 +3009,13 @@ func (x *AddServiceRequest) GetNewNodes() bool {
 		return x.NewNodes
 	}
 	return false
+}
+
+func (x *AddServiceRequest) GetBeside() string {
+	if x != nil {
+		return x.Beside
+	}
+	return ""
 }
 
 // Adds partitions to a service. They take only roots that are created afterwards.
@@ -3900,14 +3909,15 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x14RetireSecretsRequest\x124\n" +
 	"\x06retire\x18\x01 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\x06retire\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x97\x01\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\xaf\x01\n" +
 	"\x11AddServiceRequest\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.rootfence.v1.ServiceR\aservice\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
-	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\"d\n" +
+	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\x12\x16\n" +
+	"\x06beside\x18\x05 \x01(\tR\x06beside\"d\n" +
 	"\x12GrowServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1e\n" +
 	"\n" +

@@ -33,16 +33,18 @@ func newServiceAddCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 	var service config.ServiceDescription
 	var hosts []string
 	var port int
+	var shared bool
 	var proxy config.Proxy
 	command := &cobra.Command{
 		Use:   "add NAME",
-		Short: "Add a service to a running cluster, on new nodes",
-		Long: `Add a service to a running cluster, on new nodes. It writes their configuration and keys beside
-the cluster file, and adds the service's signing key to trust.json. No other node restarts.
+		Short: "Add a service to a running cluster",
+		Long: `Add a service to a running cluster. It writes the nodes' configuration and keys beside the
+cluster file, and adds the service's signing key to trust.json. No running node restarts.
 
-Bootstrap each new node once, and then start it. A service cannot be removed, and
-whether it is external cannot be changed.`,
-		Example: `  rootfence service add crm --external
+With --shared it joins the shared sinks, and the command waits until they have loaded their new files.
+Otherwise it gets new nodes: bootstrap each once, and then start it.
+Whether a service is external cannot be changed.`,
+		Example: `  rootfence service add crm --external --shared
   rootfence service add refunds --handler payments --partitions 4 --host 10.0.0.7,10.0.0.8,10.0.0.9`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -53,6 +55,9 @@ whether it is external cannot be changed.`,
 				return err
 			}
 			return cluster.editKeys(command.Context(), (*config.Plan).CheckCurrent, func(e *keyEdit) error {
+				if shared {
+					return addSharedService(command, e, output, service, entry)
+				}
 				nodes, err := e.plan.AddService(service, hosts, port)
 				if err != nil {
 					return err
@@ -91,6 +96,11 @@ whether it is external cannot be changed.`,
 	flags.Var(namesOf(&hosts), "host",
 		"the machine of each new node, at least three (default: those of the first authority nodes)")
 	flags.IntVar(&port, "port", 0, "the first port to use on each host (default: the host's next)")
+	flags.BoolVar(&shared, "shared", false,
+		"put it on the shared sinks, with no new node or port; each of them then holds its keys")
+	for _, ofOwnNodes := range []string{"listener", "partitions", "host", "port"} {
+		command.MarkFlagsMutuallyExclusive("shared", ofOwnNodes)
+	}
 	return command
 }
 
@@ -101,12 +111,16 @@ func completeProxy(service *config.ServiceDescription) {
 	}
 }
 
-// checkWayOfCommitting catches the mistakes that could not be undone. A handler's name can be, in node.json.
-func checkWayOfCommitting(command *cobra.Command, service config.ServiceDescription) error {
-	builtIn, err := implementBuiltIn(sinknode.Service{
+func builtInFor(service config.ServiceDescription) (sinknode.Implementation, error) {
+	return implementBuiltIn(sinknode.Service{
 		Name: service.Name, External: service.External, Handler: service.Handler, Upstream: service.Upstream,
 		Resolver: service.Resolver, Listens: service.Listener, Proxy: service.Proxy,
 	})
+}
+
+// checkWayOfCommitting catches the mistakes that could not be undone. A handler's name can be, in node.json.
+func checkWayOfCommitting(command *cobra.Command, service config.ServiceDescription) error {
+	builtIn, err := builtInFor(service)
 	switch {
 	case service.External && builtIn.Atomic != nil:
 		return fmt.Errorf("the handler %q commits atomically; leave out --external", service.Handler)

@@ -44,7 +44,7 @@ func (u *unapplied) exceeds(times int, now Instant) bool {
 func (r *replica) applyIfDue() bool {
 	u := &r.unapplied
 	due := r.state != raft.StateFollower || u.pressing || u.exceeds(2, r.now) || r.writes == 0 && u.exceeds(1, r.now)
-	if len(u.batches) == 0 || !due {
+	if len(u.batches) == 0 || !due || r.lacksTenantFor(u.batches) {
 		return false
 	}
 	batches := u.batches

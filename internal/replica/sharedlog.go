@@ -1,8 +1,10 @@
 package replica
 
 import (
-	"fmt"
+	"iter"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -18,6 +20,7 @@ import (
 //   - A tenant's proposals are applied in the order that it made them.
 //   - A tenant reads and writes only its own part of the store.
 //   - The log is suspect until every tenant has cleared it.
+//   - Tenants join, and never leave. A replica applies no entry until it has opened every tenant in it.
 //
 // See journal/services-share-logs.md.
 type sharedLog struct {
@@ -35,31 +38,82 @@ type tenant struct {
 	reserveKnown bool
 }
 
-// openMachine opens the Machine of the log that the group is in.
-func openMachine(open Open, group *topology.Group, state store.Reader) Machine {
+// openMachine opens the Machine of the replica's log.
+func (r *replica) openMachine(open Open, group *topology.Group) Machine {
 	if !group.SharesLog() {
-		return open(group, state)
+		return open(group, r.stores.main)
 	}
 	s := &sharedLog{byID: map[topology.GroupID]*tenant{}}
-	for _, g := range group.Tenants() {
-		t := &tenant{id: g.ID, machine: open(g, store.Tenant(g.ID).Reader(state))}
-		s.tenants, s.byID[g.ID] = append(s.tenants, t), t
-	}
+	s.openTenants(r)
 	return s
+}
+
+// openNewTenants takes in the services that the map has added to the log.
+func (r *replica) openNewTenants() {
+	if s, shared := r.machine.(*sharedLog); shared {
+		s.openTenants(r)
+	}
+}
+
+// openTenants goes in the order of their ids, and stops at one that the node is not set up for yet.
+func (s *sharedLog) openTenants(r *replica) {
+	config, all := &r.node.config, r.group().Tenants()
+	for _, g := range all[min(len(s.tenants), len(all)):] {
+		if config.CanRun != nil && !config.CanRun(g) {
+			r.node.warnRarely("this node is not set up for a service in one of its logs; "+
+				"give it its newest node.json and keys.json", "service", g.Service)
+			return
+		}
+		t := &tenant{id: g.ID, machine: config.Open[g.Kind](g, store.Tenant(g.ID).Reader(r.stores.main))}
+		s.tenants, s.byID[g.ID] = append(s.tenants, t), t
+		if r.leadership != nil {
+			s.role.add(t)
+		}
+	}
+}
+
+// lacksTenantFor reports that one of the committed entries is for a tenant that this replica cannot open yet.
+func (r *replica) lacksTenantFor(batches []*raftpb.Message) bool {
+	s, shared := r.machine.(*sharedLog)
+	return shared && r.leadership == nil && slices.ContainsFunc(batches, func(m *raftpb.Message) bool {
+		return slices.ContainsFunc(m.Entries, s.lacksTenantFor)
+	})
+}
+
+func (s *sharedLog) lacksTenantFor(e *raftpb.Entry) bool {
+	if e.GetType() == raftpb.EntryNormal {
+		for t := range s.proposalsIn(e.Data) {
+			if t == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// proposalsIn yields each proposal of an entry with its tenant, which is nil if it is not open.
+func (s *sharedLog) proposalsIn(entry []byte) iter.Seq2[*tenant, []byte] {
+	return func(yield func(*tenant, []byte) bool) {
+		for in := (codec.Reader{Rest: entry}); len(in.Rest) > 0; {
+			t, data := s.byID[topology.GroupID(in.Uvarint())], slices.Clip(in.Bytes())
+			if in.Failed {
+				panic("replica: an entry of a shared log is malformed")
+			}
+			if !yield(t, data) {
+				return
+			}
+		}
+	}
 }
 
 func (s *sharedLog) Apply(entry Entry) any {
 	leads := entry.Awaited
-	for in := (codec.Reader{Rest: entry.Data}); len(in.Rest) > 0; {
-		t := s.byID[topology.GroupID(in.Uvarint())]
-		if entry.Data = slices.Clip(in.Bytes()); t == nil || in.Failed {
-			panic(fmt.Sprintf("replica: entry %d is malformed, or is for a tenant that the map lacks", entry.Index))
-		}
+	for t, data := range s.proposalsIn(entry.Data) {
 		var applied func(any)
 		if leads {
 			applied = s.role.nextApplied()
 		}
-		entry.Awaited, t.reserveKnown = applied != nil, false
+		entry.Data, entry.Awaited, t.reserveKnown = data, applied != nil, false
 		if result := t.machine.Apply(entry); applied != nil {
 			applied(result)
 		}

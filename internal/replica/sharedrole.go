@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // sharedEntryBytes is the size past which no proposal joins an entry. Heartbeats leave only between entries.
@@ -26,9 +27,9 @@ type sharedRole struct {
 	// wake is no later than any tenant's.
 	wake Instant
 
-	// suspect is whether the log was at the last step. Uncleared counts the tenants that have not cleared it.
-	suspect   bool
-	uncleared int
+	// suspect is whether the log was at the last step. Cleared counts the tenants that have cleared it.
+	suspect bool
+	cleared int
 
 	// next has the proposals for the next entry, and nextBytes their size.
 	next      []proposal
@@ -66,24 +67,33 @@ func (s *tenantSet) drain(visit func(*tenantLeader)) {
 }
 
 func (s *sharedLog) Lead(leader Leader) Role {
-	r := &sharedRole{
-		leader: leader.(*leadership), byID: map[topology.GroupID]*tenantLeader{},
-		suspect: leader.Suspect(), uncleared: len(s.tenants),
+	s.role = &sharedRole{
+		leader: leader.(*leadership), byID: map[topology.GroupID]*tenantLeader{}, suspect: leader.Suspect(),
 	}
-	r.due.has, r.gathered.has = make([]bool, len(s.tenants)), make([]bool, len(s.tenants))
-	for place, tenant := range s.tenants {
-		t := &tenantLeader{Leader: leader, log: r, id: tenant.id, place: place}
-		t.role = tenant.machine.Lead(t)
-		r.tenants, r.byID[t.id] = append(r.tenants, t), t
+	for _, t := range s.tenants {
+		s.role.add(t)
 	}
-	s.role = r
-	return r
+	return s.role
+}
+
+func (r *sharedRole) add(tenant *tenant) {
+	t := &tenantLeader{Leader: r.leader, log: r, id: tenant.id, place: len(r.tenants)}
+	r.tenants, r.byID[t.id] = append(r.tenants, t), t
+	r.due.has, r.gathered.has = append(r.due.has, false), append(r.gathered.has, false)
+	t.role = tenant.machine.Lead(t)
+	t.stir()
 }
 
 func (r *sharedRole) Request(request proto.Message, reply Reply) {
-	t := r.byID[r.leader.taking.Group]
-	t.stir()
-	t.role.Request(request, reply)
+	r.leader.r.openNewTenants()
+	group := r.leader.taking.Group
+	if t := r.byID[group]; t != nil {
+		t.stir()
+		t.role.Request(request, reply)
+	} else {
+		reply(nil, reason.Unavailable.Errorf("the leader of group %d lacks the configuration and keys for it; "+
+			"have an operator run `rootfence status`", group))
+	}
 }
 
 func (r *sharedRole) Step() Instant {
@@ -183,9 +193,9 @@ func (t *tenantLeader) Round() bool {
 func (t *tenantLeader) ClearSuspicion() {
 	if !t.hasCleared {
 		t.hasCleared = true
-		t.log.uncleared--
+		t.log.cleared++
 	}
-	if t.log.uncleared == 0 {
+	if t.log.cleared == len(t.log.leader.r.group().Tenants()) {
 		t.Leader.ClearSuspicion()
 	}
 }

@@ -41,7 +41,7 @@ func (p *plan) allServices() []string {
 }
 
 func (w *world) startChanges() {
-	if w.plan.addedService != "" {
+	if w.plan.addedService != "" && !w.plan.addsBeside {
 		w.spawn(w.addService)
 	}
 	if w.plan.archive.rotates {

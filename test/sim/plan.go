@@ -62,6 +62,8 @@ type plan struct {
 	stops bool
 	// addedService joins the services during the storm.
 	addedService string
+	// addsBeside puts it on the nodes of the first service, and not on new ones.
+	addsBeside bool
 }
 
 func drawPlan(random *rand.Rand) plan {

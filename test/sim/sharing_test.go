@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
 
@@ -14,6 +17,7 @@ func TestSeedsThatShareLogs(t *testing.T) {
 	runSeeds(t, FirstSharingSeed, fixedSeeds/5, map[string]int{
 		"payments: ok": 1000, "settled: committed": 1000, "rebind: ok": 200, "revoke: acknowledged": 200,
 		"disk: empty": 2, "disk: rolled back": 2, "moving": 2, "growing": 10, "log: installed a snapshot": 10,
+		"added a service": 10,
 	})
 }
 
@@ -28,6 +32,43 @@ func TestSharedLogScripts(t *testing.T) {
 	runScriptsOn(t, shared, []script{
 		{"the disks are rolled back, and only one tenant has lost something", three, onlyOneTenantHasLost},
 	})
+}
+
+func TestNewTenantScripts(t *testing.T) {
+	t.Parallel()
+	adding := func(toSharedLogs bool) func(script) plan {
+		return func(s script) plan {
+			p := s.plan()
+			p.shareLogs([][]uint64{s.sinks})
+			p.sharesLogs = toSharedLogs
+			p.addLastServiceBesideOthers()
+			return p
+		}
+	}
+	runScriptsOn(t, adding(true), []script{{"a follower has not heard of it", three, followerLacksTheTenant}})
+	runScriptsOn(t, adding(false), []script{{"a root names it before its log is founded", three, rootBeforeFounding}})
+}
+
+func followerLacksTheTenant(w *world) {
+	w.dropDetours()
+	w.network.cut(3*time.Second, false, func(from, to topology.NodeID) bool { return from == 6 && to == 3 })
+	w.addServiceBeside()
+	w.useAddedService()
+	w.sleep(time.Second)
+	w.agent()
+	w.sleep(time.Second)
+}
+
+func rootBeforeFounding(w *world) {
+	for _, id := range nodes(1, 2, 3) {
+		w.node(id).crash(false)
+	}
+	w.addServiceBeside()
+	w.sleep(time.Second)
+	early := &pb.Authorize{Root: "early", Services: []string{payments}, Actor: "operator"}
+	if _, err := call(w, w.layout.Shard(ident.SlotOf(early.Root)).ID, early); err == nil {
+		history.Violate(history.P3, "a root acts at a partition that empty disks could start anew")
+	}
 }
 
 // Mail seals no batch between the backup and the rollback, so the archive clears it.

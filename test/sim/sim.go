@@ -206,6 +206,9 @@ func (w *world) storm() {
 	w.spawn(w.injectFaults)
 	w.spawn(w.sendTraffic)
 	w.startArchive()
+	if w.plan.addsBeside {
+		w.spawn(w.addServiceDuringStorm)
+	}
 	if w.plan.grows {
 		w.spawn(w.growServices)
 	}

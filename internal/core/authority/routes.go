@@ -49,6 +49,13 @@ func hasPartition(m *topology.Map, service string, layout ident.Layout) bool {
 	return slices.ContainsFunc(m.Partitions(service), func(g *topology.Group) bool { return g.Layout == layout })
 }
 
+// isBeingFounded reports that empty disks could still start anew a partition that the service began with.
+func isBeingFounded(m *topology.Map, service string) bool {
+	return slices.ContainsFunc(m.Partitions(service), func(g *topology.Group) bool {
+		return g.Layout == 0 && g.Founders != nil
+	})
+}
+
 func (m *machine) hasRoutes(services []string) bool {
 	return all(services, func(service string) bool { return m.routes.Get(service) != nil })
 }

@@ -30,7 +30,7 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 	if err := limits.Count("partitions", partitions, limits.PartitionsPerService); err != nil {
 		return nil, err
 	}
-	nodes, err := d.distinctNodes(add.Nodes)
+	groups, err := d.partitionsFor(add, partitions)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,6 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 	if err != nil {
 		return nil, err
 	}
-	groups := d.newPartitions(name, partitions, nodes)
 	if old := d.service(name); old != nil {
 		existing, _ := topology.SplitAdded(d.partitionsOf(name))
 		sameMembers := func(a, b *apiv1.Group) bool { return slices.Equal(a.Members, b.Members) }
@@ -49,18 +48,29 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 		return nil, reason.Invalid.Errorf("the service %q exists with another way of committing, "+
 			"or other declarations, partitions or nodes; choose another name", name)
 	}
-	if err := limits.Count("groups", len(d.Map.Groups)+partitions, limits.Groups); err != nil {
+	if err := limits.Count("groups", len(d.Map.Groups)+len(groups), limits.Groups); err != nil {
 		return nil, err
 	}
 	added := &apiv1.Service{Name: name, External: add.Service.External, Declarations: declarations}
 	d.Map.Services = append(d.Map.Services, added)
 	d.Map.Groups = append(d.Map.Groups, groups...)
 	detail := fmt.Sprintf("external: %t, partitions: %d, nodes: %s",
-		added.External, partitions, strings.Join(add.Nodes, ", "))
+		added.External, len(groups), cmp.Or(strings.Join(add.Nodes, ", "), "those of "+add.Beside))
 	if declarations != nil {
 		detail += "; declared: " + declared.Spell(declarations)
 	}
 	return &apiv1.AuditEvent{Action: "add-service", Target: name, Detail: detail}, nil
+}
+
+func (d *draft) partitionsFor(add *apiv1.AddServiceRequest, count int) ([]*apiv1.Group, error) {
+	if add.Beside != "" {
+		return d.partitionsBeside(add)
+	}
+	nodes, err := d.distinctNodes(add.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	return d.newPartitions(add.Service.Name, count, nodes), nil
 }
 
 func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error) {

@@ -209,6 +209,9 @@ func (c *calls) refused(a attempt) {
 
 // learn updates the group's route from a node's answer to whether it leads.
 func (c *calls) learn(group topology.GroupID, from topology.NodeID, l Location) {
+	if c.router.host.Map().LogOf(group) != group {
+		return // The sender's map lacks this tenant, which says nothing about its log.
+	}
 	now := c.router.host.Now()
 	c.mu.Lock()
 	defer c.unlock()

@@ -161,7 +161,7 @@ func (n *Router) receiveRequest(from way, group topology.GroupID, body *codec.Re
 	switch {
 	case !n.host.WonSinceStart(group, q.Term):
 		// An earlier process may have taken another copy, so this one can be neither taken nor refused.
-		n.tellLocation(from, group, Location{})
+		n.tellLocation(from, n.host.Map().LogOf(group), Location{})
 		q.Reply(nil, reason.OutcomeUnknown.Errorf("the leader of group %d has restarted; try again with the same key",
 			group))
 	case err != nil || message == nil:

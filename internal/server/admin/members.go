@@ -41,6 +41,9 @@ func (s *Server) SetAddress(ctx context.Context, request *apiv1.SetAddressReques
 func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_AddService{AddService: request}}
 	return s.changeMap(ctx, change, func(c *cluster) error {
+		if request.Beside != "" {
+			return c.checkNeighbors(s.config.Cache.Map(), request)
+		}
 		return c.checkHosts(request)
 	})
 }

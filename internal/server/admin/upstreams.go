@@ -33,7 +33,7 @@ func (s *Server) reportProxies(ctx context.Context) {
 			s.config.Log.Debug("the control group has not noted a proxy's configuration yet", "error", err)
 		}
 	}
-	for _, service := range s.config.Services {
+	for _, service := range s.hosted.Load().services {
 		proxy, state := s.proxyOf(service), s.config.Cache.State()
 		if proxy.GetFirst().GetDigest() != "" && control.FindFirstUpstream(state, service) == "" {
 			report(proxy.First)

@@ -101,6 +101,8 @@ type Service struct {
 	Listen string `json:"listen,omitempty"`
 	// ClientListen is a client port at which a call that names no service is for this one. A shared node has them.
 	ClientListen string `json:"clientListen,omitempty"`
+	// Added says that `service add --shared` has added it. A running node loads it, and state.json may lack it.
+	Added bool `json:"added,omitzero"`
 }
 
 // Runtime tunes the process. Zero leaves the Go runtime's or the system's default.
@@ -118,7 +120,8 @@ type Runtime struct {
 // Node is a node's whole configuration, checked. Its paths are absolute.
 type Node struct {
 	Settings
-	// Dir has the node's files.
+	// Path is that of the settings, and Dir has the node's other files.
+	Path string
 	Dir  string
 	Keys *Keys
 	// State and its Map are as they were when the configuration was generated.
@@ -134,7 +137,7 @@ func Load(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Dir: dir, HighestVersion: topology.HighestVersion}
+	n := &Node{Path: filepath.Join(dir, filepath.Base(path)), Dir: dir, HighestVersion: topology.HighestVersion}
 	if err := ReadJSON(path, &n.Settings); err != nil {
 		return nil, err
 	}
@@ -182,7 +185,7 @@ func (n *Node) checkAgainstMap() error {
 	}
 	for _, s := range n.Services {
 		partitions := n.Map.Partitions(s.Name)
-		if len(partitions) == 0 || partitions[0].External != s.External {
+		if len(partitions) == 0 && !s.Added || len(partitions) > 0 && partitions[0].External != s.External {
 			return fmt.Errorf("the cluster map has no service %q with external set to %t", s.Name, s.External)
 		}
 	}

@@ -45,17 +45,10 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	}
 	k := &Keeper{node: c, folder: folder{store, m.Proto.Generation}, stopped: make(chan error, 1)}
 	k.groups = &archive.Config{
-		Store: k.claimed(), After: c.Archive.After(), Trust: c.Keys.Trust,
-		Signers: map[string]certificate.Signer{}, KeyChanges: c.Keys.Changes, Setups: map[string]*pb.ServiceSetup{},
+		Store: k.claimed(), After: c.Archive.After(), KeyChanges: c.Keys.Changes,
 		Go: func(job func()) { go job() }, Together: together, Stop: k.stop,
 	}
-	for owner := range c.Keys.Signing {
-		signers, active := c.Keys.Signers(owner)
-		k.groups.Signers[owner] = signers[active]
-	}
-	for _, s := range c.Services {
-		k.groups.Setups[s.Name] = s.Setup()
-	}
+	k.groups = k.GroupsOf(c)
 	k.survey(ctx, m)
 	select {
 	case err := <-k.stopped:
@@ -63,6 +56,24 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	default:
 		return k, nil
 	}
+}
+
+// GroupsOf is Groups with the keys and the services of another reading of the node's files.
+func (k *Keeper) GroupsOf(c *config.Node) *archive.Config {
+	if k == nil {
+		return nil
+	}
+	groups := *k.groups
+	groups.Trust, groups.Signers = c.Keys.Trust, map[string]certificate.Signer{}
+	for owner := range c.Keys.Signing {
+		signers, active := c.Keys.Signers(owner)
+		groups.Signers[owner] = signers[active]
+	}
+	groups.Setups = map[string]*pb.ServiceSetup{}
+	for _, s := range c.Services {
+		groups.Setups[s.Name] = s.Setup()
+	}
+	return &groups
 }
 
 func together(n int, do func(i int)) {

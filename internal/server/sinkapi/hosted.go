@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/effects"
@@ -38,12 +39,12 @@ type hosted struct {
 	unfenced atomic.Uint64
 }
 
-func (s *Server) host(name string) *hosted {
+func (s *Server) host(name string, upstream guard.Upstream, place string) *hosted {
 	h := &hosted{server: s, name: name, excess: &excess{}}
-	if upstream := s.config.Upstreams[name]; upstream != nil {
+	if upstream != nil {
 		verified := &hosted{server: s, name: name, verified: true, excess: h.excess}
 		log := s.config.Log.With("service", name)
-		h.runner = effects.New(verified, upstream, log, s.config.Lock, s.config.Places[name])
+		h.runner = effects.New(verified, upstream, log, s.config.Lock, place)
 	}
 	return h
 }

@@ -58,7 +58,7 @@ func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (
 // Unfenced counts the requests without a token that this node has let pass, by service.
 func (s *Server) Unfenced() map[string]uint64 {
 	counts := map[string]uint64{}
-	for name, h := range s.hosted {
+	for name, h := range s.hosted() {
 		if n := h.unfenced.Load(); n > 0 {
 			counts[name] = n
 		}

@@ -24,7 +24,7 @@ const (
 
 // ListPermits implements apiv1.SinkServer.
 func (s *Server) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
-	g, services := s.gate(rpc.Key(ctx), cmp.Or(r.Service, rpc.Header(ctx, rpc.ServiceHeader))), s.config.Services
+	g, services := s.gate(rpc.Key(ctx), cmp.Or(r.Service, rpc.Header(ctx, rpc.ServiceHeader))), s.hostedNames()
 	if g.err != nil {
 		return nil, g.err
 	}
@@ -33,7 +33,7 @@ func (s *Server) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (
 		only, services = g.fixed.name, []string{g.fixed.name}
 	}
 	partitions, err := ExternalPartitions(m, only)
-	partitions = slices.DeleteFunc(partitions, func(p *topology.Group) bool { return s.hosted[p.Service] == nil })
+	partitions = slices.DeleteFunc(partitions, func(p *topology.Group) bool { return s.hosted()[p.Service] == nil })
 	for _, service := range services {
 		// With nothing to list, the key must still be good for what was asked.
 		listed := slices.ContainsFunc(partitions, func(p *topology.Group) bool { return p.Service == service })

@@ -188,7 +188,7 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 		err = control.ErrUnleased
 	}
 	if result.Status == sink.RootFull || result.Status == sink.PartitionFull {
-		r.server.hosted[r.partition.Service].excess.note(result.Status, r.sent(position).Carrier.Birth, r.partition)
+		r.server.hosted()[r.partition.Service].excess.note(result.Status, r.sent(position).Carrier.Birth, r.partition)
 	}
 	switch {
 	case err != nil:

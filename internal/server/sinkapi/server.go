@@ -54,7 +54,7 @@ type Server struct {
 	apiv1.UnimplementedSinkServer
 	config     Config
 	cluster    string
-	hosted     map[string]*hosted
+	services   *services
 	operations *prometheus.CounterVec
 }
 
@@ -63,15 +63,18 @@ func New(config Config) *Server {
 	if config.Leased == nil {
 		config.Leased = func() (*topology.Map, bool) { return config.Caller.Map(), true }
 	}
-	s := &Server{config: config, cluster: config.Caller.Map().Proto.ClusterId, hosted: map[string]*hosted{}}
+	s := &Server{config: config, cluster: config.Caller.Map().Proto.ClusterId}
 	s.operations = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rootfence_sink_operations_total",
 		Help: "Operations sent to partitions, by result: " +
 			"a new receipt's outcome, replayed, permitted, checked, or a reason.",
 	}, []string{"service", "result"})
+	first := &serviceList{names: config.Services, byName: map[string]*hosted{}}
 	for _, name := range config.Services {
-		s.hosted[name] = s.host(name)
+		first.byName[name] = s.host(name, config.Upstreams[name], config.Places[name])
 	}
+	s.services = &services{added: make(chan *hosted)}
+	s.services.current.Store(first)
 	return s
 }
 
@@ -82,7 +85,7 @@ func (s *Server) Metrics() prometheus.Collector { return s.operations }
 // no key, or nil for another service. It lists due permits only from the
 // partitions that this node leads, so every node may run a resolver on it.
 func (s *Server) Sink(service string) guard.Sink {
-	if h := s.hosted[service]; h != nil {
+	if h := s.hosted()[service]; h != nil {
 		return h
 	}
 	return nil
@@ -91,11 +94,21 @@ func (s *Server) Sink(service string) guard.Sink {
 // Run runs the upstreams' resolvers until Life ends, and returns once the external effects under way have settled.
 func (s *Server) Run() {
 	var runners sync.WaitGroup
-	for _, h := range s.hosted {
+	defer runners.Wait()
+	run := func(h *hosted) {
 		if h.runner != nil {
 			runners.Go(func() { h.runner.Run(s.config.Life) })
 		}
 	}
-	<-s.config.Life.Done()
-	runners.Wait()
+	for _, h := range s.hosted() {
+		run(h)
+	}
+	for {
+		select {
+		case h := <-s.services.added:
+			run(h)
+		case <-s.config.Life.Done():
+			return
+		}
+	}
 }

@@ -82,27 +82,27 @@ func (s *Server) For(service string) *Server {
 
 func (s *Server) gate(key, service string) gate {
 	service = cmp.Or(service, s.portService)
-	if service == "" && len(s.config.Services) == 1 {
-		service = s.config.Services[0]
+	if service == "" && len(s.hostedNames()) == 1 {
+		service = s.hostedNames()[0]
 	}
 	g := gate{server: s, key: key}
-	if service != "" || len(s.hosted) == 0 {
+	if service != "" || len(s.hosted()) == 0 {
 		g.fixed, g.err = s.hostedService(service)
 	}
 	return g
 }
 
 func (s *Server) hostedService(name string) (*hosted, error) {
-	switch h := s.hosted[name]; {
+	switch h := s.hosted()[name]; {
 	case h != nil:
 		return h, nil
-	case len(s.hosted) == 0:
+	case len(s.hosted()) == 0:
 		return nil, reason.Invalid.Errorf("this node is no sink; send Sink calls to a node of the service")
 	case s.config.Caller.Map().Partitions(name) == nil:
 		return nil, relay.UnknownService(name)
 	}
 	return nil, reason.Invalid.Errorf("this node hosts %s, and not %q; send the call to a node of that service",
-		strings.Join(s.config.Services, ", "), name)
+		strings.Join(s.hostedNames(), ", "), name)
 }
 
 func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
@@ -167,7 +167,7 @@ func (s *Server) inferService(call *apiv1.SinkCall) (*hosted, error) {
 	}
 	var only *hosted
 	for audience := range t.Audiences() {
-		if h := s.hosted[audience]; h != nil && only != nil {
+		if h := s.hosted()[audience]; h != nil && only != nil {
 			return nil, reason.Invalid.Errorf("this node hosts several of the token's services; "+
 				"name one in the %s header, or narrow the token to it", rpc.ServiceHeader)
 		} else if h != nil {
@@ -176,7 +176,7 @@ func (s *Server) inferService(call *apiv1.SinkCall) (*hosted, error) {
 	}
 	if only == nil {
 		return nil, reason.Forbidden.Errorf("the token covers none of this node's services (%s); "+
-			"use the token of a carrier that has one", strings.Join(s.config.Services, ", "))
+			"use the token of a carrier that has one", strings.Join(s.hostedNames(), ", "))
 	}
 	return only, nil
 }

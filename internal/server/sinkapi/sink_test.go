@@ -22,7 +22,8 @@ func (k *staleKeys) Authorize(string, ...access.Role) (string, error) {
 // A client's batch has the calls of all the node's services, and a commit needs no key.
 func TestAKeyThatCannotBeCheckedFailsOnlyTheCallsThatNeedIt(t *testing.T) {
 	keys, orders := &staleKeys{}, &hosted{name: "orders"}
-	s := &Server{config: Config{Access: keys}, hosted: map[string]*hosted{orders.name: orders}}
+	s := &Server{config: Config{Access: keys}, services: &services{}}
+	s.services.current.Store(&serviceList{byName: map[string]*hosted{orders.name: orders}})
 	commit, settle := &apiv1.SinkCall{Commit: &apiv1.CommitRequest{}}, &apiv1.SinkCall{Settle: &apiv1.SettleRequest{}}
 	calls := []*apiv1.SinkCall{commit, settle, commit, settle}
 

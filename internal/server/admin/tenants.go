@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// hosted is Config.Services and Config.Partitionable, with the services that were added since.
+type hosted struct{ services, partitionable []string }
+
+// SetServices replaces Config.Services and Config.Partitionable.
+func (s *Server) SetServices(services, partitionable []string) {
+	s.hosted.Store(&hosted{services, partitionable})
+}
+
+// checkNeighbors refuses a new tenant unless every replica of its logs can open it. A replica that cannot would apply
+// nothing more, for any service.
+func (c *cluster) checkNeighbors(m *topology.Map, add *apiv1.AddServiceRequest) error {
+	for _, g := range c.groups {
+		if mapped := m.Group(topology.GroupID(g.Id)); g.Service != add.Beside || mapped.Layout != 0 {
+			continue
+		}
+		if err := notYet(unsettled(g)); err != nil {
+			return err
+		}
+		for _, name := range g.Members {
+			if unfit := c.unfitForMore(name); unfit != "" {
+				return reason.Unavailable.Errorf("node %s %s, and a service is added only while all its nodes are "+
+					"well; mend that first", name, unfit)
+			}
+			if !slices.Contains(c.nodes[name].GetServices(), add.Service.Name) {
+				return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; "+
+					"`rootfence service add --shared` writes them", name, add.Service.Name)
+			}
+		}
+	}
+	return nil
+}
