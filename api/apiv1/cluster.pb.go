@@ -652,7 +652,9 @@ type Service struct {
 	// Only an external service has any. Declare changes them.
 	Declarations *commonv1.Declarations `protobuf:"bytes,3,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	// ProxySettings.allow, as SetService last left it.
-	Allow         []string `protobuf:"bytes,4,rep,name=allow,proto3" json:"allow,omitempty"`
+	Allow []string `protobuf:"bytes,4,rep,name=allow,proto3" json:"allow,omitempty"`
+	// No new root may name it, and no new service may have its name. Its partitions keep its ledger.
+	Removed       bool `protobuf:"varint,72,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +715,13 @@ func (x *Service) GetAllow() []string {
 		return x.Allow
 	}
 	return nil
+}
+
+func (x *Service) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type Group struct {
@@ -3018,6 +3027,50 @@ func (x *AddServiceRequest) GetBeside() string {
 	return ""
 }
 
+type RemoveServiceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveServiceRequest) Reset() {
+	*x = RemoveServiceRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveServiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveServiceRequest) ProtoMessage() {}
+
+func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveServiceRequest.ProtoReflect.Descriptor instead.
+func (*RemoveServiceRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *RemoveServiceRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
 // Adds partitions to a service. They take only roots that are created afterwards.
 type GrowServiceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3032,7 +3085,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3097,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3110,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -3094,7 +3147,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3159,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3172,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -3155,7 +3208,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3220,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3233,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -3211,7 +3264,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3276,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3289,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -3272,7 +3325,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3337,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3350,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -3332,7 +3385,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3397,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3410,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Key) GetName() string {
@@ -3415,7 +3468,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3480,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3493,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -3477,7 +3530,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3542,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3555,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -3534,7 +3587,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3599,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3612,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 type ListKeysResponse struct {
@@ -3571,7 +3624,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3636,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3649,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3615,7 +3668,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3680,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3693,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -3707,12 +3760,13 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\"\x8f\x01\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\"\xa9\x01\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
 	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x14\n" +
-	"\x05allow\x18\x04 \x03(\tR\x05allow\"\x9a\x02\n" +
+	"\x05allow\x18\x04 \x03(\tR\x05allow\x12\x18\n" +
+	"\aremoved\x18H \x01(\bR\aremoved\"\x9a\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3917,7 +3971,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
 	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\x12\x16\n" +
-	"\x06beside\x18\x05 \x01(\tR\x06beside\"d\n" +
+	"\x06beside\x18\x05 \x01(\tR\x06beside\"0\n" +
+	"\x14RemoveServiceRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"d\n" +
 	"\x12GrowServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1e\n" +
 	"\n" +
@@ -3962,7 +4018,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xe1\x10\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xaf\x11\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -3982,7 +4038,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\fRegisterKeys\x12!.rootfence.v1.RegisterKeysRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
 	"AddService\x12\x1f.rootfence.v1.AddServiceRequest\x1a\x17.rootfence.v1.MapChange\x12H\n" +
-	"\vGrowService\x12 .rootfence.v1.GrowServiceRequest\x1a\x17.rootfence.v1.MapChange\x12@\n" +
+	"\vGrowService\x12 .rootfence.v1.GrowServiceRequest\x1a\x17.rootfence.v1.MapChange\x12L\n" +
+	"\rRemoveService\x12\".rootfence.v1.RemoveServiceRequest\x1a\x17.rootfence.v1.MapChange\x12@\n" +
 	"\aDeclare\x12\x1c.rootfence.v1.DeclareRequest\x1a\x17.rootfence.v1.MapChange\x12O\n" +
 	"\n" +
 	"SetService\x12\x1f.rootfence.v1.SetServiceRequest\x1a .rootfence.v1.SetServiceResponse\x12D\n" +
@@ -4011,7 +4068,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*EndSecretsRequest)(nil),       // 0: rootfence.v1.EndSecretsRequest
 	(*EndSecretsResponse)(nil),      // 1: rootfence.v1.EndSecretsResponse
@@ -4052,38 +4109,39 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*RetireSecretsRequest)(nil),    // 36: rootfence.v1.RetireSecretsRequest
 	(*RemoveNodeRequest)(nil),       // 37: rootfence.v1.RemoveNodeRequest
 	(*AddServiceRequest)(nil),       // 38: rootfence.v1.AddServiceRequest
-	(*GrowServiceRequest)(nil),      // 39: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 40: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 41: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 42: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 43: rootfence.v1.MapChange
-	(*Key)(nil),                     // 44: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 45: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 46: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 47: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 48: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 49: rootfence.v1.RevokeKeyRequest
-	nil,                             // 50: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 51: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	nil,                             // 52: rootfence.v1.KeyFingerprints.ListsEntry
-	nil,                             // 53: rootfence.v1.KeyListFingerprints.KeysEntry
-	(*commonv1.Declarations)(nil),   // 54: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 55: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 56: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 57: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 58: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 59: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 60: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 61: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 62: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 63: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 64: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 65: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 66: rootfence.v1.ListProvidersResponse
+	(*RemoveServiceRequest)(nil),    // 39: rootfence.v1.RemoveServiceRequest
+	(*GrowServiceRequest)(nil),      // 40: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 41: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 42: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 43: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 44: rootfence.v1.MapChange
+	(*Key)(nil),                     // 45: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 46: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 47: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 48: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 49: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 50: rootfence.v1.RevokeKeyRequest
+	nil,                             // 51: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 52: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	nil,                             // 53: rootfence.v1.KeyFingerprints.ListsEntry
+	nil,                             // 54: rootfence.v1.KeyListFingerprints.KeysEntry
+	(*commonv1.Declarations)(nil),   // 55: rootfence.v1.Declarations
+	(*SetServiceRequest)(nil),       // 56: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 57: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 58: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 59: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 60: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 61: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 62: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 63: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 64: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 65: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 66: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 67: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	50, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	51, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	10, // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	8,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	9,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
@@ -4091,10 +4149,10 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	7,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
 	5,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
 	6,  // 8: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	54, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	55, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
 	11, // 10: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	16, // 11: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	51, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	52, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
 	21, // 13: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
 	17, // 14: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
 	17, // 15: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
@@ -4103,8 +4161,8 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	24, // 18: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
 	20, // 19: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
 	21, // 20: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	52, // 21: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	53, // 22: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	53, // 21: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	54, // 22: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
 	21, // 23: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
 	21, // 24: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
 	8,  // 25: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
@@ -4115,16 +4173,16 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	8,  // 30: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
 	7,  // 31: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
 	9,  // 32: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	54, // 33: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	55, // 33: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
 	4,  // 34: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	44, // 35: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	44, // 36: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	45, // 35: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	45, // 36: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
 	22, // 37: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
 	2,  // 38: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
 	14, // 39: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
 	18, // 40: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
 	28, // 41: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	47, // 42: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	48, // 42: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
 	12, // 43: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
 	30, // 44: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
 	32, // 45: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
@@ -4135,49 +4193,51 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	36, // 50: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
 	23, // 51: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
 	38, // 52: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	39, // 53: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	40, // 54: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	55, // 55: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	45, // 56: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	49, // 57: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	56, // 58: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	57, // 59: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	58, // 60: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	59, // 61: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	60, // 62: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	61, // 63: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	41, // 64: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	0,  // 65: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	3,  // 66: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	15, // 67: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	19, // 68: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	29, // 69: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	48, // 70: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	13, // 71: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	31, // 72: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	43, // 73: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	43, // 74: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	43, // 75: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	43, // 76: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	43, // 77: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	43, // 78: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	43, // 79: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	43, // 80: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	43, // 81: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	43, // 82: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	62, // 83: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	46, // 84: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	46, // 85: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	63, // 86: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	63, // 87: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	64, // 88: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	65, // 89: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	65, // 90: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	66, // 91: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	42, // 92: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 93: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	66, // [66:94] is the sub-list for method output_type
-	38, // [38:66] is the sub-list for method input_type
+	40, // 53: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	39, // 54: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
+	41, // 55: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	56, // 56: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	46, // 57: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	50, // 58: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	57, // 59: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	58, // 60: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	59, // 61: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	60, // 62: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	61, // 63: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	62, // 64: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	42, // 65: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 66: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	3,  // 67: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	15, // 68: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	19, // 69: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	29, // 70: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	49, // 71: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	13, // 72: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	31, // 73: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	44, // 74: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	44, // 75: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	44, // 76: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	44, // 77: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	44, // 78: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	44, // 79: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	44, // 80: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	44, // 81: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	44, // 82: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	44, // 83: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
+	44, // 84: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	63, // 85: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	47, // 86: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	47, // 87: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	64, // 88: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	64, // 89: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	65, // 90: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	66, // 91: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	66, // 92: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	67, // 93: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	43, // 94: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 95: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	67, // [67:96] is the sub-list for method output_type
+	38, // [38:67] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
 	38, // [38:38] is the sub-list for extension extendee
 	0,  // [0:38] is the sub-list for field type_name
@@ -4192,14 +4252,14 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
 	file_rootfence_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

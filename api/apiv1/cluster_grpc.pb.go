@@ -35,6 +35,7 @@ const (
 	Cluster_RegisterKeys_FullMethodName    = "/rootfence.v1.Cluster/RegisterKeys"
 	Cluster_AddService_FullMethodName      = "/rootfence.v1.Cluster/AddService"
 	Cluster_GrowService_FullMethodName     = "/rootfence.v1.Cluster/GrowService"
+	Cluster_RemoveService_FullMethodName   = "/rootfence.v1.Cluster/RemoveService"
 	Cluster_Declare_FullMethodName         = "/rootfence.v1.Cluster/Declare"
 	Cluster_SetService_FullMethodName      = "/rootfence.v1.Cluster/SetService"
 	Cluster_CreateKey_FullMethodName       = "/rootfence.v1.Cluster/CreateKey"
@@ -79,6 +80,8 @@ type ClusterClient interface {
 	AddService(ctx context.Context, in *AddServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// Returns when the map has changed. GetHealth shows when the new partitions have started.
 	GrowService(ctx context.Context, in *GrowServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
+	// Refused while a root that is not final reaches the service. It cannot be undone.
+	RemoveService(ctx context.Context, in *RemoveServiceRequest, opts ...grpc.CallOption) (*MapChange, error)
 	Declare(ctx context.Context, in *DeclareRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// Changes a running reverse proxy.
 	SetService(ctx context.Context, in *SetServiceRequest, opts ...grpc.CallOption) (*SetServiceResponse, error)
@@ -265,6 +268,16 @@ func (c *clusterClient) GrowService(ctx context.Context, in *GrowServiceRequest,
 	return out, nil
 }
 
+func (c *clusterClient) RemoveService(ctx context.Context, in *RemoveServiceRequest, opts ...grpc.CallOption) (*MapChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapChange)
+	err := c.cc.Invoke(ctx, Cluster_RemoveService_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) Declare(ctx context.Context, in *DeclareRequest, opts ...grpc.CallOption) (*MapChange, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MapChange)
@@ -415,6 +428,8 @@ type ClusterServer interface {
 	AddService(context.Context, *AddServiceRequest) (*MapChange, error)
 	// Returns when the map has changed. GetHealth shows when the new partitions have started.
 	GrowService(context.Context, *GrowServiceRequest) (*MapChange, error)
+	// Refused while a root that is not final reaches the service. It cannot be undone.
+	RemoveService(context.Context, *RemoveServiceRequest) (*MapChange, error)
 	Declare(context.Context, *DeclareRequest) (*MapChange, error)
 	// Changes a running reverse proxy.
 	SetService(context.Context, *SetServiceRequest) (*SetServiceResponse, error)
@@ -488,6 +503,9 @@ func (UnimplementedClusterServer) AddService(context.Context, *AddServiceRequest
 }
 func (UnimplementedClusterServer) GrowService(context.Context, *GrowServiceRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method GrowService not implemented")
+}
+func (UnimplementedClusterServer) RemoveService(context.Context, *RemoveServiceRequest) (*MapChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveService not implemented")
 }
 func (UnimplementedClusterServer) Declare(context.Context, *DeclareRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method Declare not implemented")
@@ -834,6 +852,24 @@ func _Cluster_GrowService_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_RemoveService_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveServiceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RemoveService(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RemoveService_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RemoveService(ctx, req.(*RemoveServiceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_Declare_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeclareRequest)
 	if err := dec(in); err != nil {
@@ -1120,6 +1156,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GrowService",
 			Handler:    _Cluster_GrowService_Handler,
+		},
+		{
+			MethodName: "RemoveService",
+			Handler:    _Cluster_RemoveService_Handler,
 		},
 		{
 			MethodName: "Declare",

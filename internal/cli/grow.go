@@ -30,7 +30,7 @@ A partition cannot be removed. If you interrupt the wait, the same command waits
 			if err != nil {
 				return err
 			}
-			if err := awaitGrowth(command, cluster, change.Map, request.Service); err != nil {
+			if err := awaitService(command, cluster, change.Map, request.Service); err != nil {
 				return fmt.Errorf("%s has grown, and the same command waits for its partitions again: %w",
 					request.Service, err)
 			}
@@ -48,8 +48,8 @@ A partition cannot be removed. If you interrupt the wait, the same command waits
 // explainEvery is how long a wait lasts before it gives the cluster's problems, and then between repeats.
 const explainEvery = 10 * time.Second
 
-// awaitGrowth waits until the service's partitions take roots, as far as every node that answers knows.
-func awaitGrowth(command *cobra.Command, cluster *clusterFlags, m *apiv1.ClusterMap, service string) error {
+// awaitService waits until the service's partitions take roots, as far as every node that answers knows.
+func awaitService(command *cobra.Command, cluster *clusterFlags, m *apiv1.ClusterMap, service string) error {
 	explained := time.Now()
 	for reported := false; ; time.Sleep(movePollInterval) {
 		health, err := cluster.health(command.Context())

@@ -19,11 +19,11 @@ import (
 )
 
 func newServiceCommand() *cobra.Command {
-	command := newParentCommand("service", "Add a protected service, change or grow one, or declare facts about one")
+	command := newParentCommand("service", "Add a protected service, change, grow or remove one, or declare facts about one")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(
 		newServiceAddCommand(cluster, output), newServiceSetCommand(cluster, output),
-		newServiceGrowCommand(cluster, output),
+		newServiceGrowCommand(cluster, output), newServiceRemoveCommand(cluster, output),
 		newDeclareCommand(cluster, output), newServiceObserveCommand(cluster, output),
 		newEndSecretsCommand(cluster, output))
 	return command

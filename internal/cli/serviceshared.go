@@ -56,7 +56,7 @@ func addSharedService(
 	if err := e.plan.Follow(e.dir, change.Map); err != nil {
 		return err
 	}
-	if err := awaitGrowth(command, e.cluster, change.Map, service.Name); err != nil {
+	if err := awaitService(command, e.cluster, change.Map, service.Name); err != nil {
 		return fmt.Errorf("%s is added, and the same command waits for it to start: %w", service.Name, err)
 	}
 	return output.print(command, entry, func(w io.Writer) error {

@@ -93,6 +93,9 @@ func (r *admitter) checkPartitionsExist(a *pb.Authorize, services []string, layo
 	m := r.leader.Map()
 	for _, service := range services {
 		layout := layouts.Of(service)
+		if m.WasRemoved(service) {
+			return topology.ErrRemoved(service)
+		}
 		if isBeingFounded(m, service) && r.routes.Get(service) == nil {
 			return reason.Unavailable.Errorf("the service %q has not started yet; try again", service)
 		}

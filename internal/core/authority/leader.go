@@ -179,6 +179,8 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.takeSuspend(request, replica.AnswerTo(request, reply))
 	case *pb.Resume:
 		r.takeResume(request, replica.AnswerTo(request, reply))
+	case *pb.GetServiceUse:
+		r.admitter.reportUse(request, replica.AnswerTo(request, reply))
 	case *pb.Renew:
 		r.admitter.renew(request, replica.AnswerTo(request, reply))
 	case *pb.Delivered:

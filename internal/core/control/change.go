@@ -75,6 +75,8 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.registerKeys(c.RegisterKeys)
 	case *pb.ChangeControl_AddService:
 		return d.addService(c.AddService)
+	case *pb.ChangeControl_RemoveService:
+		return d.removeService(c.RemoveService.GetService())
 	case *pb.ChangeControl_GrowService:
 		return d.growService(c.GrowService)
 	case *pb.ChangeControl_Declare:

@@ -18,14 +18,18 @@ import (
 // replicas is the size of a new group.
 const replicas = 3
 
+// service returns nil for one that was removed.
 func (d *draft) service(name string) *apiv1.Service {
-	return find(d.Map.Services, func(s *apiv1.Service) bool { return s.Name == name })
+	return find(d.Map.Services, func(s *apiv1.Service) bool { return s.Name == name && !s.Removed })
 }
 
 func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, error) {
 	name, partitions := add.GetService().GetName(), int(max(add.GetPartitions(), 1))
 	if err := limits.NewService(name); err != nil {
 		return nil, err
+	}
+	if d.wasRemoved(name) {
+		return nil, topology.ErrRemoved(name)
 	}
 	if err := limits.Count("partitions", partitions, limits.PartitionsPerService); err != nil {
 		return nil, err

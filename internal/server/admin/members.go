@@ -188,7 +188,7 @@ func canHold(n *apiv1.NodeStatus, g *apiv1.GroupHealth) bool {
 }
 
 // checkHosts refuses a node that might be unable to open the service's partitions. It would
-// stop at every start, with all its other groups, and a service cannot be removed.
+// stop at every start, with all its other groups, and a partition cannot be removed.
 func (c *cluster) checkHosts(add *apiv1.AddServiceRequest) error {
 	service := add.Service.Name
 	for _, name := range add.Nodes {

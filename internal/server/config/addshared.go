@@ -17,6 +17,8 @@ func (p *Plan) AddSharedService(s ServiceDescription, m *topology.Map) ([]*Place
 	switch err := errors.Join(limits.NewService(s.Name), s.checkHandler(), s.hosted().checkSpelling()); {
 	case err != nil:
 		return nil, err
+	case m.WasRemoved(s.Name):
+		return nil, topology.ErrRemoved(s.Name)
 	case s.ownCode():
 		return nil, errors.New("a service with code of its own needs nodes of its own; leave out --shared")
 	case neighbor == "":

@@ -175,7 +175,7 @@ func (old *Predecessor) listsOfHeaders() (all []*pb.ServiceSettings) {
 func (old *Predecessor) passOn(p *Plan) {
 	for _, s := range p.Map.Services {
 		at := slices.IndexFunc(old.Map.Proto.Services, func(o *apiv1.Service) bool { return o.Name == s.Name })
-		s.Allow = old.Map.Proto.Services[at].Allow
+		s.Allow, s.Removed = old.Map.Proto.Services[at].Allow, old.Map.WasRemoved(s.Name)
 	}
 	p.inherited = &pb.ControlState{Webhooks: old.Webhooks, Providers: old.Providers, Settings: old.listsOfHeaders()}
 	p.inherited.UpstreamSecrets = old.UpstreamSecrets

@@ -1015,6 +1015,7 @@ type ChangeControl struct {
 	//	*ChangeControl_RevokeKey
 	//	*ChangeControl_Declare
 	//	*ChangeControl_GrowService
+	//	*ChangeControl_RemoveService
 	//	*ChangeControl_SetWebhook
 	//	*ChangeControl_RemoveWebhook
 	//	*ChangeControl_SetProvider
@@ -1184,6 +1185,15 @@ func (x *ChangeControl) GetGrowService() *apiv1.GrowServiceRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetRemoveService() *apiv1.RemoveServiceRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_RemoveService); ok {
+			return x.RemoveService
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetSetWebhook() *apiv1.SetWebhookRequest {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeControl_SetWebhook); ok {
@@ -1322,6 +1332,10 @@ type ChangeControl_GrowService struct {
 	GrowService *apiv1.GrowServiceRequest `protobuf:"bytes,70,opt,name=grow_service,json=growService,proto3,oneof"`
 }
 
+type ChangeControl_RemoveService struct {
+	RemoveService *apiv1.RemoveServiceRequest `protobuf:"bytes,72,opt,name=remove_service,json=removeService,proto3,oneof"`
+}
+
 type ChangeControl_SetWebhook struct {
 	SetWebhook *apiv1.SetWebhookRequest `protobuf:"bytes,120,opt,name=set_webhook,json=setWebhook,proto3,oneof"`
 }
@@ -1377,6 +1391,8 @@ func (*ChangeControl_RevokeKey) isChangeControl_Change() {}
 func (*ChangeControl_Declare) isChangeControl_Change() {}
 
 func (*ChangeControl_GrowService) isChangeControl_Change() {}
+
+func (*ChangeControl_RemoveService) isChangeControl_Change() {}
 
 func (*ChangeControl_SetWebhook) isChangeControl_Change() {}
 
@@ -2048,7 +2064,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x125\n" +
-	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xc5\v\n" +
+	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\x92\f\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -2067,7 +2083,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"revoke_key\x18\b \x01(\v2\x1e.rootfence.v1.RevokeKeyRequestH\x00R\trevokeKey\x128\n" +
 	"\adeclare\x18\x1e \x01(\v2\x1c.rootfence.v1.DeclareRequestH\x00R\adeclare\x12E\n" +
-	"\fgrow_service\x18F \x01(\v2 .rootfence.v1.GrowServiceRequestH\x00R\vgrowService\x12B\n" +
+	"\fgrow_service\x18F \x01(\v2 .rootfence.v1.GrowServiceRequestH\x00R\vgrowService\x12K\n" +
+	"\x0eremove_service\x18H \x01(\v2\".rootfence.v1.RemoveServiceRequestH\x00R\rremoveService\x12B\n" +
 	"\vset_webhook\x18x \x01(\v2\x1f.rootfence.v1.SetWebhookRequestH\x00R\n" +
 	"setWebhook\x12K\n" +
 	"\x0eremove_webhook\x18y \x01(\v2\".rootfence.v1.RemoveWebhookRequestH\x00R\rremoveWebhook\x12E\n" +
@@ -2186,17 +2203,18 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*apiv1.RevokeKeyRequest)(nil),      // 42: rootfence.v1.RevokeKeyRequest
 	(*apiv1.DeclareRequest)(nil),        // 43: rootfence.v1.DeclareRequest
 	(*apiv1.GrowServiceRequest)(nil),    // 44: rootfence.v1.GrowServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 45: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 46: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 47: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 48: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 49: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 50: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 51: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 52: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 53: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 54: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 55: rootfence.internal.v1.UncheckedEvent
+	(*apiv1.RemoveServiceRequest)(nil),  // 45: rootfence.v1.RemoveServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 46: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 47: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 48: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 49: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 50: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 51: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 52: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 53: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 54: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 55: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 56: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	26, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
@@ -2229,32 +2247,33 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	42, // 27: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
 	43, // 28: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
 	44, // 29: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	45, // 30: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	46, // 31: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	47, // 32: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	48, // 33: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	49, // 34: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	50, // 35: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	51, // 36: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	4,  // 37: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	52, // 38: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 39: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	52, // 40: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	53, // 41: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	0,  // 42: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	54, // 43: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	12, // 44: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	23, // 45: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	11, // 46: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	22, // 47: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	21, // 48: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	55, // 49: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	25, // 50: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	45, // 30: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
+	46, // 31: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	47, // 32: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	48, // 33: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	49, // 34: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	50, // 35: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	51, // 36: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	52, // 37: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	4,  // 38: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	53, // 39: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	0,  // 40: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	53, // 41: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	54, // 42: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	0,  // 43: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	55, // 44: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	12, // 45: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	23, // 46: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	11, // 47: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	22, // 48: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	21, // 49: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	56, // 50: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	25, // 51: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2278,6 +2297,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_RevokeKey)(nil),
 		(*ChangeControl_Declare)(nil),
 		(*ChangeControl_GrowService)(nil),
+		(*ChangeControl_RemoveService)(nil),
 		(*ChangeControl_SetWebhook)(nil),
 		(*ChangeControl_RemoveWebhook)(nil),
 		(*ChangeControl_SetProvider)(nil),

@@ -460,6 +460,96 @@ func (x *PermitPage) GetNext() uint64 {
 	return 0
 }
 
+// Asks a shard whether a service is still in use. Reply: ServiceUse.
+type GetServiceUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetServiceUse) Reset() {
+	*x = GetServiceUse{}
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetServiceUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetServiceUse) ProtoMessage() {}
+
+func (x *GetServiceUse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetServiceUse.ProtoReflect.Descriptor instead.
+func (*GetServiceUse) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetServiceUse) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+type ServiceUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A root of the shard that is not final names the service, or has adopted a carrier that does.
+	Reached       bool `protobuf:"varint,1,opt,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceUse) Reset() {
+	*x = ServiceUse{}
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceUse) ProtoMessage() {}
+
+func (x *ServiceUse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceUse.ProtoReflect.Descriptor instead.
+func (*ServiceUse) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ServiceUse) GetReached() bool {
+	if x != nil {
+		return x.Reached
+	}
+	return false
+}
+
 // Asks a shard's or partition's leader for its gauges. It is no linearizable read. Reply: Gauges.
 type GetGauges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +561,7 @@ type GetGauges struct {
 
 func (x *GetGauges) Reset() {
 	*x = GetGauges{}
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +573,7 @@ func (x *GetGauges) String() string {
 func (*GetGauges) ProtoMessage() {}
 
 func (x *GetGauges) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +586,7 @@ func (x *GetGauges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGauges.ProtoReflect.Descriptor instead.
 func (*GetGauges) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetGauges) GetConfirmed() bool {
@@ -540,7 +630,7 @@ type Gauges struct {
 
 func (x *Gauges) Reset() {
 	*x = Gauges{}
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +642,7 @@ func (x *Gauges) String() string {
 func (*Gauges) ProtoMessage() {}
 
 func (x *Gauges) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +655,7 @@ func (x *Gauges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gauges.ProtoReflect.Descriptor instead.
 func (*Gauges) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Gauges) GetRestorePoint() *apiv1.RestorePointHealth {
@@ -738,6 +828,11 @@ const file_rootfence_internal_v1_partition_proto_rawDesc = "" +
 	"PermitPage\x12.\n" +
 	"\apermits\x18\x01 \x03(\v2\x14.rootfence.v1.PermitR\apermits\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\")\n" +
+	"\rGetServiceUse\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"&\n" +
+	"\n" +
+	"ServiceUse\x12\x18\n" +
+	"\areached\x18\x01 \x01(\bR\areached\")\n" +
 	"\tGetGauges\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"\xf0\a\n" +
 	"\x06Gauges\x12F\n" +
@@ -783,7 +878,7 @@ func file_rootfence_internal_v1_partition_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_partition_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_rootfence_internal_v1_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*Ops)(nil),                      // 0: rootfence.internal.v1.Ops
 	(*Results)(nil),                  // 1: rootfence.internal.v1.Results
@@ -792,20 +887,22 @@ var file_rootfence_internal_v1_partition_proto_goTypes = []any{
 	(*ListPermits)(nil),              // 4: rootfence.internal.v1.ListPermits
 	(*AwaitFence)(nil),               // 5: rootfence.internal.v1.AwaitFence
 	(*PermitPage)(nil),               // 6: rootfence.internal.v1.PermitPage
-	(*GetGauges)(nil),                // 7: rootfence.internal.v1.GetGauges
-	(*Gauges)(nil),                   // 8: rootfence.internal.v1.Gauges
-	nil,                              // 9: rootfence.internal.v1.Gauges.PointFromEntry
-	nil,                              // 10: rootfence.internal.v1.Gauges.UndeliveredEntry
-	(*commonv1.Permit)(nil),          // 11: rootfence.v1.Permit
-	(*apiv1.RestorePointHealth)(nil), // 12: rootfence.v1.RestorePointHealth
-	(*apiv1.ArchiveHealth)(nil),      // 13: rootfence.v1.ArchiveHealth
+	(*GetServiceUse)(nil),            // 7: rootfence.internal.v1.GetServiceUse
+	(*ServiceUse)(nil),               // 8: rootfence.internal.v1.ServiceUse
+	(*GetGauges)(nil),                // 9: rootfence.internal.v1.GetGauges
+	(*Gauges)(nil),                   // 10: rootfence.internal.v1.Gauges
+	nil,                              // 11: rootfence.internal.v1.Gauges.PointFromEntry
+	nil,                              // 12: rootfence.internal.v1.Gauges.UndeliveredEntry
+	(*commonv1.Permit)(nil),          // 13: rootfence.v1.Permit
+	(*apiv1.RestorePointHealth)(nil), // 14: rootfence.v1.RestorePointHealth
+	(*apiv1.ArchiveHealth)(nil),      // 15: rootfence.v1.ArchiveHealth
 }
 var file_rootfence_internal_v1_partition_proto_depIdxs = []int32{
-	11, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
-	12, // 1: rootfence.internal.v1.Gauges.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	9,  // 2: rootfence.internal.v1.Gauges.point_from:type_name -> rootfence.internal.v1.Gauges.PointFromEntry
-	10, // 3: rootfence.internal.v1.Gauges.undelivered:type_name -> rootfence.internal.v1.Gauges.UndeliveredEntry
-	13, // 4: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
+	13, // 0: rootfence.internal.v1.PermitPage.permits:type_name -> rootfence.v1.Permit
+	14, // 1: rootfence.internal.v1.Gauges.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	11, // 2: rootfence.internal.v1.Gauges.point_from:type_name -> rootfence.internal.v1.Gauges.PointFromEntry
+	12, // 3: rootfence.internal.v1.Gauges.undelivered:type_name -> rootfence.internal.v1.Gauges.UndeliveredEntry
+	15, // 4: rootfence.internal.v1.Gauges.archive:type_name -> rootfence.v1.ArchiveHealth
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -824,7 +921,7 @@ func file_rootfence_internal_v1_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_partition_proto_rawDesc), len(file_rootfence_internal_v1_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

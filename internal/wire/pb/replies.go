@@ -106,5 +106,7 @@ func (*FindRows) ReplyType() *ArchivedRows { return nil }
 
 // Requests to any group.
 
+func (*GetServiceUse) ReplyType() *ServiceUse { return nil }
+
 func (*GetGauges) ReplyType() *Gauges    { return nil }
 func (*ListAudit) ReplyType() *AuditPage { return nil }
