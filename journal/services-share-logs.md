@@ -38,6 +38,18 @@ of its own, since it is added to get more turns.
 
 A revoke still sends one frame to each tenant. The frames share a write, and the fences that arrive in one turn share an entry.
 
+## Adding and removing a service
+
+The keys go to the nodes first, and the map changes only when every member reports the service. In the other order, a member without the keys could not apply the new tenant's
+entries, and would fall behind for all services. A member whose map is merely late does wait like that, until the map arrives. An entry that described the new tenant would spare it that wait,
+but the tenants would then be listed in two places that a rollback could set apart.
+
+A log of 0.5.0 could have taken tenants too, with its first tenant's keys left as they are. Its entries would then have had two forms. Founding three new logs beside it
+uses what `service grow` already had, and every later service joins those.
+
+A removal only marks the service in the map. Its partitions stay as idle tenants. So a root that slips in between the check and the mark is still fenced and certified, and
+no shard needs an entry. Deleting the partitions would need that entry, and a new home for the ledger.
+
 ## Measurements
 
 All are single runs on 8 cores of a shared machine with a shared disk, so the tails say little. The workload has 12 services, nine of them external, 2,000 roots

@@ -1,0 +1,36 @@
+//go:build integration
+
+package rolling
+
+import (
+	"testing"
+
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/fleet"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestAnUpgradedClusterTakesSharedServices(t *testing.T) { fromEachRelease(t, takesSharedServices) }
+
+func takesSharedServices(t *testing.T, release string, _ topology.Version) {
+	f := fleet.Start(t, local.Spec{Release: buildRelease(t, release), Shards: 1, Services: fleet.StandIns("payments")})
+	old := f.Root("old", 1, "payments")[0]
+	for _, node := range f.Cluster.File.Processes() {
+		f.Must(f.Cluster.Upgrade(node.Name))
+		f.Must(f.Cluster.WaitReady(f.Ctx))
+	}
+	awaitNewVersion(f)
+	program := localtest.Binary(t)
+	for _, name := range []string{"refunds", "credits"} {
+		run(t, "", program, "service", "add", name, "--shared", "--handler", "payments", "--cluster", f.Cluster.Path)
+		f.Commit(name, fleet.Effect(f.Root(name, 1, name, "payments")[0], "key"))
+		run(t, "", program, "revoke", name, "--reason", "done", "--cluster", f.Cluster.Path)
+	}
+	f.Commit("payments", fleet.Effect(old, "key"))
+	m := must.Get(topology.New(localtest.Connect(t, f.Cluster.File).Map()))
+	if m.Partitions("payments")[0].SharesLog() || len(m.Partitions("credits")[0].Tenants()) != 2 {
+		t.Error("the added services should share new logs, beside those of the first")
+	}
+}
