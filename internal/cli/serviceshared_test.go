@@ -1,4 +1,4 @@
-package cli
+package cli_test
 
 import (
 	"net"
@@ -25,7 +25,7 @@ func TestASharedServiceIsAddedWithoutARestartAndOutlivesLostDisks(t *testing.T) 
 	s.exits(1, "service add refunds --shared --external", "exists with other settings")
 	s.exits(1, "service add stock --shared --handler mine", "no handler")
 	s.pay("refunded", "refunds", 3)
-	s.exits(0, "revoke refunded --reason done")
+	s.exits(0, "revoke refunded --yes --reason done")
 	s.exports("refunded", 0, 3)
 
 	// The node starts from a map that lacks the service.

@@ -34,6 +34,23 @@ func TestSharedLogScripts(t *testing.T) {
 	})
 }
 
+func TestIdleTenantScripts(t *testing.T) {
+	t.Parallel()
+	shared := func(s script) plan {
+		p := s.plan()
+		p.shareLogs([][]uint64{s.sinks})
+		return p
+	}
+	runScriptsOn(t, shared, []script{{"all have slept for two leases", three, func(w *world) {
+		_, carrier := w.agent()
+		w.sleep(2 * w.plan.lease)
+		first := w.history.Effect(carrier, payments, w.name("key"))
+		if w.attempt(first, "pay", habits{}); first.Receipt == nil {
+			history.Violate(history.Progress, "the first effect after a quiet time is refused")
+		}
+	}}})
+}
+
 func TestNewTenantScripts(t *testing.T) {
 	t.Parallel()
 	adding := func(toSharedLogs bool) func(script) plan {

@@ -96,6 +96,8 @@ func TestANodeSpeaksOnlyForWhatItHosts(t *testing.T) {
 	}{
 		{mailNode, shard, &pb.Renew{Partition: mail}, true},
 		{mailNode, shard, &pb.Renew{Partition: pay}, false},
+		{mailNode, shard, &pb.Renew{Partition: mail, Neighbors: []uint32{pay}}, false},
+		{mailNode, shard, &pb.Renew{Partition: mail, Neighbors: []uint32{999}}, true},
 		{mailNode, shard, leavesOf(mail), true},
 		{mailNode, shard, leavesOf(mail, pay), false},
 		{formerMailNode, shard, leavesOf(mail), true},

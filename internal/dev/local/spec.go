@@ -126,8 +126,19 @@ func (s *Service) needsUpstream() bool {
 func (s *Spec) ports() int {
 	// A sink has at most this many for each service, and an authority node with Colocate one more.
 	const perNode = 4
-	authority := (perNode + len(s.Services)) * max(config.Replicas, s.AuthorityNodes)
-	return authority + s.Edges + len(s.Services)*(1+s.Edges+perNode*max(config.Replicas, s.SinksPerService))
+	authorityNodes := max(config.Replicas, s.AuthorityNodes)
+	ports, shared := perNode*authorityNodes+s.Edges, 0
+	for _, service := range s.Services {
+		isPlain := service.Command == nil && !service.Isolated && !service.Listener
+		if isPlain && !s.Isolate && !s.Colocate && s.Release == "" {
+			if shared++; shared > config.MaxClientPorts {
+				ports++ // It may have an upstream.
+				continue
+			}
+		}
+		ports += 1 + authorityNodes + s.Edges + perNode*max(config.Replicas, s.SinksPerService)
+	}
+	return ports
 }
 
 // nodeProgram returns the program that nodes start with.

@@ -181,7 +181,7 @@ func (p *placer) addService(s ServiceDescription, pool []*nodeLoad) {
 		if s.Listener {
 			hosted.Listen = p.nextAddress(node.machine)
 		}
-		if s.Shared() && len(node.Services) < maxClientPorts {
+		if s.Shared() && len(node.Services) < MaxClientPorts {
 			hosted.ClientListen = p.nextAddress(node.machine)
 		}
 		node.Services = append(node.Services, hosted)
@@ -239,8 +239,8 @@ func (p *placer) addGroup(group *apiv1.Group, members []*nodeLoad) {
 	p.Map.Groups = append(p.Map.Groups, group)
 }
 
-// maxClientPorts of a shared node's services have a client port of their own. Calls to the others name their service.
-const maxClientPorts = 64
+// MaxClientPorts of a shared node's services have a client port of their own. Calls to the others name their service.
+const MaxClientPorts = 64
 
 // hugeHeapServices in one process make a heap so large that huge pages save more than their slow faults cost.
 const hugeHeapServices = 4

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
@@ -52,11 +51,7 @@ func (p pools) named() port.Pools { return port.Pools{"client": p.clients, "oper
 
 // clientCallers knows a caller by a key or a token. That only decides whose share a connection counts towards,
 // so the last keys known will do, and a revoked root's token is still that root's.
-func clientCallers(c *config.Node, cache *control.Cache, keyring *token.Keyring) rpcserver.Callers {
-	audiences := c.ServiceNames()
-	if c.Authority {
-		audiences = append(audiences, token.Authority)
-	}
+func clientCallers(cache *control.Cache, keyring *token.Keyring, hosts func(audience string) bool) rpcserver.Callers {
 	return rpcserver.Callers{
 		ByKey: func(key string) connlimit.Caller {
 			if name := cache.KeyName(key); name != "" {
@@ -66,11 +61,19 @@ func clientCallers(c *config.Node, cache *control.Cache, keyring *token.Keyring)
 		},
 		ByToken: func(text string) connlimit.Caller {
 			t, err := token.Parse(text)
-			valid := func(audience string) bool { return keyring.Verify(t, audience) == nil }
-			if err != nil || !slices.ContainsFunc(audiences, valid) {
+			if err != nil {
 				return connlimit.Caller{}
 			}
-			return connlimit.Caller{Name: t.Carrier.Birth.String()}
+			for audience := range t.Audiences() {
+				if !hosts(audience) {
+					continue
+				}
+				if keyring.Verify(t, audience) != nil {
+					break
+				}
+				return connlimit.Caller{Name: t.Carrier.Birth.String()}
+			}
+			return connlimit.Caller{}
 		},
 	}
 }

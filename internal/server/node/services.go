@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/hosting"
 	"github.com/rootfence/rootfence/internal/server/port"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -41,14 +42,24 @@ func (v *clusterView) TellPeers(ctx context.Context, service string, note []byte
 	return nil, false
 }
 
+// implementServices also takes out of the node's settings what it will not run.
 func (n *node) implementServices(implement hosting.Implement) error {
 	c := n.config
 	n.services = &hosting.Set{Process: c.Name, DataDir: c.DataDir, Cluster: &n.cluster, Implement: implement}
+	m := n.cache.Map()
+	var running []config.Service
 	for _, listed := range c.Services {
-		if _, err := n.services.Add(listed, c.Keys.Tokens[listed.Name]); err != nil {
-			return err
+		if listed.External && m.WasRemoved(listed.Name) {
+			listed.Listen = "" // Its ledger needs no code, and its credential may be gone.
+		} else if _, err := n.services.Add(listed, c.Keys.Tokens[listed.Name]); err != nil {
+			if m.Partitions(listed.Name) != nil {
+				return err
+			}
+			continue // One that is still being added keeps no other from starting. serveAddedServices reports it.
 		}
+		running = append(running, listed)
 	}
+	c.Services = running
 	return nil
 }
 
@@ -68,6 +79,9 @@ func (n *node) partitionable() (names []string) {
 
 // holderLock returns nil if the node holds no permits itself, or cannot have the lock.
 func (n *node) holderLock() *guard.Lock {
+	if slices.ContainsFunc(n.config.Services, func(s config.Service) bool { return s.ClientListen != "" }) {
+		return hosting.Lock(n.config.DataDir, n.log) // A shared sink may be given a proxy later.
+	}
 	for _, h := range n.services.All() {
 		if h.HTTP != nil || h.Upstream != nil {
 			return hosting.Lock(n.config.DataDir, n.log)
@@ -92,14 +106,27 @@ func (n *node) beginServiceCall(service string) bool {
 	return true
 }
 
+// serveService runs only the resolver of a service that has no port of its own.
 func (n *node) serveService(ctx context.Context, own *port.Port, name string) {
 	hosted := n.services.Get(name)
 	effects := guard.NewInNode(n.front.Sink(name), n.log, n.lock, hosted.Place())
 	if resolver := hosted.Resolver; resolver != nil {
 		defer start(func(ctx context.Context) { effects.RunResolver(ctx, resolver) })()
 	}
+	if own == nil {
+		<-ctx.Done()
+	} else {
+		n.serveHandler(ctx, own, name, hosted.HTTP(effects))
+	}
+	settling, cancel := context.WithTimeout(context.WithoutCancel(ctx), port.DrainTimeout)
+	defer cancel()
+	if err := effects.Close(settling); err != nil {
+		n.log.Warn("permits may stay open", "service", name, "error", err)
+	}
+}
+
+func (n *node) serveHandler(ctx context.Context, own *port.Port, name string, handler http.Handler) {
 	own.Drain, own.DiskReserve = port.EffectDrainTimeout, n.host.ReserveBytes
-	handler := hosted.HTTP(effects)
 	own.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !n.beginServiceCall(name) {
 			rpc.WriteProblem(w, errEmptied, "")
@@ -108,9 +135,4 @@ func (n *node) serveService(ctx context.Context, own *port.Port, name string) {
 		defer n.serviceCalls.Add(-1)
 		handler.ServeHTTP(w, r)
 	}), nil)
-	settling, cancel := context.WithTimeout(context.WithoutCancel(ctx), port.DrainTimeout)
-	defer cancel()
-	if err := effects.Close(settling); err != nil {
-		n.log.Warn("permits may stay open", "service", name, "error", err)
-	}
 }

@@ -26,7 +26,7 @@ func takesSharedServices(t *testing.T, release string, _ topology.Version) {
 	for _, name := range []string{"refunds", "credits"} {
 		run(t, "", program, "service", "add", name, "--shared", "--handler", "payments", "--cluster", f.Cluster.Path)
 		f.Commit(name, fleet.Effect(f.Root(name, 1, name, "payments")[0], "key"))
-		run(t, "", program, "revoke", name, "--reason", "done", "--cluster", f.Cluster.Path)
+		run(t, "", program, "revoke", name, "--yes", "--reason", "done", "--cluster", f.Cluster.Path)
 	}
 	f.Commit("payments", fleet.Effect(old, "key"))
 	m := must.Get(topology.New(localtest.Connect(t, f.Cluster.File).Map()))
