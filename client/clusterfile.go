@@ -119,7 +119,9 @@ func ReadClusterFile(path string) (*ClusterFile, error) {
 func (f *ClusterFile) Config() (Config, error) {
 	config := Config{Key: f.OperatorKey, OperatorURLs: map[string]string{}}
 	for _, n := range f.Nodes {
-		config.URLs = append(config.URLs, n.URL)
+		if !slices.Contains(config.URLs, n.URL) {
+			config.URLs = append(config.URLs, n.URL)
+		}
 		if n.OperatorURL != "" {
 			config.OperatorURLs[n.URL] = n.OperatorURL
 		}

@@ -25,7 +25,8 @@ import (
 var auditActions = []string{
 	"abandon", "add-node", "add-service", "amend", "block", "create-key", "create-root", "declare", "end-secrets",
 	"grow-service", "hold-requests", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind",
-	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-webhook", "replace-node", "restore",
+	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-service", "remove-webhook",
+	"replace-node", "restore",
 	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-provider", "set-service", "set-webhook",
 	"settle", "signal-missed", "signal-revoked", "stop", "suspend", "tool-server", "unblock", "use-root", "vouch",
 }

@@ -219,11 +219,10 @@ func mayHaveData(node client.ClusterNode) bool {
 // checkServicesHaveData refuses a service none of whose nodes has a data directory, as after `service add`.
 // It could never become ready, and once its nodes had run, bootstrap would refuse them.
 func checkServicesHaveData(file *client.ClusterFile) error {
+	withData := slices.DeleteFunc(file.Processes(), func(node client.ClusterNode) bool { return !mayHaveData(node) })
 	for _, node := range file.Nodes {
-		hasData := func(peer client.ClusterNode) bool {
-			return peer.Hosts(node.Service) && mayHaveData(peer)
-		}
-		if node.Service == "" || slices.ContainsFunc(file.Nodes, hasData) {
+		hosts := func(peer client.ClusterNode) bool { return peer.Hosts(node.Service) }
+		if node.Service == "" || slices.ContainsFunc(withData, hosts) {
 			continue
 		}
 		var steps strings.Builder
