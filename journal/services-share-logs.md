@@ -52,7 +52,7 @@ no shard needs an entry. Deleting the partitions would need that entry, and a ne
 
 ## Measurements
 
-All are single runs on 8 cores of a shared machine with a shared disk, so the tails say little. The workload has 12 services, nine of them external, 2,000 roots
+These are all the runs, on 8 cores of a shared machine with a shared disk, so the tails say little. The workload has 12 services, nine of them external, 2,000 roots
 and 62 revokes a second, for 12 s. Times are in ms, and CPU is the nodes'.
 
 | effects a second | logs | CPU, µs | certificate p99 | live p99 | busiest leader |
@@ -67,6 +67,16 @@ and 62 revokes a second, for 12 s. Times are in ms, and CPU is the nodes'.
 The guess was that the cost at a low rate lay in the number of groups. It mostly does not. A node's groups already shared each message and sync, and a node with
 little to do starts its next round sooner. The profile at 10,000 is flat: 25% system calls, 13% Go's scheduler, 9% applies and 5% the tenants' steps.
 
+The prototype had made mass revokes stall live effects for longer. With the two windows that does not show. The windows were not measured apart from the sharing.
+
+| at 20,000 live effects a second | logs | CPU, µs | acknowledged p99 | certificate p99 | live p99 |
+|---|---|--:|--:|--:|--:|
+| 6,000 roots revoked at once, two runs | 36 | 208, 213 | 474, 592 | 1,390, 1,910 | 151, 165 |
+| | 3 | 186, 194 | 452, 330 | 1,370, 1,310 | 154, 88 |
+| two atomic services get 250,000 more | 36 | 24 | 91 | 98 | 122 |
+| | 3 | 18 | 26 | 30 | 24 |
+| 1,000 services, ten of them external, 5 to 50 for each root | 3 | 175 | 49 | 62 | 72 |
+
 | 1,000 idle services, six nodes | cores | open files of a sink | its goroutines | its memory, MB |
 |---|--:|--:|--:|--:|
 | no archive | 0.32 | 113 | 251 | 660 |
@@ -76,6 +86,8 @@ little to do starts its next round sooner. The profile at 10,000 is flat: 25% sy
 
 - With an archive, each idle partition still uploads an empty batch every 5 s, and answers each restore point. That is the miss in the last row. The empty batches
   date a restore that has no point, and reveal a rollback, so leaving them out needs a change to model/rollback.pml first.
+- A shard looks at its link to every partition in each step, which was a tenth of its CPU with 1,000 services.
+- A node's certificate names each of its services, so it has about 45 kB with 1,000 of them.
 - A service with a resolver asks for due permits five times a second. None of the 1,000 had one.
 - The tenants of a log share the store's filters for absent keys, which give up at four million keys of one kind. Twelve services reach that twelve times sooner, and a root's
   first effect then asks Pebble. Filters for each tenant would undo that.
