@@ -6,7 +6,7 @@ import (
 	"math"
 )
 
-// Tenant is one of the state machines that share a store. Each sees only its own keys, as if it had the store to itself.
+// Tenant is one of the state machines that share a store. Each sees only its own keys, as if it were alone there.
 //
 // A stored key has the tenant after its first byte, since that byte decides how the store files and filters a value.
 // No key may be empty.

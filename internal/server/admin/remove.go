@@ -23,8 +23,9 @@ func (s *Server) checkRemovable(ctx context.Context, m *topology.Map, service st
 	unanswered := func(g *topology.Group, err error) error {
 		return reason.Unavailable.Errorf("%s cannot say whether %s is still in use: %v", g.Name, service, err)
 	}
+	question := &pb.GetServiceUse{Service: service}
 	for _, shard := range m.Shards {
-		reach, err := control.Ask(ctx, s.config.Host, shard.ID, &pb.GetServiceUse{Service: service}, urgent(statusTimeout))
+		reach, err := control.Ask(ctx, s.config.Host, shard.ID, question, urgent(statusTimeout))
 		if err != nil {
 			return unanswered(shard, err)
 		} else if reach.Reached {

@@ -32,7 +32,7 @@ func (m *Map) LogOf(id GroupID) GroupID {
 	return id
 }
 
-// findTenants checks that each shared log is named after its first tenant, and that its tenants have one set of members.
+// findTenants checks that each shared log is named after its first tenant, and that all have the same members.
 func (m *Map) findTenants() error {
 	logOf, tenants := map[GroupID]GroupID{}, map[GroupID][]*Group{}
 	for _, p := range m.Proto.GetGroups() {
@@ -46,7 +46,7 @@ func (m *Map) findTenants() error {
 		tenants[log] = append(tenants[log], g)
 		switch first := tenants[log][0]; {
 		case g.Kind != KindSink || g.Layout != 0:
-			return fmt.Errorf("group %q shares a log, and is not among the partitions that a service began with", g.Name)
+			return fmt.Errorf("group %q shares a log, and is no partition that a service began with", g.Name)
 		case first.ID != log:
 			return fmt.Errorf("group %q is the first in log %d, and has another id", g.Name, log)
 		case !slices.Equal(g.Members, first.Members) || !slices.Equal(g.Former, first.Former):
