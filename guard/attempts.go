@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -50,8 +51,13 @@ func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 		Operation: permit.Operation, PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope,
 		ExternalRef: permit.ExternalRef, HolderState: permit.HolderState, Awaited: permit.Fenced,
 		Suspended: permit.Suspended, KeyScope: scopeOfHolder(permit.Holder), permit: permit.Permit,
-		holder: permit.Holder, Traits: listed,
+		holder: permit.Holder, Traits: listed, Quiet: isQuiet(permit),
 	}, err
+}
+
+// isQuiet reports that the permit's holder has let more than one heartbeat pass.
+func isQuiet(permit *apiv1.Permit) bool {
+	return time.Duration(permit.SilenceMs)*time.Millisecond >= heartbeatInterval*4/3
 }
 
 // upstream returns where the attempt's request goes, as the sink will see it.

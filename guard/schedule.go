@@ -33,11 +33,11 @@ type setback struct {
 
 // circumstances is what may make a resolver's next try go better, so a change of it ends a pause.
 type circumstances struct {
-	fenced, holderStopped bool
+	fenced, holderStopped, holderQuiet bool
 }
 
 func circumstancesOf(p *apiv1.Permit) circumstances {
-	return circumstances{p.Fenced || p.Suspended, p.HolderState == ident.HolderStopped}
+	return circumstances{p.Fenced || p.Suspended, p.HolderState == ident.HolderStopped, isQuiet(p)}
 }
 
 // schedule decides which due permit is resolved next, so that no root's slow permits hold up another root's revoke.

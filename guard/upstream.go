@@ -46,6 +46,8 @@ type Attempt struct {
 	Traits traits.Traits
 	// HolderState is for a Resolver: ident.HolderAlive, ident.HolderSilent or ident.HolderStopped.
 	HolderState string
+	// Quiet says that its holder has not been heard for 0.4 s. That proves nothing: the holder may still be at work.
+	Quiet bool
 	// Awaited is for a Resolver: the root is fenced, and its revoke waits for this attempt.
 	Awaited bool
 	// Suspended is for a Resolver: a suspension waits for this attempt.

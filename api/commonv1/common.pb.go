@@ -1093,7 +1093,9 @@ type Permit struct {
 	UpstreamMoved bool   `protobuf:"varint,23,opt,name=upstream_moved,json=upstreamMoved,proto3" json:"upstream_moved,omitempty"`
 	Outlasts      string `protobuf:"bytes,24,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
 	// The outlasts of its holder's report, if something works on.
-	LeftBehind    string `protobuf:"bytes,25,opt,name=left_behind,json=leftBehind,proto3" json:"left_behind,omitempty"`
+	LeftBehind string `protobuf:"bytes,25,opt,name=left_behind,json=leftBehind,proto3" json:"left_behind,omitempty"`
+	// How long ago it was admitted, or its holder last checked it. A node of release 0.5.0 gives 0.
+	SilenceMs     uint64 `protobuf:"varint,40,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1303,13 @@ func (x *Permit) GetLeftBehind() string {
 		return x.LeftBehind
 	}
 	return ""
+}
+
+func (x *Permit) GetSilenceMs() uint64 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
 }
 
 type ListPermitsRequest struct {
@@ -1584,7 +1593,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"settled_by\x18\x0f \x01(\tR\tsettledBy\x12\x12\n" +
 	"\x04note\x18\x10 \x01(\tR\x04note\x12\x16\n" +
-	"\x06amends\x18\x11 \x01(\tR\x06amends\"\xc9\x05\n" +
+	"\x06amends\x18\x11 \x01(\tR\x06amends\"\xe8\x05\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
@@ -1615,7 +1624,9 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x0eupstream_moved\x18\x17 \x01(\bR\rupstreamMoved\x12\x1a\n" +
 	"\boutlasts\x18\x18 \x01(\tR\boutlasts\x12\x1f\n" +
 	"\vleft_behind\x18\x19 \x01(\tR\n" +
-	"leftBehind\"\xdf\x01\n" +
+	"leftBehind\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18( \x01(\x04R\tsilenceMs\"\xdf\x01\n" +
 	"\x12ListPermitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x19\n" +

@@ -12,6 +12,8 @@ type finding struct {
 	Status      int    `json:"status,omitempty"`
 	ContentType string `json:"contentType,omitempty"`
 	Body        string `json:"body,omitempty"`
+	// Finished declares that the handler has returned, so that no revoke need wait for a proxy that has died.
+	Finished bool `json:"finished,omitempty"`
 }
 
 // attempts records each attempt from before its handler's first write until after its last.
@@ -63,7 +65,7 @@ func (a *attempts) track(next http.Handler) http.Handler {
 		if answer.status >= http.StatusInternalServerError {
 			return
 		}
-		ended = finding{"committed", answer.status, w.Header().Get("Content-Type"), answer.body.String()}
+		ended = finding{"committed", answer.status, w.Header().Get("Content-Type"), answer.body.String(), true}
 		if answer.status > http.StatusSeeOther { // A handler that has acted may redirect with 301 to 303.
 			ended.Outcome = "refused"
 		}

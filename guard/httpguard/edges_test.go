@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/dev/drill/fault"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -162,6 +163,7 @@ func TestNothingPassesAFailingEdgeAfterAnAcknowledgement(t *testing.T) {
 	network := must.Get(fault.StartProxy())
 	defer network.Close()
 	api := newShop()
+	api.saysFinished.Store(true)
 	r := newRigOn(t, local.Spec{Edges: 1, PeerProxy: network.Address()}, api, true)
 	route := func(isUp bool) func(string) error {
 		return func(edge string) error {
@@ -203,6 +205,46 @@ func TestNothingPassesAFailingEdgeAfterAnAcknowledgement(t *testing.T) {
 			t.Errorf("%s had %d orders when it was acknowledged, and %d later", root.Name, made, api.madeFor(root))
 		}
 	}
+}
+
+// The test keeps the holder alive in the sink's eyes, so the revoke cannot be ended by the holder's silence.
+func TestOnlyAFinishedFindingEndsALiveHoldersPermit(t *testing.T) {
+	t.Parallel()
+	api, held := newShop(), newHolds(t)
+	api.after = func(_ http.ResponseWriter, order string) bool {
+		held.hold(order)
+		return false
+	}
+	r := newRigOn(t, local.Spec{Edges: 1}, api, true)
+	root, sink := r.root(t), localtest.Connect(t, r.File).Sink(service, client.Options{})
+	held.begin(t.Context(), root, r.edges[0])
+	must.Do(t, r.Kill(r.File.Edges[0].Name))
+	list := &apiv1.ListPermitsRequest{VoidableOnly: true}
+	check := &apiv1.CheckPermitRequest{}
+	localtest.Eventually(t, func() error {
+		page, err := sink.ListPermits(t.Context(), list)
+		if len(page.GetPermits()) != 1 || page.Permits[0].SilenceMs < 500 {
+			return fmt.Errorf("the open permits are %v: %w", page, err)
+		}
+		check.Permit = page.Permits[0].Permit
+		return nil
+	})
+	var checking sync.WaitGroup
+	t.Cleanup(checking.Wait)
+	checking.Go(func() {
+		pause.Every(t.Context(), time.Second, func() { _, _ = sink.CheckPermit(t.Context(), check) })
+	})
+	root.RevokeAndBeHeldUp()
+	localtest.Eventually(t, func() error {
+		if asked := api.resolved.Load(); asked < 6 {
+			return fmt.Errorf("the resolver was asked %d times", asked)
+		}
+		return nil
+	})
+	root.RevokeAndBeHeldUp()
+	api.saysFinished.Store(true)
+	root.Revoke()
+	root.CheckCertified(1)
 }
 
 func TestARestartedEdgeReportsItsPermitsHolderDead(t *testing.T) {

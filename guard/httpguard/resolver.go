@@ -36,13 +36,28 @@ type finding struct {
 	Status      int    `json:"status"`
 	ContentType string `json:"contentType"`
 	Body        string `json:"body"`
+	// Finished is the resolver's declaration that it finds a request only once all of its work has ended.
+	Finished bool `json:"finished"`
+}
+
+// mustAwaitHolder reports that a finding does not count yet, since the attempt's holder may be reading the answer.
+// Some resolvers find a request at its first write, so the end of the answer is better proof that it has finished.
+// A resolver that declares otherwise waits only a moment, so that replays get the real answer if there is one.
+// See journal/finished-findings.md.
+func (f finding) mustAwaitHolder(attempt guard.Attempt) bool {
+	switch outcome := ident.ParseOutcome(f.Outcome); {
+	case attempt.HolderState != ident.HolderAlive, outcome == ident.Failed:
+		return false
+	case outcome == ident.Committed, outcome == ident.Refused:
+		return !f.Finished || !attempt.Quiet
+	}
+	return true
 }
 
 // resolution returns what a finding means. With needsAnswer, replays get the answer that it has.
 func (r *resolver) resolution(found finding, attempt guard.Attempt, needsAnswer bool) guard.Resolution {
 	resolution := guard.Resolution{Outcome: ident.ParseOutcome(found.Outcome)}
-	if attempt.HolderState == "alive" && resolution.Outcome != ident.Failed {
-		// Its holder still waits for the end of the answer, which is better proof that the handler has finished.
+	if found.mustAwaitHolder(attempt) {
 		return guard.Resolution{Outcome: ident.Open}
 	}
 	if !needsAnswer {

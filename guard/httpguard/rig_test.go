@@ -237,6 +237,8 @@ type shop struct {
 	// before runs ahead of the effect, and after behind it. after may replace the answer.
 	before func(order string)
 	after  func(w http.ResponseWriter, order string) (answered bool)
+	// saysFinished has the resolver declare that an order which it finds has finished.
+	saysFinished atomic.Bool
 	// resolved counts the calls of the resolver.
 	resolved atomic.Int32
 
@@ -265,7 +267,7 @@ func (s *shop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if order := s.decide(r.Header.Get("Rootfence-Resolve"), void); order != void {
 			found = map[string]any{
 				"outcome": "committed", "status": http.StatusCreated,
-				"contentType": "text/plain", "body": "made " + order,
+				"contentType": "text/plain", "body": "made " + order, "finished": s.saysFinished.Load(),
 			}
 		}
 		_ = json.NewEncoder(w).Encode(found)

@@ -204,7 +204,7 @@ func (r *role) describe(p *permit, now moment, query listQuery) *apiv1.Permit {
 		AgeMs: uint64(p.age(now.wall).Milliseconds()), Fenced: p.isFenced(),
 		Overdue:  r.silence(p, now) >= OverdueAfter,
 		Voidable: admit.Voidable, VoidScope: string(admit.VoidScope), HolderState: r.holderState(p),
-		Suspended: p.suspended,
+		Suspended: p.suspended, SilenceMs: uint64(r.silence(p, now).Milliseconds()),
 	}
 	admit.allTraits().Describe(out, p.stop.leftBehind())
 	if p.stop != nil {

@@ -49,7 +49,7 @@ func (w *world) ServeHTTP(out http.ResponseWriter, in *http.Request) {
 	case answer.TimedOut:
 		panic(http.ErrAbortHandler)
 	case !acts && answer.Real:
-		fmt.Fprint(out, `{"outcome":"committed"}`)
+		fmt.Fprint(out, `{"outcome":"committed","finished":true}`)
 	case !acts:
 		fmt.Fprint(out, `{"outcome":"failed"}`)
 	case !answer.Real:
