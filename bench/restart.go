@@ -54,7 +54,8 @@ func ledgerBytes(ctx context.Context, cluster *local.Cluster) (total float64, er
 	for _, node := range c.Map().Nodes {
 		at := slices.IndexFunc(cluster.File.Nodes, func(n client.ClusterNode) bool { return n.Name == node.Name })
 		for _, group := range c.Map().Groups {
-			if group.Kind == topology.KindSink && slices.Contains(group.Members, node.Id) {
+			hasStore := group.Log == 0 || group.Log == group.Id
+			if group.Kind == topology.KindSink && hasStore && slices.Contains(group.Members, node.Id) {
 				size, err := sizeOf(
 					filepath.Join(cluster.File.Nodes[at].DataDir, "stores", fmt.Sprint("group-", group.Id)))
 				if err != nil {
