@@ -82,6 +82,23 @@ The prototype had made mass revokes stall live effects for longer. With the two 
 | no archive | 0.32 | 113 | 251 | 660 |
 | an archive in a directory | 1.28 | 123 | 281 | 750 |
 
+## Where an acknowledgement's time goes
+
+On 32 quiet cores, a 30 s cut of the storm showed no gain: certificates had a p99 of 27, 21 and 20 ms at 50, 46 and 41 µs, where the whole storm had given 18 to 21 ms at about 47.
+The suspicion was that a fence now waits behind longer turns. Timestamps on 8 cores, at 80,000 effects a second with two external services, do not show that. They are medians, in ms, and each row includes those above it.
+
+| until | 36 logs | 3 logs | 6 logs |
+|---|--:|--:|--:|
+| the partition has taken the fence | 0.19 | 0.08 | 0.09 |
+| it has committed the fence | 3.0 | 2.6 | 2.8 |
+| it has replied, with its leaf | 4.0 | 3.6 | 4.0 |
+| the shard has that reply, from when it sent the fence | 5.3 | 4.7 | 5.3 |
+| the shard has answered, from when the cut arrived | 7.8 | 7.6 | 8.0 |
+| the operator has the answer | 10.3 | 9.9 | 10.4 |
+
+The leader was 27% busy there, and 38 to 50% on 32 cores, so the question is not closed. Two changes were tried at 50,000 a second, where the unchanged program gave 7.3 and 5.6 ms.
+Signing each leaf on a goroutine of its own gave 6.3 and 6.6, and shortened that step by 0.2. Waking another runner after 100 µs, and not 500, gave 6.5 twice. Neither is outside the noise, and neither was kept.
+
 ## What is left
 
 - With an archive, each idle partition still uploads an empty batch every 5 s, and answers each restore point. That is the miss in the last row. The empty batches
