@@ -1,6 +1,7 @@
 package field
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -59,6 +60,16 @@ func TestALimitedRevokerStopsOnlyItsIssuersRoots(t *testing.T) {
 	must.Get(onCall.Resume(s.Ctx, &apiv1.ResumeRequest{Labels: labels, RequestId: "pause"}))
 	revoked := must.Get(onCall.RevokeAndWait(s.Ctx, &apiv1.RevokeRequest{Labels: labels, RequestId: "leak"}))
 	s.check(len(revoked.Revocations) == 2, "it revoked %v", revoked.Revocations)
+	var certified []string
+	request := &apiv1.RevokeRequest{Labels: labels, RequestId: "leak", WaitMs: new(uint32(60_000))}
+	s.Must(onCall.RevokeAndCertify(s.Ctx, request, func(e *apiv1.RevokeEvent) error {
+		if e.Certificate != nil {
+			certified = append(certified, e.Certificate.Root)
+		}
+		return nil
+	}))
+	slices.Sort(certified)
+	s.check(slices.Equal(certified, []string{"a", "b"}), "it got the certificates of %v", certified)
 	state := must.Get(s.Client.GetRevocation(s.Ctx, theirs))
 	s.check(state.State == "live" && state.Suspension.GetNumber() == 1, "the other issuer's root is %v", state)
 }

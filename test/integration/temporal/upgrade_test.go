@@ -3,6 +3,7 @@
 package temporal
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,7 +24,7 @@ import (
 const beforeSteps = "d3020d9e975b64ac1be7d45be51ca9c8436a1310"
 
 // A new worker runs on a cluster of the release before steps, and through its upgrade. Then that release's worker
-// takes over a step, and its verifier reads the certificates.
+// takes over a step. Its verifier reads a certificate from before the upgrade, and refuses the packed ones.
 func TestTheUpgradeToSteps(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -35,6 +36,8 @@ func TestTheUpgradeToSteps(t *testing.T) {
 	sdksuite.Shell(t, ".", `go build -o "$1" ./worker`, worker)
 	r := startOn(t, local.Spec{Release: release, Shards: 2}, worker)
 
+	r.createRoot("early")
+	r.Acknowledge("early")
 	stream := r.run("first", "stream", step{Do: "stream", Shielded: true})
 	untied := r.untilCarrier("first", "act")
 	var runs []temporalclient.WorkflowRun
@@ -75,11 +78,19 @@ func TestTheUpgradeToSteps(t *testing.T) {
 	r.Until("the stream goes on", func() bool { return r.effects("second") > filed })
 	r.Acknowledge("second")
 	r.wantRevoked(stream)
-	for _, root := range []string{"mixed", "second"} {
+	verifyAsBefore := func(root string) ([]byte, error) {
 		file := filepath.Join(dir, root+".json")
 		r.Must(os.WriteFile(file, []byte(r.Envelope(root)), 0o600))
-		verify := exec.CommandContext(r.Ctx, release, "verify", file, "--trust", r.Cluster.File.TrustFile)
-		if output, err := verify.CombinedOutput(); err != nil {
+		return exec.CommandContext(r.Ctx, release, "verify", file, "--trust", r.Cluster.File.TrustFile).CombinedOutput()
+	}
+	if output, err := verifyAsBefore("early"); err != nil {
+		r.Errorf("the earlier release's verifier says of its own certificate: %v\n%s", err, output)
+	}
+	for _, root := range []string{"mixed", "second"} {
+		if verdict := r.Certificate(root).Verdict; verdict != "quiescent" {
+			r.Errorf("%s is %s", root, verdict)
+		}
+		if output, err := verifyAsBefore(root); err == nil || !bytes.Contains(output, []byte("for a newer verifier")) {
 			r.Errorf("the earlier release's verifier says of %s: %v\n%s", root, err, output)
 		}
 	}
