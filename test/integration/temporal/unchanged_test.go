@@ -192,9 +192,10 @@ func closeInAnOutage(r *rig) {
 		r.wantResults(run)
 		tasks := 0
 		for _, event := range r.history(run.GetID(), first).Events {
-			if event.EventType == enumspb.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED {
+			switch event.EventType {
+			case enumspb.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED:
 				tasks = 0
-			} else if event.EventType == enumspb.EVENT_TYPE_WORKFLOW_TASK_COMPLETED {
+			case enumspb.EVENT_TYPE_WORKFLOW_TASK_COMPLETED:
 				tasks++
 			}
 		}
