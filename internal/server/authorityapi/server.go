@@ -20,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/server/spawnapi"
+	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -73,7 +74,7 @@ func New(config Config) *Server {
 		renders: make(chan *[]certificate.Entry, max(config.Processors*3/4, 1)),
 		cluster: config.Caller.Map().Proto.ClusterId,
 		spawns: spawnapi.New(spawnapi.Config{
-			Life: config.Life, Caller: config.Caller, Self: config.Self, Keyring: config.Keyring,
+			Caller: config.Caller, Self: config.Self, Keyring: config.Keyring,
 			Workers: config.Workers, Processors: config.Processors, Leased: config.Leased,
 		}),
 	}
@@ -94,12 +95,13 @@ func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.Spawn
 	return a.spawns.Spawn(ctx, r)
 }
 
-// SpawnStream implements apiv1.AuthorityServer.
-func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
-	if !a.config.Authority {
-		return errNoAuthority
+// Take implements intake.Backend, for spawns.
+func (a *Server) Take(batch *intake.Batch) {
+	if a.config.Authority {
+		a.spawns.Take(batch)
+	} else {
+		batch.Refuse(errNoAuthority)
 	}
-	return a.spawns.SpawnStream(s)
 }
 
 var errNoAuthority = reason.Invalid.Errorf(

@@ -31,13 +31,12 @@ type (
 // serve returns once ctx has ended and the calls have drained.
 func (e *edge) serve(ctx context.Context, p *port.Port) {
 	counted := port.NewCallCounter()
-	calls := rpcserver.NewGRPCServer(counted.Observe, rpcserver.Callers{})
-	web := rpcserver.NewConnectServer(counted.Observe, rpcserver.Callers{})
-	e.register(calls)
-	e.register(web)
+	api := rpcserver.New(rpcserver.Config{Life: ctx, Door: e.door, Observe: counted.Observe})
+	e.register(api)
 	p.Drain = port.EffectDrainTimeout
-	routes := e.routes(web, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect)))
-	p.Serve(ctx, e.proxies.Handler(routes), calls.Server)
+	routes := e.routes(api, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect)))
+	p.Serve(ctx, e.proxies.Handler(routes), api.GRPC)
+	api.Drain()
 }
 
 func (e *edge) register(server grpc.ServiceRegistrar) {

@@ -116,7 +116,8 @@ func newRig(t testing.TB, mail guard.Upstream, leaders script) *rig {
 		Caller: r, Self: rigNode, Keyring: r.keyring, Access: r, Authority: true,
 		Services: []string{"tickets", "mail"}, Upstreams: map[string]guard.Upstream{"mail": mail},
 	})
-	r.calls, r.web = r.Servers(rpcserver.Callers{}, "")
+	api := r.Server(rpcserver.Callers{}, "")
+	r.calls, r.web = api.GRPC, api
 	listener := got(net.Listen("tcp", "127.0.0.1:0")).ok(t)
 	life, stop := context.WithCancel(context.Background())
 	var running, serving sync.WaitGroup

@@ -1,9 +1,6 @@
 package relay
 
 import (
-	"context"
-	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -13,9 +10,8 @@ import (
 )
 
 var (
-	errBusy  = reason.Overloaded.Errorf("this node has more calls than it can check; slow down and try again")
-	errGone  = reason.Unavailable.Errorf("the call ended before its turn came; try again")
-	errEmpty = reason.Invalid.Errorf("a call has no request; set one")
+	errBusy = reason.Overloaded.Errorf("this node has more calls than it can check; slow down and try again")
+	errGone = reason.Unavailable.Errorf("the call ended before its turn came; try again")
 )
 
 // Workers bounds how many goroutines check or mint tokens for agents' batches at one time.
@@ -24,8 +20,6 @@ var (
 // would queue for a processor behind a batch from every stream that has one.
 type Workers struct {
 	places chan struct{}
-	// crowdedAt is when a marker last had a long wait, or nil.
-	crowdedAt atomic.Pointer[time.Time]
 }
 
 // NewWorkers returns a bound of half the processors.
@@ -34,8 +28,8 @@ func NewWorkers(processors int) *Workers {
 }
 
 // Enter waits for a turn at new work. It refuses work whose caller has gone, or that a leader would shed by now.
-func (w *Workers) Enter(ctx context.Context) error {
-	if ctx.Err() != nil {
+func (w *Workers) Enter(gone func() bool) error {
+	if gone() {
 		return errGone
 	}
 	select {
@@ -50,8 +44,6 @@ func (w *Workers) Enter(ctx context.Context) error {
 		return nil
 	case <-timer.C:
 		return errBusy
-	case <-ctx.Done():
-		return errGone
 	}
 }
 
@@ -64,22 +56,6 @@ func (w *Workers) Do(work func()) {
 
 // Leave ends a turn, which must not have waited for anything.
 func (w *Workers) Leave() { <-w.places }
-
-// A node is crowded for crowdedFor after a batch has waited crowdedWait for its turn and for a processor.
-const crowdedWait, crowdedFor = 10 * time.Millisecond, 500 * time.Millisecond
-
-// AnswerMarker answers the empty call with which a client ends a batch, to learn that the node has read that far.
-// Only the node can tell whether it is crowded, or the link slow.
-func (w *Workers) AnswerMarker(arrived time.Time) *apiv1.Error {
-	runtime.Gosched()
-	if now := time.Now(); now.Sub(arrived) > crowdedWait {
-		w.crowdedAt.Store(&now)
-	}
-	if at := w.crowdedAt.Load(); at != nil && time.Since(*at) < crowdedFor {
-		return rpc.Detail(errBusy)
-	}
-	return rpc.Detail(errEmpty)
-}
 
 // Refusals words errors for a stream. Under overload most are the same one, and those share one message.
 type Refusals struct {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -11,14 +10,17 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
+// waits is for a caller that has not gone.
+func waits() bool { return false }
+
 func TestWorkersLeaveHalfTheProcessorsAndRefuseLateWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, ctx := NewWorkers(4), t.Context()
-		if err := errors.Join(w.Enter(ctx), w.Enter(ctx)); err != nil {
+		w := NewWorkers(4)
+		if err := errors.Join(w.Enter(waits), w.Enter(waits)); err != nil {
 			t.Fatal(err)
 		}
 		began := time.Now()
-		if err := w.Enter(ctx); !errors.Is(err, reason.Overloaded) || time.Since(began) != schedule.MaxWait {
+		if err := w.Enter(waits); !errors.Is(err, reason.Overloaded) || time.Since(began) != schedule.MaxWait {
 			t.Errorf("a third got %v after %v", err, time.Since(began))
 		}
 		time.AfterFunc(time.Minute, w.Leave)
@@ -31,30 +33,10 @@ func TestWorkersLeaveHalfTheProcessorsAndRefuseLateWork(t *testing.T) {
 
 func TestWorkersDropWorkWhoseCallerHasGone(t *testing.T) {
 	w := NewWorkers(1)
-	gone, hangUp := context.WithCancel(t.Context())
-	hangUp()
-	if w.Enter(gone) == nil {
+	if w.Enter(func() bool { return true }) == nil {
 		t.Fatal("new work was taken")
 	}
-	if err := w.Enter(t.Context()); err != nil {
+	if err := w.Enter(waits); err != nil {
 		t.Fatal(err)
 	}
-}
-
-func TestAMarkerSaysWhetherABatchHasJustWaited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := NewWorkers(2)
-		for _, step := range []struct {
-			pause, waited time.Duration
-			want          reason.Reason
-		}{
-			{0, 0, reason.Invalid}, {0, 2 * crowdedWait, reason.Overloaded},
-			{crowdedFor / 2, 0, reason.Overloaded}, {crowdedFor, 0, reason.Invalid},
-		} {
-			time.Sleep(step.pause)
-			if got := w.AnswerMarker(time.Now().Add(-step.waited)); got.Reason != string(step.want) {
-				t.Errorf("%+v: it says %v", step, got)
-			}
-		}
-	})
 }

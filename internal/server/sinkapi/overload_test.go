@@ -2,7 +2,6 @@ package sinkapi
 
 import (
 	"fmt"
-	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -43,7 +42,7 @@ type pacedSink struct {
 
 func (s *pacedSink) answer(work []pacedEffect) {
 	s.out.Post(relay.Part[pacedEffect]{
-		Weight: len(work), Unpack: func(all []pacedEffect) []pacedEffect { return append(all, work...) },
+		Calls: len(work), Unpack: func(all []pacedEffect) []pacedEffect { return append(all, work...) },
 	})
 }
 
@@ -101,36 +100,34 @@ func offerOnAStream(t *testing.T, perMillisecond int) (w waits) {
 	for i := range roots {
 		roots[i] = ident.NewRoot(fmt.Sprint("root", i), 1)
 	}
-	due := s.start
-	err := relay.Stream[[]pacedEffect, pacedEffect]{
-		Receive: func() ([]pacedEffect, error) {
-			if due = due.Add(time.Millisecond); due.Sub(s.start) > offeredFor {
-				return nil, io.EOF
-			}
-			time.Sleep(time.Until(due))
-			batch := make([]pacedEffect, perMillisecond)
-			for i := range batch {
-				batch[i] = pacedEffect{root: roots[w.offered%len(roots)], due: due}
-				w.offered++
-			}
-			return batch, nil
-		},
-		Calls: func(batch []pacedEffect) int { return len(batch) },
-		Take:  s.take,
-		Size:  func(pacedEffect) int { return usualAnswerSize },
-		Send: func(answers []pacedEffect, _ map[uint32]uint64) error {
-			for _, e := range answers {
-				if w.longest = max(w.longest, time.Since(e.due)); e.confirmed {
-					w.confirmed++
-				} else if w.refused++; e.due.Sub(s.start) > time.Second {
-					w.steadyRefusal = max(w.steadyRefusal, time.Since(e.due))
+	relay.Gather(func(out *relay.Outbox[pacedEffect]) {
+		out.Owe(1) // for the reader
+		go func() {
+			defer s.answer([]pacedEffect{{}})
+			for due := time.Millisecond; due <= offeredFor; due += time.Millisecond {
+				time.Sleep(time.Until(s.start.Add(due)))
+				batch := make([]pacedEffect, perMillisecond)
+				for i := range batch {
+					batch[i] = pacedEffect{root: roots[w.offered%len(roots)], due: s.start.Add(due)}
+					w.offered++
 				}
+				s.take(batch, out)
 			}
-			return nil
-		},
-	}.Serve(t.Context(), nil, 1)
-	if err != nil || w.confirmed+w.refused != w.offered {
-		t.Fatalf("the stream ended with %v, after %+v", err, w)
+		}()
+	}, func(answers []pacedEffect) {
+		for _, e := range answers {
+			if e.root == "" {
+				continue
+			}
+			if w.longest = max(w.longest, time.Since(e.due)); e.confirmed {
+				w.confirmed++
+			} else if w.refused++; e.due.Sub(s.start) > time.Second {
+				w.steadyRefusal = max(w.steadyRefusal, time.Since(e.due))
+			}
+		}
+	})
+	if w.confirmed+w.refused != w.offered {
+		t.Fatalf("the stream ended after %+v", w)
 	}
 	return w
 }

@@ -131,13 +131,12 @@ func (r *request) finishDraft() *pb.Ops {
 func (r *request) send(out *outbox) {
 	ops, options := r.finishDraft(), r.class
 	options.Timeout = requestTimeout
-	weight := relay.Weigh(len(r.ops), len(ops.Data))
-	out.Owe(weight)
+	out.Owe(len(r.ops))
 	replica.Call(r.server.config.Caller, r.partition.ID, ops, options, func(results *pb.Results, err error) {
 		part := relay.Part[*apiv1.SinkAnswer]{Via: r.partition.ID}
 		part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer { return r.unpack(all, results, err) }
 		if !results.GetPartialReply() {
-			part.Weight = weight
+			part.Calls = len(r.ops)
 		}
 		out.Post(part)
 	})

@@ -45,7 +45,7 @@ type spawnCheck struct {
 
 // of leaves each child's services sorted and distinct.
 func (c *spawnCheck) of(s *spawn) error {
-	if s.caller.ctx.Err() != nil {
+	if s.caller.gone() {
 		return errCallerGone
 	}
 	if err := cmp.Or(c.children(s.children), s.takeCaveats()); err != nil || s.parent.Carrier.Ordinal == 0 {

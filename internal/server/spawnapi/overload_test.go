@@ -1,7 +1,6 @@
 package spawnapi
 
 import (
-	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -83,24 +82,25 @@ func streamSpawns(
 	synctest.Test(t, func(t *testing.T) {
 		a := New(Config{Caller: shard, Keyring: keyring, Workers: relay.NewWorkers(2)})
 		began, answered := time.Now(), 0
-		err := relay.Stream[[]*apiv1.SpawnCall, *apiv1.SpawnAnswer]{
-			Receive: offerEachMillisecond(tokens, uint64(length.Milliseconds())),
-			Calls:   func(calls []*apiv1.SpawnCall) int { return len(calls) },
-			Take: func(calls []*apiv1.SpawnCall, out *relay.Outbox[*apiv1.SpawnAnswer]) {
-				a.takeSpawns(&spawnCaller{t.Context(), out}, calls)
-			},
-			Size: func(*apiv1.SpawnAnswer) int { return 1 },
-			Send: func(answers []*apiv1.SpawnAnswer, _ map[uint32]uint64) error {
-				for _, answer := range answers {
-					due := time.Duration(answer.Id) * time.Millisecond
-					take(answer, due, time.Since(began)-due)
-				}
-				answered += len(answers)
-				return nil
-			},
-		}.Serve(t.Context(), shard, 1)
-		if err != nil || answered != int(length.Milliseconds())*roots {
-			t.Fatalf("%d were answered: %v", answered, err)
+		var batches sync.WaitGroup
+		var mu sync.Mutex
+		for due := time.Millisecond; due <= length; due += time.Millisecond {
+			time.Sleep(time.Millisecond)
+			batches.Go(func() {
+				relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
+					a.takeSpawns(&spawnCaller{func() bool { return false }, out}, spawnsOf(tokens))
+				}, func(answers []*apiv1.SpawnAnswer) {
+					mu.Lock()
+					defer mu.Unlock()
+					for _, answer := range answers {
+						take(answer, due, time.Since(began)-due)
+					}
+					answered += len(answers)
+				})
+			})
+		}
+		if batches.Wait(); answered != int(length.Milliseconds())*roots {
+			t.Fatalf("%d were answered", answered)
 		}
 	})
 }
@@ -147,19 +147,12 @@ func TestNoSpawnWaitsForThoseOfAReboundParent(t *testing.T) {
 	}
 }
 
-// offerEachMillisecond gives batches with a spawn for each token. A call's id is the millisecond in which it is due.
-func offerEachMillisecond(tokens []string, batches uint64) func() ([]*apiv1.SpawnCall, error) {
-	began, due := time.Now(), uint64(0)
-	return func() (calls []*apiv1.SpawnCall, err error) {
-		if due++; due > batches {
-			return nil, io.EOF
-		}
-		time.Sleep(time.Until(began.Add(time.Duration(due) * time.Millisecond)))
-		for _, text := range tokens {
-			child := &apiv1.CarrierSpec{Name: "c", Kind: "task", Services: []string{"mail"}}
-			request := &apiv1.SpawnRequest{Token: text, Carriers: []*apiv1.CarrierSpec{child}}
-			calls = append(calls, &apiv1.SpawnCall{Id: due, Request: request})
-		}
-		return calls, nil
+// spawnsOf returns a batch with a spawn for each token.
+func spawnsOf(tokens []string) (calls []*apiv1.SpawnCall) {
+	for _, text := range tokens {
+		child := &apiv1.CarrierSpec{Name: "c", Kind: "task", Services: []string{"mail"}}
+		request := &apiv1.SpawnRequest{Token: text, Carriers: []*apiv1.CarrierSpec{child}}
+		calls = append(calls, &apiv1.SpawnCall{Request: request})
 	}
+	return calls
 }

@@ -18,7 +18,7 @@ func offer(q *spawnQueue, n int, root func(i int) string) (refused int) {
 		spawns := relay.Slab[spawn](n)
 		for i, s := range spawns {
 			s.caller, s.parent.Carrier.Birth = &spawnCaller{out: out}, ident.NewRoot(root(i), 1)
-			out.Owe(s.weight())
+			out.Owe(1)
 		}
 		q.add(spawns, time.Now())
 	}, func(answers []*apiv1.SpawnAnswer) {

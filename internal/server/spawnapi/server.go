@@ -8,8 +8,6 @@
 package spawnapi
 
 import (
-	"context"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rootfence/rootfence/internal/replica"
@@ -20,8 +18,6 @@ import (
 
 // Config is what spawns need of their node.
 type Config struct {
-	// Life ends when the node stops.
-	Life    context.Context
 	Caller  replica.Caller
 	Self    topology.NodeID
 	Keyring *token.Keyring

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -38,10 +37,10 @@ type spawn struct {
 	answer  apiv1.SpawnAnswer
 }
 
-// spawnCaller is a stream, or a single call.
+// spawnCaller is a batch, or a single call.
 type spawnCaller struct {
-	ctx context.Context
-	out *relay.Outbox[*apiv1.SpawnAnswer]
+	gone func() bool
+	out  *relay.Outbox[*apiv1.SpawnAnswer]
 }
 
 func (s *spawn) weight() int { return 1 + len(s.children) }
@@ -50,48 +49,21 @@ func (s *spawn) weight() int { return 1 + len(s.children) }
 func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
 	var answer *apiv1.SpawnAnswer
 	relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
-		a.takeSpawns(&spawnCaller{ctx, out}, []*apiv1.SpawnCall{{Request: r}})
+		a.takeSpawns(&spawnCaller{func() bool { return ctx.Err() != nil }, out}, []*apiv1.SpawnCall{{Request: r}})
 	}, func(answers []*apiv1.SpawnAnswer) { answer = answers[0] })
 	return &apiv1.SpawnResponse{Carriers: answer.Carriers}, reason.FromProto(answer.Error)
-}
-
-// SpawnStream answers a stream's batches of calls, until the stream or the node ends.
-func (a *Server) SpawnStream(s apiv1.Authority_SpawnStreamServer) error {
-	return relay.Stream[*apiv1.SpawnBatch, *apiv1.SpawnAnswer]{
-		Conn:    connlimit.FromContext(s.Context()),
-		Receive: s.Recv,
-		Calls:   func(batch *apiv1.SpawnBatch) int { return len(batch.Calls) },
-		Take: func(batch *apiv1.SpawnBatch, out *relay.Outbox[*apiv1.SpawnAnswer]) {
-			a.takeSpawns(&spawnCaller{s.Context(), out}, batch.Calls)
-		},
-		CutMarker: func(batch *apiv1.SpawnBatch) bool { return relay.CutMarker(&batch.Calls) },
-		Marker: func(arrived time.Time) *apiv1.SpawnAnswer {
-			return &apiv1.SpawnAnswer{Error: a.config.Workers.AnswerMarker(arrived)}
-		},
-		Size: func(answer *apiv1.SpawnAnswer) int {
-			size := 16 + len(answer.Error.GetMessage())
-			for _, c := range answer.Carriers {
-				size += 8 + len(c.Id) + len(c.Token)
-			}
-			return size
-		},
-		Send: func(answers []*apiv1.SpawnAnswer, leaders map[uint32]uint64) error {
-			return s.Send(&apiv1.SpawnAnswers{Answers: answers, Leaders: leaders})
-		},
-	}.Serve(a.config.Life, a.config.Caller, a.config.Self)
 }
 
 // takeSpawns checks one MAC of each token, so that nobody can use up another root's share of the queue.
 func (a *Server) takeSpawns(caller *spawnCaller, batch []*apiv1.SpawnCall) {
 	arrived, m := time.Now(), a.config.Caller.Map()
 	for calls := range slices.Chunk(batch, spawnsPerTurn) {
-		spawns, weight := relay.Slab[spawn](len(calls)), 0
+		spawns := relay.Slab[spawn](len(calls))
 		for i, s := range spawns {
 			s.caller, s.children, s.answer.Id = caller, calls[i].Request.GetCarriers(), calls[i].Id
-			weight += s.weight()
 		}
-		caller.out.Owe(weight)
-		if err := a.config.Workers.Enter(caller.ctx); err != nil {
+		caller.out.Owe(len(spawns))
+		if err := a.config.Workers.Enter(caller.gone); err != nil {
 			refuse(spawns, err)
 			continue
 		}
@@ -135,9 +107,9 @@ func refuse(spawns []*spawn, err error) {
 // answer passes the spawns' answers to their callers. Via is the shard that was asked, or 0.
 func answer(spawns []*spawn, via topology.GroupID) {
 	for len(spawns) > 0 {
-		n, weight := 0, 0
-		for ; n < len(spawns) && spawns[n].caller.out == spawns[0].caller.out; n++ {
-			weight += spawns[n].weight()
+		n := 0
+		for n < len(spawns) && spawns[n].caller.out == spawns[0].caller.out {
+			n++
 		}
 		run := spawns[:n]
 		unpack := func(all []*apiv1.SpawnAnswer) []*apiv1.SpawnAnswer {
@@ -146,7 +118,7 @@ func answer(spawns []*spawn, via topology.GroupID) {
 			}
 			return all
 		}
-		run[0].caller.out.Post(relay.Part[*apiv1.SpawnAnswer]{Weight: weight, Via: via, Unpack: unpack})
+		run[0].caller.out.Post(relay.Part[*apiv1.SpawnAnswer]{Calls: n, Via: via, Unpack: unpack})
 		spawns = spawns[n:]
 	}
 }

@@ -94,7 +94,19 @@ func Cut(data []byte, maxBody int) (frame Frame, size int, err error) {
 	if size, err = sizeOf(data, maxBody); err != nil || len(data) < size {
 		return Frame{}, 0, err
 	}
-	return Frame{Kind(data[4]), binary.BigEndian.Uint32(data[5:]), data[HeaderSize:size:size]}, size, nil
+	kind, tag := KindAndTag(data)
+	return Frame{kind, tag, data[HeaderSize:size:size]}, size, nil
+}
+
+// KindAndTag reads those from a whole header.
+func KindAndTag(header []byte) (Kind, uint32) {
+	return Kind(header[4]), binary.BigEndian.Uint32(header[5:])
+}
+
+// BodySize reads that from a whole header, and fails if it is more than maxBody.
+func BodySize(header []byte, maxBody int) (int, error) {
+	size, err := sizeOf(header, maxBody)
+	return size - HeaderSize, err
 }
 
 // sizeOf returns how many bytes the first frame is known to need.

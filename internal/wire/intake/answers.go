@@ -45,6 +45,15 @@ func (a *Answers) Flush() {
 	a.unflushed = a.unflushed[:0]
 }
 
+// Refuse answers every call of a batch with an error.
+func (b *Batch) Refuse(err error) {
+	var answers Answers
+	for i := range b.Calls {
+		answers.Refuse(&b.Calls[i].Ticket, err)
+	}
+	answers.Flush()
+}
+
 // errorField returns the number of the error's field in the answer to such a call.
 func errorField(op framing.Op) protowire.Number {
 	const ofSinkAnswer, ofSpawnAnswer = 2, 3

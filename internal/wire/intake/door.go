@@ -7,4 +7,8 @@ type Door struct{ backend Backend }
 func NewDoor(backend Backend) *Door { return &Door{backend} }
 
 // Take sees that each call is answered once. It does not block. It may change the batch, and keeps no part of it.
-func (d *Door) Take(batch *Batch) { d.backend.Take(batch) }
+func (d *Door) Take(batch *Batch) {
+	if len(batch.Calls) > 0 {
+		d.backend.Take(batch)
+	}
+}

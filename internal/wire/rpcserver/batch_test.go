@@ -7,8 +7,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/test/must"
 )
+
+// ReceiveBatch reads one batch as a Server does.
+func ReceiveBatch(stream apiv1.Sink_StreamServer) error {
+	var message encoded
+	if err := stream.RecvMsg(&message); err != nil {
+		return err
+	}
+	return new(intake.Batch).Split(framing.SinkBatch, *message.bytes, nil)
+}
 
 func encodeBatch(t testing.TB, service string, calls ...*apiv1.SinkCall) []byte {
 	t.Helper()

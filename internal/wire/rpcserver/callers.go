@@ -1,4 +1,4 @@
-// Package rpcserver serves the API over gRPC and over Connect.
+// Package rpcserver serves the API over frames, gRPC and Connect.
 //
 // Every failure carries its reason, as package rpc describes. What a call keeps in memory counts against its
 // connection, and the first valid token or key on a connection says whose that is.
@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -47,23 +48,16 @@ func (c Callers) queueFor(ctx context.Context) *decodeQueue {
 
 // identifyByToken costs nothing once the connection's caller is known.
 func (c Callers) identifyByToken(ctx context.Context, request any) {
-	if conn := connlimit.FromContext(ctx); conn.Anonymous() && c.ByToken != nil {
-		conn.Identify(c.ByToken(firstToken(request)))
+	withToken, has := request.(interface{ GetToken() string })
+	if conn := connlimit.FromContext(ctx); has && conn.Anonymous() && c.ByToken != nil {
+		conn.Identify(c.ByToken(withToken.GetToken()))
 	}
 }
 
-func firstToken(request any) string {
-	switch r := request.(type) {
-	case interface{ GetToken() string }:
-		return r.GetToken()
-	case *SinkBatch:
-		if len(r.Calls) > 0 {
-			return r.Calls[0].GetCommit().GetToken()
-		}
-	case *apiv1.SpawnBatch:
-		if len(r.Calls) > 0 {
-			return r.Calls[0].GetRequest().GetToken()
-		}
+// identifyByBatch is identifyByToken for a batch's first call.
+func (c Callers) identifyByBatch(batch *intake.Batch) {
+	if len(batch.Calls) > 0 && batch.Conn.Anonymous() && c.ByToken != nil {
+		token, _ := batch.Calls[0].Credential()
+		batch.Conn.Identify(c.ByToken(string(token)))
 	}
-	return ""
 }

@@ -2,6 +2,7 @@ package rpcserver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -217,9 +218,8 @@ func (c grpcCodec) Marshal(from any) (mem.BufferSlice, error) {
 }
 
 func (c grpcCodec) marshalReply(reply any) (mem.BufferSlice, error) {
-	if answers, ok := reply.(interface{ MarshalVT() ([]byte, error) }); ok && isAnswers(reply) {
-		encoded, err := answers.MarshalVT()
-		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+	if message, ok := reply.(*encoded); ok {
+		return mem.BufferSlice{mem.SliceBuffer(slices.Clone(*message.bytes))}, nil
 	}
 	if message, ok := reply.(protoreflect.ProtoMessage); ok && isCertificate(reply) {
 		return marshalAround(message.ProtoReflect(), "envelope")
@@ -256,14 +256,6 @@ func marshalAround(m protoreflect.Message, name protoreflect.Name) (mem.BufferSl
 	return mem.BufferSlice{mem.SliceBuffer(head), mem.SliceBuffer(content)}, err
 }
 
-func isAnswers(reply any) bool {
-	switch reply.(type) {
-	case *apiv1.SinkAnswers, *apiv1.SpawnAnswers:
-		return true
-	}
-	return false
-}
-
 func (grpcCodec) Unmarshal(data mem.BufferSlice, into any) error {
 	d := into.(*decoding)
 	d.call.stream.take(data.Len())
@@ -280,8 +272,11 @@ func (grpcCodec) Unmarshal(data mem.BufferSlice, into any) error {
 }
 
 func (q *decodeQueue) unmarshalRequest(data mem.BufferSlice, into any) error {
-	if batch, ok := into.(*SinkBatch); ok {
-		return batch.unmarshal(data, q)
+	if message, ok := into.(*encoded); ok {
+		message.bytes = spareFrames.Get().(*[]byte)
+		*message.bytes = slices.Grow(*message.bytes, data.Len())[:data.Len()]
+		data.CopyTo(*message.bytes)
+		return nil
 	}
 	return q.unmarshalBinary(data.Materialize(), into.(proto.Message))
 }

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -53,10 +52,6 @@ var errTooManyItems = reason.TooLarge.Errorf("the request has more than %d field
 
 func (q *decodeQueue) unmarshalBinary(encoded []byte, into proto.Message) error {
 	count := func() int { return binaryItems(encoded, into.ProtoReflect().Descriptor()) }
-	if batch, ok := into.(*apiv1.SpawnBatch); ok {
-		// This copies no text. The Authority API checks all that it uses.
-		return q.bounded(len(encoded), count, func() error { return new(spawnDecoder).batch(encoded, batch) })
-	}
 	return q.bounded(len(encoded), count, func() error { return proto.Unmarshal(encoded, into) })
 }
 

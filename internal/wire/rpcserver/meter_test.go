@@ -33,7 +33,7 @@ func (mirror) Commit(_ context.Context, r *apiv1.CommitRequest) (*apiv1.CommitRe
 
 func (mirror) Stream(s apiv1.Sink_StreamServer) error {
 	for {
-		var batch SinkBatch
+		var batch apiv1.SinkBatch
 		if err := s.RecvMsg(&batch); err != nil {
 			return err
 		}

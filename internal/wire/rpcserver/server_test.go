@@ -43,7 +43,7 @@ func (echo) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitRe
 }
 
 func (echo) Stream(s apiv1.Sink_StreamServer) error {
-	return s.RecvMsg(new(rpcserver.SinkBatch))
+	return rpcserver.ReceiveBatch(s)
 }
 
 func dial(t *testing.T, address string, options ...grpc.DialOption) *grpc.ClientConn {
@@ -216,7 +216,7 @@ func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
 		"large, binary":          {overConnect("application/proto", proto.Marshal, large), reason.Overloaded},
 		"a batch of commits":     {streamed(&apiv1.SinkCall{Id: 1, Commit: large}), ""},
 		"a batch of settlements": {streamed(&apiv1.SinkCall{Settle: &apiv1.SettleRequest{Result: large.Payload}}), ""},
-		"a batch of too many":    {streamed(make([]*apiv1.SinkCall, 2*limits.CallsPerBatch)...), reason.Overloaded},
+		"a batch of too many":    {streamed(make([]*apiv1.SinkCall, 2*limits.CallsPerBatch)...), reason.TooLarge},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s: got %q, want %q", name, c.got, c.want)

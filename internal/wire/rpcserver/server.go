@@ -1,0 +1,179 @@
+package rpcserver
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/intake"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+)
+
+const (
+	sweepInterval = 5 * time.Second
+	// drainTimeout is how long Drain waits for the calls under way.
+	drainTimeout = 2 * time.Second
+)
+
+var errStopping = reason.Unavailable.Errorf("this node is stopping; try another node")
+
+// Config is what one port's Server needs.
+type Config struct {
+	// Life ends when the process takes no more batches of calls.
+	Life    context.Context
+	Door    *intake.Door
+	Observe Observer
+	Callers Callers
+	// Service, if set, is that of a batch which names none.
+	Service string
+}
+
+// Server serves one port's API over gRPC, Connect and frames. It is the http.Handler for the last two.
+// Batches go to the door, and every other call to the service that is registered for it.
+type Server struct {
+	GRPC *grpc.Server
+
+	config  Config
+	calls   *GRPCServer
+	web     *ConnectServer
+	methods map[string]frameMethod
+
+	mu sync.Mutex
+	// conns has the connections of frames that may still have something to send. forgot tells Drain of each that leaves.
+	conns    map[*frameConn]bool
+	forgot   sync.Cond
+	draining bool
+}
+
+// New returns a server with no services.
+func New(config Config) *Server {
+	s := &Server{
+		config: config, methods: map[string]frameMethod{}, conns: map[*frameConn]bool{},
+		calls: NewGRPCServer(config.Observe, config.Callers), web: NewConnectServer(config.Observe, config.Callers),
+	}
+	s.GRPC, s.forgot.L = s.calls.Server, &s.mu
+	go func() {
+		for pause.For(config.Life, sweepInterval) {
+			s.eachConn((*frameConn).sweep)
+		}
+		s.sendAway()
+	}()
+	return s
+}
+
+// batchStreams has the gRPC streams that carry batches.
+var batchStreams = map[string]framing.Kind{
+	apiv1.Sink_Stream_FullMethodName: framing.SinkBatch, apiv1.Authority_SpawnStream_FullMethodName: framing.SpawnBatch,
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	own, prefix := *service, "/"+service.ServiceName+"/"
+	own.Streams = slices.Clone(own.Streams)
+	for _, method := range own.Methods {
+		s.methods[prefix+method.MethodName] = unaryFrameMethod(method.Handler, implementation)
+	}
+	for i, stream := range own.Streams {
+		s.methods[prefix+stream.StreamName] = streamFrameMethod(stream, implementation)
+		if kind, batched := batchStreams[prefix+stream.StreamName]; batched {
+			own.Streams[i].Handler = func(_ any, stream grpc.ServerStream) error { return s.serveBatches(kind, stream) }
+		}
+	}
+	s.calls.RegisterService(&own, implementation)
+	s.web.RegisterService(&own, implementation)
+}
+
+func (s *Server) take(batch *intake.Batch) {
+	s.config.Callers.identifyByBatch(batch)
+	s.config.Door.Take(batch)
+}
+
+// ServeHTTP serves Connect, and starts frames on a connection that is in a connlimit.Pool.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	limited := connlimit.FromContext(r.Context())
+	if limited == nil || !framing.IsUpgrade(r) {
+		s.web.ServeHTTP(w, r)
+		return
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return // The caller has gone.
+	}
+	if early, _ := buffered.Peek(buffered.Reader.Buffered()); len(early) > 0 {
+		conn = readAhead{conn, io.MultiReader(bytes.NewReader(early), conn)}
+	}
+	limited.HandOver()
+	limited.QueueWrites(frameTimeout)
+	_, _ = io.WriteString(conn, framing.Accepted) // The reader notices a broken connection.
+	c := &frameConn{server: s, conn: conn, limited: limited, key: rpc.BearerKey(r.Header.Get(rpc.KeyHeader))}
+	c.life, c.hangUp = context.WithCancel(context.WithoutCancel(r.Context()))
+	s.mu.Lock()
+	s.conns[c] = true
+	late := s.draining
+	s.mu.Unlock()
+	if late {
+		c.goAway(errStopping)
+	}
+	// A new goroutine has a small stack, and lets net/http drop its buffers.
+	go func() {
+		defer s.forget(c)
+		c.run()
+	}()
+}
+
+// readAhead is a connection whose first frames came with its request.
+type readAhead struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c readAhead) Read(p []byte) (int, error) { return c.reader.Read(p) }
+
+func (s *Server) forget(c *frameConn) {
+	s.mu.Lock()
+	delete(s.conns, c)
+	s.mu.Unlock()
+	s.forgot.Broadcast()
+}
+
+func (s *Server) eachConn(do func(*frameConn)) {
+	s.mu.Lock()
+	conns := slices.Collect(maps.Keys(s.conns))
+	s.mu.Unlock()
+	for _, c := range conns {
+		do(c)
+	}
+}
+
+func (s *Server) sendAway() {
+	s.mu.Lock()
+	s.draining = true
+	s.mu.Unlock()
+	s.eachConn(func(c *frameConn) { c.goAway(errStopping) })
+}
+
+// Drain ends the connections of frames, which a port does not know of. It returns once their calls are answered,
+// or after a short time.
+func (s *Server) Drain() {
+	s.sendAway()
+	cut := time.AfterFunc(drainTimeout, func() { s.eachConn(func(c *frameConn) { c.limited.Close() }) })
+	defer cut.Stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.conns) > 0 {
+		s.forgot.Wait()
+	}
+}
