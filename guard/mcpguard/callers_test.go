@@ -17,8 +17,11 @@ import (
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard/mcpguard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/measure"
 	"github.com/rootfence/rootfence/test/must"
@@ -210,25 +213,30 @@ func badMessages(t *testing.T, r *rig) {
 	r.expectCalls(t, 0)
 }
 
-// BenchmarkGateway calls a tool of the official SDK that answers at once, directly and through a gateway.
+// BenchmarkGateway calls a tool of the official SDK that answers at once, directly and through a gateway
+// that reaches the cluster through an edge.
 func BenchmarkGateway(b *testing.B) {
 	server := mcp.NewServer(&mcp.Implementation{Name: "tools"}, nil)
 	mcp.AddTool(server, &mcp.Tool{Name: "do"},
-		func(context.Context, *mcp.CallToolRequest, struct{}) (*mcp.CallToolResult, any, error) {
+		func(context.Context, *mcp.CallToolRequest, map[string]string) (*mcp.CallToolResult, any, error) {
 			return &mcp.CallToolResult{}, nil, nil
 		})
 	upstream := httptest.NewServer(mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server },
 		&mcp.StreamableHTTPOptions{Stateless: true}))
 	b.Cleanup(upstream.Close)
-	r := &rig{cluster: startCluster(b), config: mcpguard.Config{URL: upstream.URL}}
+	cluster := localtest.Start(b, local.Spec{Services: []local.Service{local.StandIn(service)}, Shards: 1, Edges: 1})
+	file := *cluster.File
+	file.Nodes = []client.ClusterNode{{URL: cluster.EdgeURLs("")[0]}}
+	r := &rig{cluster: &local.Cluster{File: &file}, config: mcpguard.Config{URL: upstream.URL}}
 	r.startGateway(b)
 	a := r.agent(b, mcpwire.Stateless).warm()
-	for _, load := range []measure.Load{{Name: "one-caller", Callers: 1}, {Name: "64-callers", Callers: 64}} {
+	for _, each := range []struct{ callers, bytes int }{{1, 64}, {64, 64}, {1, 48 << 10}, {1, 1000 << 10}} {
+		arguments := `{"text":"` + strings.Repeat("a", each.bytes) + `"}`
 		for _, target := range [][2]string{{"direct", upstream.URL}, {"gateway", r.url}} {
-			b.Run(load.Name+"/"+target[0], func(b *testing.B) {
+			b.Run(fmt.Sprintf("callers=%d/bytes=%d/%s", each.callers, each.bytes, target[0]), func(b *testing.B) {
 				a.rig = &rig{url: target[1]}
-				load.Run(b, func(int) bool {
-					got, _ := a.start(b.Context(), "tools/call", toolCall(rand.Text(), "{}")).finish()
+				measure.Load{Callers: each.callers}.Run(b, func(int) bool {
+					got, _ := a.start(b.Context(), "tools/call", toolCall(rand.Text(), arguments)).finish()
 					return got.result() != nil && !got.result().True("isError")
 				})
 			})
