@@ -8,7 +8,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
+
+	// These pass over a long value several times faster than encoding/json.
+	"github.com/go-json-experiment/json/jsontext"
+	fastjson "github.com/go-json-experiment/json/v1"
 )
 
 // Stateless is the protocol version that has no sessions.
@@ -71,7 +76,7 @@ func (f Fields) Object() Object {
 // AsObject returns nil unless the text is a JSON object.
 func AsObject(text []byte) Object {
 	var o Object
-	if json.Unmarshal(text, &o) != nil {
+	if fastjson.Unmarshal(text, &o) != nil {
 		return nil
 	}
 	return o
@@ -79,6 +84,12 @@ func AsObject(text []byte) Object {
 
 // Encode writes a value on one line, and adds no escapes. It panics on a value that JSON cannot hold.
 func Encode(value any) json.RawMessage {
+	switch written := value.(type) {
+	case json.RawMessage:
+		return appendCompact(nil, written)
+	case Object:
+		return written.encode()
+	}
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
@@ -86,6 +97,32 @@ func Encode(value any) json.RawMessage {
 		panic(fmt.Sprint("mcpwire: ", err))
 	}
 	return bytes.TrimSuffix(text.Bytes(), []byte("\n"))
+}
+
+func (o Object) encode() []byte {
+	if o == nil {
+		return []byte("null")
+	}
+	text := []byte{'{'}
+	for i, name := range slices.Sorted(maps.Keys(o)) {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = appendCompact(append(append(text, Encode(name)...), ':'), o[name])
+	}
+	return append(text, '}')
+}
+
+func appendCompact(text []byte, value json.RawMessage) []byte {
+	if value == nil {
+		return append(text, "null"...)
+	}
+	text, err := jsontext.AppendFormat(text, []byte(value),
+		jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
+	if err != nil {
+		panic(fmt.Sprint("mcpwire: ", err))
+	}
+	return text
 }
 
 // Has reports whether a member is there and is not null.
