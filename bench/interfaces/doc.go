@@ -2,5 +2,6 @@
 //
 //	go test -run '^$' -bench . ./bench/interfaces
 //
+// The script through-an-edge also times the clients in other languages, and the MCP gateway.
 // The HTTP proxy has its own benchmark, in guard/httpguard.
 package interfaces

@@ -114,7 +114,7 @@ export class Client {
     if (payload.length > maxPayload) {
       throw new RootfenceError("TOO_LARGE", `the payload has ${payload.length} bytes; send at most ${maxPayload}`);
     }
-    const request = { token: narrow(effect.token, service), key: effect.key, payload: payload.toString("base64") };
+    const request = { token: narrow(effect.token, service), key: effect.key, payload };
     const attempt = () => this.#cluster.attempt(service, "Sink/Commit", request).then(readReceipt);
     return persist(attempt, options, { newWork: true });
   }

@@ -57,8 +57,7 @@ export class Cluster {
     }
     const headers: Record<string, string> = service === authority ? {} : { "Rootfence-Service": service };
     if (key) headers.Authorization = `Bearer ${key}`;
-    const post = (to: Node) =>
-      this.#post(to, service, method, JSON.stringify(request), headers, Number(request.waitMs ?? 0));
+    const post = (to: Node) => this.#post(to, service, method, encode(request), headers, Number(request.waitMs ?? 0));
     return post(node).catch((error) => {
       if (node === mapped || reasonOf(error) !== "INVALID" || !messageOf(error).includes(noAuthority)) throw error;
       // That URL leads to several nodes, as a load balancer's does.
@@ -72,7 +71,14 @@ export class Cluster {
   }
 
   /** `waitMs` is how long the request asks the node to hold its answer. */
-  async #post(node: Node, service: string, method: string, body: string, headers = {}, waitMs = 0): Promise<Json> {
+  async #post(
+    node: Node,
+    service: string,
+    method: string,
+    body: string | Buffer,
+    headers = {},
+    waitMs = 0,
+  ): Promise<Json> {
     // The timeout follows what this call last took: a paused node is left soon, and a slow cluster still answers.
     const call = `${service} ${method}`;
     const allowTwice = (ms: number) => this.#timeouts.set(call, Math.min(Math.max(2 * ms, minTimeoutMs), maxTimeoutMs));
@@ -186,6 +192,14 @@ export class Cluster {
     this.#members = members;
     this.#map = map;
   }
+}
+
+/** A payload is given as bytes. Its base64 needs no escapes, so it is kept from the encoder's slow scan. */
+function encode({ payload, ...others }: Json): string | Buffer {
+  const text = JSON.stringify(others);
+  if (!Buffer.isBuffer(payload)) return text;
+  const base64 = Buffer.from(payload.toString("base64"), "latin1");
+  return Buffer.concat([Buffer.from(`${text.slice(0, -1)},"payload":"`), base64, Buffer.from('"}')]);
 }
 
 /** Each client has its own order, which spreads a fleet over the nodes. */

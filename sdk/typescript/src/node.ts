@@ -28,7 +28,7 @@ export class Node {
       : new http.Agent({ keepAlive: true });
   }
 
-  async post(method: string, body: string, headers: Record<string, string>, timeoutMs: number): Promise<Json> {
+  async post(method: string, body: string | Buffer, headers: Record<string, string>, timeoutMs: number): Promise<Json> {
     const request = (this.#secure ? https : http).request(`${this.url}/rootfence.v1.${method}`, {
       method: "POST",
       agent: this.#agent,

@@ -25,7 +25,7 @@ from ._lifecycle import (
     selection_request,
     ttl_request,
 )
-from ._messages import Json, Receipt, read_receipt, to_base64, to_bytes, unreadable
+from ._messages import Json, Receipt, read_receipt, to_bytes, unreadable
 from ._oversight import (
     Activity,
     Incident,
@@ -126,7 +126,7 @@ class Client:
         data = to_bytes(payload)
         if len(data) > _MAX_PAYLOAD:
             raise Error("TOO_LARGE", f"the payload has {len(data)} bytes; send at most {_MAX_PAYLOAD}")
-        request = {"token": narrow(token, service), "key": key, "payload": to_base64(data)}
+        request = {"token": narrow(token, service), "key": key, "payload": data}
         return _persist(
             lambda: read_receipt(self._cluster.attempt(service, "Sink/Commit", request)), retry_for, new_work=True
         )

@@ -1,5 +1,6 @@
 """Chooses a node or an edge for each attempt. A service's calls stay with one until it fails, and then move on."""
 
+import base64
 import contextlib
 import functools
 import json
@@ -48,10 +49,7 @@ class Cluster:
 
     def attempt(self, service: str, method: str, request: Json, key: str = "") -> Json:
         """Send a request once, to a node of the service or of the authority."""
-        try:
-            body = json.dumps(request, ensure_ascii=False).encode()
-        except UnicodeEncodeError:
-            raise Error("INVALID", "a text field is not valid Unicode; send plain text") from None
+        body = _encode(request)
         mapped = self._choose(service)
         node = self._choose_given(mapped) if key and service == AUTHORITY and not self._edges else mapped
         if time.monotonic() - self._map_asked_at > _REFRESH_INTERVAL:
@@ -187,3 +185,14 @@ class Cluster:
             service: self._edges or random.sample([urls[m] for m in ids], len(ids)) for service, ids in members.items()
         }
         self._members, self._map_id, self._map_version = members, cluster_map["clusterId"], version
+
+
+def _encode(request: Json) -> bytes:
+    """A payload is given as bytes. Its base64 needs no escapes, so it is kept from the encoder's slow scan."""
+    try:
+        text = json.dumps({k: v for k, v in request.items() if k != "payload"}, ensure_ascii=False).encode()
+    except UnicodeEncodeError:
+        raise Error("INVALID", "a text field is not valid Unicode; send plain text") from None
+    if "payload" not in request:
+        return text
+    return b"".join((text[:-1], b', "payload": "', base64.b64encode(request["payload"]), b'"}'))
