@@ -108,8 +108,23 @@ func (unreadFile) Read([]byte) (int, error) { return 0, io.EOF }
 // checkBlobs finds a blob file that was missing from the start, for which Pebble
 // would panic without asking the file system.
 func checkBlobs(files vfs.FS, dir string, db *pebble.DB) error {
+	return withLiveFiles(db, func(live []string) error {
+		names, err := files.List(dir)
+		slices.Sort(names)
+		for _, name := range live {
+			_, found := slices.BinarySearch(names, name)
+			if !found && err == nil && strings.HasSuffix(name, blobSuffix) {
+				err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+			}
+		}
+		return err
+	})
+}
+
+// withLiveFiles calls use with the names of the store's tables and blob files, and keeps those files meanwhile.
+func withLiveFiles(db *pebble.DB, use func(names []string) error) error {
 	for {
-		// An iterator keeps the files of the version that was current when it began.
+		// Pebble takes a version apart once it is replaced, unless an iterator began while it was current.
 		version := db.DebugCurrentVersion()
 		pin, err := db.NewIter(nil)
 		if err != nil {
@@ -118,14 +133,15 @@ func checkBlobs(files vfs.FS, dir string, db *pebble.DB) error {
 		pinned := version == db.DebugCurrentVersion()
 		if pinned {
 			var names []string
-			names, err = files.List(dir)
-			slices.Sort(names)
-			for live := range version.BlobFiles.All() {
-				name := live.Physical.FileNum.String() + blobSuffix
-				if _, found := slices.BinarySearch(names, name); !found && err == nil {
-					err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+			for _, level := range version.Levels {
+				for table := range level.All() {
+					names = append(names, table.TableBacking.DiskFileNum.String()+tableSuffix)
 				}
 			}
+			for live := range version.BlobFiles.All() {
+				names = append(names, live.Physical.FileNum.String()+blobSuffix)
+			}
+			err = use(names)
 		}
 		if err = errors.Join(err, pin.Close()); pinned || err != nil {
 			return err

@@ -123,15 +123,11 @@ func (s *scrubbed) liveFiles() (names []string) {
 	if s.db == nil || s.health.stopped.Err() != nil {
 		return nil
 	}
-	version := s.db.DebugCurrentVersion()
-	for _, level := range version.Levels {
-		for table := range level.All() {
-			names = append(names, table.TableBacking.DiskFileNum.String()+tableSuffix)
-		}
-	}
-	for live := range version.BlobFiles.All() {
-		names = append(names, live.Physical.FileNum.String()+blobSuffix)
-	}
+	// A store that cannot be read at all is found by its replica.
+	_ = withLiveFiles(s.db, func(live []string) error {
+		names = live
+		return nil
+	})
 	return names
 }
 

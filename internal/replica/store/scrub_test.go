@@ -1,11 +1,14 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -74,5 +77,28 @@ func TestAScrubReadsEveryByteAndTakesNoCompactionForDamage(t *testing.T) {
 				must.Do(t, put(db, map[string]string{"A": fmt.Sprint(commits), "z": fmt.Sprint(commits)}))
 			}
 		}, found)
+	}
+}
+
+// It takes the race detector to see this fail.
+func TestAScrubListsFilesWhileCommitsReplaceThem(t *testing.T) {
+	_, db, scrubber := scrubbedStore(t)
+	committing, done := context.WithCancel(t.Context())
+	onlyList, cancel := context.WithCancel(t.Context())
+	cancel()
+	found := func(decay store.Decay) { t.Error(decay.Err) }
+	var scrubs sync.WaitGroup
+	for _, ctx := range []context.Context{onlyList, committing} {
+		scrubs.Go(func() {
+			for committing.Err() == nil {
+				scrubber.Pass(ctx, func(int) {}, found)
+				runtime.Gosched()
+			}
+		})
+	}
+	defer scrubs.Wait()
+	defer done()
+	for commit := range 100 {
+		must.Do(t, put(db, map[string]string{"A": fmt.Sprint(commit), "z": fmt.Sprint(commit)}))
 	}
 }
