@@ -18,6 +18,9 @@ func (r *run) leaderChanges(ctx context.Context) (changes measure.Value) {
 	r.rec.SleepUntil(ctx, r.rec.End)
 	after := r.terms(ctx)
 	for _, group := range r.client.Map().Groups {
+		if group.Log != 0 && group.Log != group.Id {
+			continue // It has the leader of its log's first tenant.
+		}
 		if group.Added && before[group.Id] == 0 {
 			continue // It was added meanwhile, and its first election changes no leader.
 		}

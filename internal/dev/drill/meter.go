@@ -43,7 +43,7 @@ type usage struct {
 
 func newMeter(t *target) *meter {
 	m := &meter{target: t, direct: t.local != nil && runtime.GOOS == "linux", nodes: map[string]*usage{}}
-	for _, node := range t.file.Processes() {
+	for _, node := range processesOf(t.file) {
 		m.nodes[node.Name] = new(usage)
 	}
 	return m
@@ -72,7 +72,7 @@ func (m *meter) sample(ctx context.Context) {
 	defer m.sampling.Unlock()
 	var reading sync.WaitGroup
 	resident := map[string]float64{}
-	for _, node := range m.file.Processes() {
+	for _, node := range processesOf(m.file) {
 		reading.Go(func() {
 			cpu, bytes, err := m.read(ctx, node)
 			if err != nil {

@@ -25,7 +25,7 @@ const ownProfile = "drill"
 type Profiles struct {
 	// Dir is where they go. Without it, none is taken.
 	Dir string
-	// Of has patterns for the names of the nodes, or "drill". Without any, all are profiled.
+	// Of has patterns for the names of the nodes and edges, or "drill". Without any, all are profiled.
 	Of []string
 	// At counts from the start of timed traffic. Without For, they go on until its end.
 	At, For workload.Seconds
@@ -42,7 +42,7 @@ func (p Profiles) wanted(name string) bool {
 
 func (p Profiles) check(file *client.ClusterFile) error {
 	names := []string{ownProfile}
-	for _, node := range file.Processes() {
+	for _, node := range processesOf(file) {
 		names = append(names, node.Name)
 	}
 	for _, pattern := range p.Of {
@@ -73,7 +73,7 @@ func (r *run) saveProfiles(ctx context.Context) {
 	r.rec.SleepUntil(ctx, r.rec.Start+r.Profiles.At.Duration())
 	left := r.w.Duration - r.Profiles.At
 	length := max(min(cmp.Or(r.Profiles.For, left), left).Duration(), time.Second)
-	for _, node := range r.file.Processes() {
+	for _, node := range processesOf(r.file) {
 		save(node.Name, func(file io.Writer) error {
 			ctx, cancel := context.WithTimeout(ctx, length+connectTimeout)
 			defer cancel()

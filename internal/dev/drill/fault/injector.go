@@ -34,6 +34,8 @@ type Config struct {
 	// Cluster may be nil if every fault's target is the workers. Proxy may be nil if none is a partition.
 	Cluster *local.Cluster
 	Proxy   *Proxy
+	// Processes are its nodes and edges.
+	Processes []client.ClusterNode
 	// Dir is where copies for rollbacks are kept.
 	Dir string
 	// CPU returns the processor time, in seconds, that a node has used in timed traffic.
@@ -66,7 +68,7 @@ type incident struct {
 func New(config Config) *Injector {
 	in := &Injector{Config: config, ranked: make(chan struct{}), isolations: map[sinkOf]*record.Isolation{}}
 	if config.Cluster != nil {
-		for _, n := range config.Cluster.File.Processes() {
+		for _, n := range config.Processes {
 			in.nodes = append(in.nodes, &node{
 				ClusterNode: n, cluster: config.Cluster, backup: filepath.Join(config.Dir, n.Name),
 			})
@@ -94,7 +96,7 @@ func (in *Injector) Prepare(ctx context.Context) error {
 				f.Target, f.Count, len(candidates))
 		}
 		for _, n := range candidates {
-			if f.Kind == workload.Rollback && !slices.Contains(chosen, n) {
+			if f.Kind == workload.Rollback && !n.isEdge() && !slices.Contains(chosen, n) {
 				chosen = append(chosen, n)
 			}
 		}

@@ -27,6 +27,8 @@ type node struct {
 	syncDelay, clockStep time.Duration
 }
 
+func (n *node) isEdge() bool { return n.Role == string(workload.Edge) }
+
 func kills(kind workload.Kind) bool {
 	return kind == workload.Kill || kind == workload.PowerLoss || losesDisk(kind)
 }
@@ -66,7 +68,7 @@ func (n *node) afflict(kind workload.Kind, amount time.Duration) error {
 // damageDisk does what the fault does beyond the kill. A power loss needs no more:
 // a build with hooks keeps writes in the process until they are synced.
 func (n *node) damageDisk(kind workload.Kind) error {
-	if !losesDisk(kind) {
+	if !losesDisk(kind) || n.isEdge() {
 		return nil
 	}
 	err := errors.Join(os.RemoveAll(n.DataDir), os.Mkdir(n.DataDir, 0o700))
@@ -80,6 +82,9 @@ func (n *node) damageDisk(kind workload.Kind) error {
 }
 
 func (n *node) adjust(kind workload.Kind, amount time.Duration) error {
+	if n.isEdge() {
+		return nil // It has no hooks.
+	}
 	if kind == workload.SlowDisk {
 		n.syncDelay += amount
 	} else {

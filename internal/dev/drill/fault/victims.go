@@ -52,6 +52,8 @@ func (in *Injector) candidates(f workload.Fault) []*node {
 		switch {
 		case f.Target == workload.Authority:
 			return n.Role != authorityKind
+		case f.Target == workload.Edge:
+			return !n.isEdge()
 		case f.Service != nil:
 			return !n.Hosts(in.Record.Services[*f.Service].Name)
 		case f.Target == workload.Sink || f.Target == workload.Ledger:
@@ -62,7 +64,7 @@ func (in *Injector) candidates(f workload.Fault) []*node {
 }
 
 // hosts returns the nodes that would share a machine, the busiest host first: the first node of the
-// authority with the first of each set of sinks, and so on. Their names end in the same number.
+// authority with the first of each set of sinks and of edges, and so on. Their names end in the same number.
 func (in *Injector) hosts() [][]*node {
 	byNumber := map[string][]*node{}
 	for _, n := range in.nodes {
@@ -131,7 +133,7 @@ func (in *Injector) leaders(ctx context.Context) map[uint32]*node {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	leaders := map[uint32]*node{}
-	for _, n := range in.nodes {
+	for _, n := range slices.DeleteFunc(slices.Clone(in.nodes), (*node).isEdge) {
 		asking.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, lookAhead*2/3)
 			defer cancel()

@@ -3,9 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -32,50 +30,42 @@ type callers struct {
 // byThinCaller chooses nine in ten of the effects or of the carriers, without regard to any pattern in their ids.
 func byThinCaller[ID ~uint32](id ID) bool { return (uint64(id)*0x9e3779b97f4a7c15>>32)%10 != 0 }
 
-// destination is a set of addresses that serve the same calls, and the share of the calls that go there.
+// Edges has the edges' URLs, by the isolated service that they belong to. Those of all the others are under "".
+type Edges map[string][]string
+
+// Of returns the edges that serve a service.
+func (e Edges) Of(service string) []string {
+	if own := e[service]; own != nil {
+		return own
+	}
+	return e[""]
+}
+
+// destination is a set of edges, and the share of the calls that go there.
 type destination struct {
-	backends []thin.Backend
-	stream   thin.Protocol
+	urls     []string
+	protocol thin.Protocol
 	share    float64
 	services []int
+	spawns   bool
 }
 
 // destinations divides the calls by who serves them, since a caller has only one connection.
 func (g *Generator) destinations() (direct, proxied []*destination) {
-	m := g.Client.Map()
-	backends := func(names []string, proxies map[string]string) (list []thin.Backend) {
-		for _, n := range m.Nodes {
-			if slices.Contains(names, n.Name) {
-				b := thin.Backend{URL: n.Url, Health: n.Url + "/readyz"}
-				if proxies != nil {
-					b.URL = proxies[n.Name]
-				}
-				list = append(list, b)
-			}
-		}
-		return list
-	}
-	if g.w.OneShotFraction > 0 {
-		direct = append(direct, &destination{
-			backends: backends(nodesOf(m, isShard), nil), stream: thin.SpawnStream, share: g.w.OneShotFraction,
-		})
-	}
+	direct = []*destination{{urls: g.Edges.Of(""), protocol: thin.Frames, share: g.w.OneShotFraction, spawns: true}}
 	for i, s := range g.services {
-		share := weight(i, g.w.ServiceSkew) / g.serviceRanks[len(g.serviceRanks)-1]
-		if len(s.proxies) > 0 {
-			proxied = append(proxied, &destination{
-				backends(slices.Collect(maps.Keys(s.proxies)), s.proxies), thin.Proxied, share, []int{i},
-			})
-			continue
+		d := &destination{
+			urls: g.Edges.Of(s.name), protocol: thin.Frames, services: []int{i},
+			share: weight(i, g.w.ServiceSkew) / g.serviceRanks[len(g.serviceRanks)-1],
 		}
-		nodes := backends(s.nodes, nil)
-		at := slices.IndexFunc(direct, func(d *destination) bool {
-			return d.stream == thin.SinkStream && slices.Equal(d.backends, nodes)
-		})
-		if at < 0 {
-			at, direct = len(direct), append(direct, &destination{backends: nodes, stream: thin.SinkStream})
+		switch shared := direct[0]; {
+		case len(s.proxies) > 0:
+			d.protocol, proxied = thin.Proxied, append(proxied, d)
+		case g.Edges[s.name] != nil:
+			direct = append(direct, d)
+		default:
+			shared.share, shared.services = shared.share+d.share, append(shared.services, i)
 		}
-		direct[at].share, direct[at].services = direct[at].share+share, append(direct[at].services, i)
 	}
 	return direct, proxied
 }
@@ -107,15 +97,19 @@ func (g *Generator) openPools(destinations []*destination, connections int, json
 	for _, d := range destinations {
 		count := max(int(math.Round(float64(connections)*d.share/total)), 1)
 		speakJSON := int(math.Round(float64(count) * jsonFraction))
+		var backends []thin.Backend
+		for _, url := range d.urls {
+			backends = append(backends, thin.Backend{URL: url, Health: url + "/readyz"})
+		}
 		pool, err := thin.Open(g.life, thin.Config{
-			Backends: d.backends, TLS: g.TLS,
-			Callers: map[thin.Protocol]int{d.stream: count - speakJSON, thin.JSON: speakJSON},
+			Backends: backends, TLS: g.TLS,
+			Callers: map[thin.Protocol]int{d.protocol: count - speakJSON, thin.JSON: speakJSON},
 		})
 		if err != nil {
 			return err
 		}
 		g.callers.pools = append(g.callers.pools, pool)
-		if d.stream == thin.SpawnStream {
+		if d.spawns {
 			g.callers.spawns = pool
 		}
 		for _, service := range d.services {

@@ -14,7 +14,7 @@ import (
 // ratePerSender is what one goroutine sends with time to spare. The number of senders
 // follows from the workload alone, so a seed means the same due times on any machine.
 // A sender makes a thin caller's system call itself, and that can take 60 µs where it has to wake a core.
-const ratePerSender, thinRatePerSender = 25_000, 2_000
+const ratePerSender, thinRatePerSender = 25_000, 8_000
 
 // poisson starts goroutines that call send for each arrival between from and until.
 func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time, send func(*lookahead, record.Time)) {

@@ -81,10 +81,12 @@ func (b *balancer) lastFailure() string {
 }
 
 // dial returns a socket, and the connection over it. Every handshake is a full one, as a new process's is.
-func (b *backend) dial(ctx context.Context, http2 bool) (socket, conn net.Conn, err error) {
-	if socket, err = new(net.Dialer).DialContext(ctx, "tcp", b.address.Host); err != nil {
+func (b *backend) dial(ctx context.Context) (*socket, net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", b.address.Host)
+	if err != nil {
 		return nil, nil, err
 	}
+	socket := &socket{Conn: conn}
 	if b.address.Scheme != "https" {
 		return socket, socket, nil
 	}
@@ -93,9 +95,6 @@ func (b *backend) dial(ctx context.Context, http2 bool) (socket, conn net.Conn, 
 		config = b.tls.Clone()
 	}
 	config.ServerName, config.NextProtos = b.address.Hostname(), []string{"http/1.1"}
-	if http2 {
-		config.NextProtos = []string{"h2"}
-	}
 	secure := tls.Client(socket, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		socket.Close()

@@ -1,7 +1,6 @@
 package thin
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"net"
@@ -15,7 +14,10 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-const connectTimeout = 10 * time.Second
+const (
+	connectTimeout = 10 * time.Second
+	smallBuffer    = 2 << 10
+)
 
 // wire is one protocol on one connection.
 type wire interface {
@@ -23,48 +25,52 @@ type wire interface {
 	greet() error
 	// encode appends the bytes of a call. It fails if the connection cannot take the call.
 	encode(to []byte, id uint64, call *Call) ([]byte, error)
-	// receive reads until the connection fails, and gives each answer to the link.
-	receive() error
+	// take ends the call that the first message answers. It returns the message's length, or 0 if it is not whole.
+	take(received []byte) (used int, err error)
 }
 
 // caller keeps one connection open.
 type caller struct {
 	pool     *Pool
 	lane     *lane
+	reader   *reader
 	protocol Protocol
 	link     atomic.Pointer[link]
 }
 
-func (c *caller) run() {
+// open returns once the caller has a connection, or the pool has stopped. It runs again when that connection ends.
+func (c *caller) open() {
 	ctx := c.pool.ctx
-	for failures := 0; ctx.Err() == nil; failures++ {
+	for failures := 1; ctx.Err() == nil; failures++ {
 		l, err := c.connect(ctx)
 		if err != nil {
 			c.pool.balancer.failure.Store(&err)
-			pause.For(ctx, backoff.DelayAfterOverload(failures+1))
+			pause.For(ctx, backoff.DelayAfterOverload(failures))
 			continue
 		}
-		failures = -1
 		keep := context.AfterFunc(ctx, l.drop)
+		l.ended = func() {
+			keep()
+			go c.open()
+		}
 		c.link.Store(l)
+		c.reader.watch(l)
 		c.lane.offer(l)
-		l.end(l.wire.receive())
-		keep()
+		return
 	}
+	c.pool.running.Done()
 }
 
 func (c *caller) connect(ctx context.Context) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	l := &link{lane: c.lane, backend: c.pool.balancer.next()}
-	l.multiplexed = c.protocol == SinkStream || c.protocol == SpawnStream
+	l := &link{lane: c.lane, backend: c.pool.balancer.next(), multiplexed: c.protocol == Frames}
 	var err error
-	if l.socket, l.conn, err = l.backend.dial(ctx, l.multiplexed); err != nil {
+	if l.socket, l.conn, err = l.backend.dial(ctx); err != nil {
 		return nil, err
 	}
-	l.reader = bufio.NewReader(l.conn)
 	if l.multiplexed {
-		l.wire = newStream(l, c.protocol)
+		l.wire = &frames{link: l}
 	} else {
 		l.wire = &web{link: l, protocol: c.protocol}
 	}
@@ -82,25 +88,33 @@ type link struct {
 	lane    *lane
 	backend *backend
 	wire    wire
+	socket  *socket
 	// conn is the socket, or TLS over it.
-	socket, conn net.Conn
-	reader       *bufio.Reader
-	multiplexed  bool
-	dropped      atomic.Bool
+	conn        net.Conn
+	multiplexed bool
+	// leaving says that it takes no more calls.
+	dropped, leaving atomic.Bool
+	ended            func()
+	// partial is the start of a message. It belongs to the reader.
+	partial []byte
 
 	// writing is held from a call's encoding until its bytes have left.
 	writing sync.Mutex
-	buffer  []byte
 	lastID  uint64
 
 	mu      sync.Mutex
 	pending []pendingCall
 }
 
+// buffers are shared, since a link's own would have left the processor's cache by its next call.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 type pendingCall struct {
 	id   uint64
 	call *Call
 }
+
+func (l *link) isOpen() bool { return !l.dropped.Load() && !l.leaving.Load() }
 
 // send returns false if the call is still the sender's, with none of it sent.
 // A write that the peer does not take blocks until the call's timeout drops the connection.
@@ -108,22 +122,45 @@ func (l *link) send(call *Call) bool {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.lastID++
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
 	var err error
-	if l.buffer, err = l.wire.encode(l.buffer[:0], l.lastID, call); err != nil {
+	if *buffer, err = l.wire.encode((*buffer)[:0], l.lastID, call); err != nil {
 		l.drop()
 	}
 	l.mu.Lock()
-	open := !l.dropped.Load()
+	open := l.isOpen()
 	if open {
 		l.pending = append(l.pending, pendingCall{l.lastID, call})
 	}
 	l.mu.Unlock()
 	if open {
-		if _, err := l.conn.Write(l.buffer); err != nil {
+		if _, err := l.conn.Write(*buffer); err != nil {
 			l.drop()
 		}
 	}
 	return open
+}
+
+// receive takes answers until a read fails, or would have to wait.
+func (l *link) receive(buffer []byte) error {
+	for {
+		n, failure := l.conn.Read(buffer)
+		rest := buffer[:n]
+		if len(l.partial) > 0 {
+			rest = append(l.partial, rest...)
+		}
+		for n > 0 && len(rest) > 0 {
+			var err error
+			if n, err = l.wire.take(rest); err != nil {
+				return err
+			}
+			rest = rest[n:]
+		}
+		if l.partial = append(l.partial[:0], rest...); failure != nil {
+			return failure
+		}
+	}
 }
 
 // claim returns the call that an answer is for, or nil if that has ended. HTTP/1.1 has no ids.
@@ -169,7 +206,7 @@ func (l *link) expire(now time.Time) {
 	}
 }
 
-// drop breaks the connection. The caller's goroutine then ends its calls.
+// drop breaks the connection. The reader then ends its calls.
 func (l *link) drop() {
 	if !l.dropped.Swap(true) {
 		l.socket.Close()
@@ -185,4 +222,5 @@ func (l *link) end(cause error) {
 	for _, p := range lost {
 		p.call.Done(Answer{}, reason.OutcomeUnknown.Errorf("the connection broke: %v", cause))
 	}
+	l.ended()
 }

@@ -43,7 +43,7 @@ func (l *lane) submit(call *Call) {
 			return
 		}
 		next := popFront(&l.free)
-		if next.multiplexed && !next.dropped.Load() {
+		if next.multiplexed && next.isOpen() {
 			l.free = append(l.free, next)
 		}
 		l.mu.Unlock()

@@ -1,6 +1,6 @@
 // Package thin plays thousands of separate callers. Each has one connection, and sends one call in each message.
 //
-// A caller costs a goroutine that reads, and no timer. It never batches, retries or routes: it stays with the
+// A caller has no goroutine or timer of its own. It never batches, retries or routes: it stays with the
 // address that a load balancer would have given it, and leaves that address when a health check fails.
 // Every call ends once. It is UNAVAILABLE only if none of its bytes left, and OUTCOME_UNKNOWN if no answer came.
 package thin
@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -20,14 +21,13 @@ import (
 // Protocol is what a caller speaks.
 type Protocol uint8
 
-// The protocols. An HTTP/1.1 caller has one call under way at a time, and a gRPC caller any number.
+// The protocols. An HTTP/1.1 caller has one call under way at a time, and one with frames any number.
 const (
-	// SinkStream and SpawnStream are the gRPC streams.
-	SinkStream Protocol = iota + 1
-	SpawnStream
+	// Frames are what the Go client speaks.
+	Frames Protocol = iota + 1
 	// JSON is Connect over HTTP/1.1, as the Python and TypeScript clients speak it.
 	JSON
-	// Proxied is HTTP/1.1 to a service's proxy.
+	// Proxied is HTTP/1.1 to an edge's proxy, with the service as the host's name.
 	Proxied
 )
 
@@ -65,6 +65,8 @@ type Config struct {
 const (
 	// callersPerLane keeps the lanes' locks quiet.
 	callersPerLane = 256
+	// callersPerReader leaves a reader time to spare when each caller makes 20 calls a second.
+	callersPerReader = 1024
 	// sweepEvery is how late a timeout can be.
 	sweepEvery = 50 * time.Millisecond
 )
@@ -77,6 +79,7 @@ type Pool struct {
 	balancer *balancer
 	lanes    []*lane
 	callers  []*caller
+	readers  []*reader
 }
 
 // Open returns a pool whose callers begin to connect. Close it.
@@ -97,8 +100,18 @@ func Open(ctx context.Context, config Config) (*Pool, error) {
 		}
 		p.lanes = append(p.lanes, lanes...)
 	}
-	for _, c := range p.callers {
-		p.running.Go(c.run)
+	for range min((len(p.callers)+callersPerReader-1)/callersPerReader, (runtime.GOMAXPROCS(0)+1)/2) {
+		r, err := newReader()
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		p.readers = append(p.readers, r)
+	}
+	p.running.Add(len(p.callers))
+	for i, c := range p.callers {
+		c.reader = p.readers[i%len(p.readers)]
+		go c.open()
 	}
 	for _, backend := range b.backends {
 		p.running.Go(func() { backend.watch(p.ctx) })
@@ -162,4 +175,8 @@ func (p *Pool) sweep() {
 func (p *Pool) Close() {
 	p.stop()
 	p.running.Wait()
+	for _, r := range p.readers {
+		r.close()
+	}
+	p.readers = nil
 }

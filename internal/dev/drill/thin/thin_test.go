@@ -3,9 +3,9 @@ package thin
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -13,11 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
@@ -25,8 +24,8 @@ import (
 
 // sink answers an effect with its key as the receipt's id. It refuses the key "no", and never answers "silent".
 type sink struct {
-	apiv1.UnimplementedSinkServer
 	Backend
+	tls  *tls.Config
 	sick atomic.Bool
 
 	mu           sync.Mutex
@@ -48,17 +47,17 @@ func (s *sink) calls() (total, connections, most int) {
 	return total, len(s.byConnection), most
 }
 
-func (s *sink) Stream(stream apiv1.Sink_StreamServer) error {
-	from, _ := peer.FromContext(stream.Context())
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
+func (s *sink) serveFrames(w http.ResponseWriter) {
+	conn, _, _ := http.NewResponseController(w).Hijack()
+	defer conn.Close()
+	_, err := io.WriteString(conn, framing.Accepted)
+	for frames := framing.NewReader(conn, smallBuffer, framing.MaxRequest); err == nil; {
+		frame, _ := frames.Next()
+		var batch apiv1.SinkBatch
+		if batch.UnmarshalVTUnsafe(frame.Body) != nil || len(batch.Calls) != 1 || batch.Service != "mail" {
+			return
 		}
-		if len(batch.Calls) != 1 || batch.Service != "mail" {
-			return fmt.Errorf("a message has %d calls for %q", len(batch.Calls), batch.Service)
-		}
-		s.note(from.Addr.String())
+		s.note(conn.RemoteAddr().String())
 		call := batch.Calls[0]
 		answer := &apiv1.SinkAnswer{
 			Id: call.Id, Receipt: &apiv1.Receipt{Id: call.Commit.Key, Result: call.Commit.Payload},
@@ -67,14 +66,17 @@ func (s *sink) Stream(stream apiv1.Sink_StreamServer) error {
 			answer.Error = &apiv1.Error{Reason: string(reason.Revoked)}
 		}
 		if call.Commit.Key != "silent" {
-			if err := stream.Send(&apiv1.SinkAnswers{Answers: []*apiv1.SinkAnswer{answer}}); err != nil {
-				return err
-			}
+			answers := &apiv1.SinkAnswers{Answers: []*apiv1.SinkAnswer{answer}}
+			_, err = conn.Write(framing.Append(nil, framing.SinkAnswers, 0, must.Get(answers.MarshalVT())))
 		}
 	}
 }
 
 func (s *sink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if framing.IsUpgrade(r) {
+		s.serveFrames(w)
+		return
+	}
 	if r.Method == http.MethodGet {
 		if s.sick.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -97,27 +99,18 @@ func (s *sink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func startSink(t *testing.T, protocol Protocol) *sink {
+func startSink(t *testing.T) *sink {
 	s := &sink{byConnection: map[string]int{}}
-	web := httptest.NewServer(s)
+	web := httptest.NewTLSServer(s)
 	t.Cleanup(web.Close)
-	s.Backend = Backend{URL: web.URL, Health: web.URL}
-	if protocol == SinkStream {
-		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-		server := grpc.NewServer(
-			grpc.StaticStreamWindowSize(rpc.StreamWindow), grpc.StaticConnWindowSize(rpc.ConnectionWindow))
-		apiv1.RegisterSinkServer(server, s)
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		s.URL = "http://" + listener.Addr().String()
-	}
+	s.Backend, s.tls = Backend{URL: web.URL, Health: web.URL}, web.Client().Transport.(*http.Transport).TLSClientConfig
 	return s
 }
 
 func open(t *testing.T, protocol Protocol, callers int, sinks ...*sink) *Pool {
 	config := Config{Callers: map[Protocol]int{protocol: callers}}
 	for _, s := range sinks {
-		config.Backends = append(config.Backends, s.Backend)
+		config.Backends, config.TLS = append(config.Backends, s.Backend), s.tls
 	}
 	p := must.Get(Open(context.Background(), config))
 	t.Cleanup(p.Close)
@@ -141,13 +134,13 @@ func commit(p *Pool, key string, payload []byte, timeout time.Duration) (answer 
 }
 
 func eachProtocol(t *testing.T, test func(*testing.T, Protocol)) {
-	t.Run("gRPC", func(t *testing.T) { test(t, SinkStream) })
+	t.Run("frames", func(t *testing.T) { test(t, Frames) })
 	t.Run("JSON", func(t *testing.T) { test(t, JSON) })
 }
 
 func TestCallsAreSpreadOverTheConnectionsAndGetTheirOwnAnswers(t *testing.T) {
 	eachProtocol(t, func(t *testing.T, protocol Protocol) {
-		s := startSink(t, protocol)
+		s := startSink(t)
 		p := open(t, protocol, 20, s)
 		var senders sync.WaitGroup
 		for sender := range 50 {
@@ -162,14 +155,14 @@ func TestCallsAreSpreadOverTheConnectionsAndGetTheirOwnAnswers(t *testing.T) {
 		}
 		senders.Wait()
 		total, connections, most := s.calls()
-		if total != 1000 || connections != 20 || protocol == SinkStream && most > 60 {
+		if total != 1000 || connections != 20 || protocol == Frames && most > 60 {
 			t.Errorf("%d calls came on %d connections, and %d on one", total, connections, most)
 		}
 	})
 }
 
-func TestLargeCallsPassTheFirstWindows(t *testing.T) {
-	p, payload := open(t, SinkStream, 1, startSink(t, SinkStream)), bytes.Repeat([]byte("payload!"), 1<<17)
+func TestLargeCallsTakeManyWritesAndReads(t *testing.T) {
+	p, payload := open(t, Frames, 1, startSink(t)), bytes.Repeat([]byte("payload!"), 1<<17)
 	for range 40 {
 		answer, err := commit(p, "k", payload, time.Minute)
 		if err != nil || !bytes.Equal(answer.Receipt.Result, payload) {
@@ -180,7 +173,7 @@ func TestLargeCallsPassTheFirstWindows(t *testing.T) {
 
 func TestHowACallFails(t *testing.T) {
 	eachProtocol(t, func(t *testing.T, protocol Protocol) {
-		p := open(t, protocol, 1, startSink(t, protocol))
+		p := open(t, protocol, 1, startSink(t))
 		if _, err := commit(p, "no", nil, time.Minute); reason.Of(err) != reason.Revoked {
 			t.Errorf("a refusal gave %v", err)
 		}
@@ -199,8 +192,8 @@ func TestHowACallFails(t *testing.T) {
 }
 
 func TestCallersLeaveABackendThatFailsItsChecks(t *testing.T) {
-	sick, well := startSink(t, SinkStream), startSink(t, SinkStream)
-	p := open(t, SinkStream, 10, sick, well)
+	sick, well := startSink(t), startSink(t)
+	p := open(t, Frames, 10, sick, well)
 	sick.sick.Store(true)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 		_, _ = commit(p, "k", nil, time.Minute) // One that meets the move fails.

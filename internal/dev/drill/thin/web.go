@@ -1,11 +1,13 @@
 package thin
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 
@@ -18,8 +20,8 @@ import (
 // web is HTTP/1.1, with Connect's JSON or a proxied API's requests.
 type web struct {
 	*link
-	protocol    Protocol
-	body, reply bytes.Buffer
+	protocol Protocol
+	body     bytes.Buffer
 }
 
 // These have the fields of the API's JSON that the drill sends and reads. protojson would cost more than the call.
@@ -50,11 +52,13 @@ func (*web) greet() error { return nil }
 func (w *web) encode(to []byte, _ uint64, call *Call) (_ []byte, err error) {
 	const jsonType = "Content-Type: application/json\r\n"
 	w.body.Reset()
+	host := w.backend.address.Host
 	switch {
 	case w.protocol == Proxied:
 		to = fmt.Appendf(to, "POST %s HTTP/1.1\r\nRootfence-Token: %s\r\nIdempotency-Key: %s\r\n",
 			call.Target, call.Commit.Token, call.Commit.Key)
 		w.body.Write(call.Commit.Payload)
+		host = call.Service
 	case call.Spawn != nil:
 		to = append(to, "POST "+apiv1.Authority_Spawn_FullMethodName+" HTTP/1.1\r\n"+jsonType...)
 		err = json.MarshalWrite(&w.body, &spawnJSON{call.Spawn.Token, call.Spawn.Carriers})
@@ -63,50 +67,65 @@ func (w *web) encode(to []byte, _ uint64, call *Call) (_ []byte, err error) {
 		to = append(append(to, call.Service...), "\r\n"...)
 		err = json.MarshalWrite(&w.body, &commitJSON{call.Commit.Token, call.Commit.Key, call.Commit.Payload})
 	}
-	to = fmt.Appendf(to, "Host: %s\r\nContent-Length: %d\r\n\r\n", w.backend.address.Host, w.body.Len())
+	to = fmt.Appendf(to, "Host: %s\r\nContent-Length: %d\r\n\r\n", host, w.body.Len())
 	return append(to, w.body.Bytes()...), err
 }
 
 var errClosed = errors.New("the peer closes the connection")
 
-func (w *web) receive() error {
-	for {
-		response, err := http.ReadResponse(w.reader, nil)
-		if err != nil {
-			return err
-		}
-		w.reply.Reset()
-		_, err = w.reply.ReadFrom(response.Body)
-		if err := errors.Join(err, response.Body.Close()); err != nil {
-			return err
-		}
-		call := w.claim(0)
-		if call == nil {
-			return errTimeout
-		}
-		answer, err := w.interpret(response)
-		if !response.Close {
-			w.lane.offer(w.link)
-		}
-		call.Done(answer, err)
-		if response.Close {
-			return errClosed
-		}
-	}
+// parser is the memory in which a response is read.
+type parser struct {
+	received bytes.Reader
+	lines    *bufio.Reader
+	body     bytes.Buffer
 }
 
-func (w *web) interpret(response *http.Response) (Answer, error) {
+var parsers = sync.Pool{New: func() any { return &parser{lines: bufio.NewReader(nil)} }}
+
+func (w *web) take(received []byte) (used int, err error) {
+	const emptyLine = "\r\n\r\n"
+	if !bytes.Contains(received, []byte(emptyLine)) {
+		return 0, nil
+	}
+	p := parsers.Get().(*parser)
+	defer parsers.Put(p)
+	p.received.Reset(received)
+	p.lines.Reset(&p.received)
+	p.body.Reset()
+	response, err := http.ReadResponse(p.lines, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	if _, err := p.body.ReadFrom(response.Body); err != nil {
+		return 0, nil //nolint:nilerr // The rest is on its way. If it is not, the call times out.
+	}
+	call := w.claim(0)
+	if call == nil {
+		return 0, errTimeout
+	}
+	answer, err := w.interpret(response, p.body.Bytes())
+	if !response.Close {
+		w.lane.offer(w.link)
+	}
+	if call.Done(answer, err); response.Close {
+		return 0, errClosed
+	}
+	return len(received) - p.received.Len() - p.lines.Buffered(), nil
+}
+
+func (w *web) interpret(response *http.Response, body []byte) (Answer, error) {
 	if w.protocol == Proxied {
-		receipt, err := ProxysAnswer(response, w.reply.Bytes())
+		receipt, err := ProxysAnswer(response, body)
 		return Answer{Receipt: receipt}, err
 	}
 	var a answerJSON
-	err := json.Unmarshal(w.reply.Bytes(), &a)
+	err := json.Unmarshal(body, &a)
 	if why := reason.Reason(response.Header.Get(reason.Header)); why != "" {
 		return Answer{}, why.Errorf("%s", a.Message)
 	}
 	if err != nil || response.StatusCode != http.StatusOK {
-		return Answer{}, reason.OutcomeUnknown.Errorf("status %d: %.200s", response.StatusCode, w.reply.Bytes())
+		return Answer{}, reason.OutcomeUnknown.Errorf("status %d: %.200s", response.StatusCode, body)
 	}
 	return Answer{Carriers: a.Carriers, Receipt: &apiv1.Receipt{
 		Id: a.Receipt.ID, Root: a.Receipt.Root, Epoch: a.Receipt.Epoch, Outcome: a.Receipt.Outcome,

@@ -289,7 +289,11 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	within(p, key+"at_s", f.At, 0, w.Duration)
 	within(p, key+"for_s", f.For, 0, maxSeconds)
 	oneOf(p, key+"kind", f.Kind, Pause, Kill, PowerLoss, Wipe, Rollback, Partition, SlowDisk, ClockStep)
-	oneOf(p, key+"target", f.Target, Sink, Authority, Ledger, Host, Machine, Product, Workers)
+	oneOf(p, key+"target", f.Target, Sink, Authority, Ledger, Edge, Host, Machine, Product, Workers)
+	if f.Target == Edge {
+		p.require(w.UsesEdges(), "%starget is edge, and an only client calls the nodes; add clients or connections", key)
+		oneOf(p, key+"kind of an edge's fault", f.Kind, Pause, Kill, Partition)
+	}
 	within(p, key+"redeliver_s", f.Redeliver, 0, maxSeconds)
 	if f.Service != nil {
 		within(p, key+"service", *f.Service, 0, w.Services-1)

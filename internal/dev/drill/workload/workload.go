@@ -205,6 +205,9 @@ const (
 // NeedsHooks reports whether the kind needs nodes built with the tag "faults".
 func (k Kind) NeedsHooks() bool { return k == PowerLoss || k == SlowDisk || k == ClockStep }
 
+// UsesEdges reports whether the workload's callers go through edges. An only client calls the nodes.
+func (w *Workload) UsesEdges() bool { return w.Clients > 1 || w.Connections > 0 }
+
 // Target says what a fault hits.
 type Target string
 
@@ -213,6 +216,7 @@ const (
 	Sink      Target = "sink"
 	Authority Target = "authority"
 	Ledger    Target = "ledger"
+	Edge      Target = "edge"
 	Host      Target = "host"
 	Machine   Target = "machine"
 	Product   Target = "product"
