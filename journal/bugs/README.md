@@ -425,6 +425,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [One read error at a start discarded a sound disk](replication/passing-read-error-drops-disk.md) | fixed |
 | [A replica said that it was ready between two snapshots](replication/ready-between-two-snapshots.md) | fixed |
 | [The results of open permits filled a disk that was at its reserve](replication/results-overrun-the-reserve.md) | fixed |
+| [The scrubber listed a store's files while Pebble took the list apart](replication/scrub-races-a-flush.md) | fixed |
 | [Two logs that had lost their ends followed a member that lagged](replication/short-logs-follow-lagging-member.md) | fixed |
 | [Any node could read the whole audit log](replication/sink-reads-the-audit-log.md) | fixed |
 | [On slow disks, a clean stop still ended calls as unknown](replication/slow-commit-outlasts-handover.md) | fixed |
