@@ -31,6 +31,10 @@ type Conn struct {
 	greeting   Hold
 	handedOver atomic.Bool
 
+	// calls is for AddWork, and doubt for NoteCredential.
+	calls Hold
+	doubt atomic.Int32
+
 	// sending is set once writes are queued.
 	sending atomic.Pointer[sendQueue]
 

@@ -111,7 +111,7 @@ func (p *Pool) now() int64 { return int64(time.Since(p.began)) }
 func (p *Pool) Add(socket net.Conn) *Conn {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 	c := &Conn{Conn: socket, pool: p, host: host, left: make(chan struct{})}
-	c.greeting.conn = c
+	c.greeting.conn, c.calls = c, Hold{conn: c, work: true}
 	var victim *Conn
 	p.mu.Lock()
 	if p.anonymous.count+p.known.count >= p.limits.Connections {

@@ -109,10 +109,11 @@ func (e *edge) security() *tls.Config {
 func newPool(c *config.Edge, memoryLimit int64) *connlimit.Pool {
 	known := cmp.Or(int64(c.ClientMemoryMiB)<<20, min(memoryLimit/callersPart, defaultCallerBytes), defaultCallerBytes)
 	return connlimit.New(connlimit.Limits{
-		Connections:     min(cmp.Or(c.ClientConnections, defaultConnections), mostConnections()),
-		KnownBytes:      max(known, rpcserver.LargestRequestBytes),
-		AnonymousBytes:  max(known/anonymousPart, rpcserver.LargestRequestBytes),
-		StartsPerSecond: connlimit.StartsForProcessors(),
+		Connections:    min(cmp.Or(c.ClientConnections, defaultConnections), mostConnections()),
+		KnownBytes:     max(known, rpcserver.LargestRequestBytes),
+		AnonymousBytes: max(known/anonymousPart, rpcserver.LargestRequestBytes),
+		// No replica shares these processors, so handshakes may take twice their part on a node.
+		StartsPerSecond: 2 * connlimit.StartsForProcessors(),
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 // Answers passes answers to their callers. The zero value is ready. It belongs to one goroutine, which may reuse it.
 type Answers struct {
 	unflushed []Caller
+	answered  []place
 	// Under overload most refusals are the same error, so the last one's detail is kept encoded.
 	refusal         *reason.Error
 	detail, scratch []byte
@@ -18,6 +19,10 @@ type Answers struct {
 
 // Give answers a call with a SinkAnswer or a SpawnAnswer that is encoded without its id. Flush must follow.
 func (a *Answers) Give(t *Ticket, answer []byte) {
+	if t.place.standing != outside {
+		t.place.learn(t.Op, answer)
+		a.answered = append(a.answered, t.place)
+	}
 	t.Caller.Answer(t.Op, t.ID, answer)
 	if last := len(a.unflushed) - 1; last < 0 || a.unflushed[last] != t.Caller {
 		a.unflushed = append(a.unflushed, t.Caller)
@@ -38,6 +43,9 @@ func (a *Answers) Refuse(t *Ticket, err error) {
 
 // Flush has the answers so far sent.
 func (a *Answers) Flush() {
+	leave(a.answered)
+	clear(a.answered)
+	a.answered = a.answered[:0]
 	for _, caller := range a.unflushed {
 		caller.Flush()
 	}

@@ -1,14 +1,194 @@
 package intake
 
-// Door is the way to a Backend. A process has one, which all its ports share. It is safe for concurrent use.
-type Door struct{ backend Backend }
+import (
+	"hash/maphash"
+	"strconv"
+	"sync"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/share"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
+)
+
+// These bound the weight under way, as framing.Weigh has it. The roots' bound is several times what waits for
+// one stuck partition, so that the others go on.
+const rootsWeight, connectionsWeight = 1 << 18, 1 << 16
+
+var errFull = reason.Overloaded.Errorf("too many calls are under way, for this root or in all; slow down and try again")
+
+// standing says which bound a call counts towards.
+type standing uint8
+
+const (
+	// outside is a call that the door has not let in.
+	outside standing = iota
+	// unproven is any call on a connection whose credentials no node has accepted. It could name any root.
+	unproven
+	// checking is the check of a permit, which has no token.
+	checking
+	// rooted is a call with a token.
+	rooted
+	// settling is a call that ends a permit. A revoke may be waiting for it, so only its connection's memory bounds it.
+	settling
+)
+
+// place is what a call has of the door until it is answered.
+type place struct {
+	door     *Door
+	conn     *connlimit.Conn
+	root     ident.Root
+	weight   int32
+	standing standing
+	// key stands for the API key of an unproven call that needs one, and is otherwise 0.
+	key uint64
+}
+
+// book divides a bound among holders, by the rule of package share.
+type book[Holder comparable] struct {
+	used int
+	held map[Holder]int
+}
+
+func (b *book[Holder]) take(holder Holder, weight, limit int) bool {
+	own := b.held[holder]
+	if !share.Fits(weight, own, b.used, limit) {
+		return false
+	}
+	if b.held == nil {
+		b.held = map[Holder]int{}
+	}
+	b.held[holder], b.used = own+weight, b.used+weight
+	return true
+}
+
+func (b *book[Holder]) give(holder Holder, weight int) {
+	b.used -= weight
+	if own := b.held[holder] - weight; own > 0 {
+		b.held[holder] = own
+	} else {
+		delete(b.held, holder)
+	}
+}
+
+// Door admits calls to a Backend. A process has one, which all its ports share. It is safe for concurrent use.
+type Door struct {
+	backend Backend
+
+	mu                 sync.Mutex
+	roots              book[ident.Root]
+	unproven, checking book[*connlimit.Conn]
+}
 
 // NewDoor returns a door to the backend.
-func NewDoor(backend Backend) *Door { return &Door{backend} }
+func NewDoor(backend Backend) *Door { return &Door{backend: backend} }
 
-// Take sees that each call is answered once. It does not block. It may change the batch, and keeps no part of it.
+// Take sees that each call is answered once. It waits only if the batch is InOrder.
+// It may change the batch, and keeps no part of it.
 func (d *Door) Take(batch *Batch) {
-	if len(batch.Calls) > 0 {
+	for i := range batch.Calls {
+		batch.Calls[i].place = d.placeFor(batch, &batch.Calls[i])
+	}
+	d.mu.Lock()
+	for i := range batch.Calls {
+		if p := &batch.Calls[i].place; !d.enter(p) {
+			*p = place{}
+		}
+	}
+	d.mu.Unlock()
+	var refusals Answers
+	admitted, weight := batch.Calls[:0], 0
+	for i := range batch.Calls {
+		if call := &batch.Calls[i]; call.place.standing == outside {
+			refusals.Refuse(&call.Ticket, errFull)
+		} else {
+			admitted, weight = append(admitted, *call), weight+int(call.place.weight)
+		}
+	}
+	refusals.Flush()
+	if batch.Calls = admitted; len(admitted) > 0 {
+		batch.Conn.AddWork(weight << 10)
 		d.backend.Take(batch)
+	}
+}
+
+var keySeed = maphash.MakeSeed()
+
+func (d *Door) placeFor(batch *Batch, call *Call) place {
+	const fieldGiveUp = 6
+	p := place{door: d, conn: batch.Conn, weight: int32(framing.Weigh(len(call.Request))), standing: rooted}
+	text, permit := call.Credential()
+	if permit == nil {
+		parsed, _ := token.Parse(codec.View(text)) // The backend refuses a malformed one.
+		p.root = parsed.Carrier.Birth
+	}
+	switch {
+	case !batch.Conn.Proven():
+		if p.standing = unproven; call.Op != framing.Commit && call.Op != framing.Spawn {
+			p.key = maphash.String(keySeed, batch.Key) | 1
+		}
+	case call.Op == framing.Settle || call.Op == framing.Admit && framing.Peek(call.Request, fieldGiveUp).Value != 0:
+		p.standing = settling
+	case permit != nil:
+		p.standing = checking
+	}
+	return p
+}
+
+// enter needs the lock.
+func (d *Door) enter(p *place) bool {
+	switch p.standing {
+	case unproven:
+		return d.unproven.take(p.conn, int(p.weight), connectionsWeight)
+	case checking:
+		return d.checking.take(p.conn, int(p.weight), rootsWeight)
+	case rooted:
+		return d.roots.take(p.root, int(p.weight), rootsWeight)
+	default:
+		return true
+	}
+}
+
+// leave gives back the places of answered calls.
+func leave(places []place) {
+	for len(places) > 0 {
+		d, conn, weight := places[0].door, places[0].conn, 0
+		d.mu.Lock()
+		for ; len(places) > 0 && places[0].door == d && places[0].conn == conn; places = places[1:] {
+			p := &places[0]
+			switch weight += int(p.weight); p.standing {
+			case unproven:
+				d.unproven.give(conn, int(p.weight))
+			case checking:
+				d.checking.give(conn, int(p.weight))
+			case rooted:
+				d.roots.give(p.root, int(p.weight))
+			default:
+			}
+		}
+		d.mu.Unlock()
+		conn.AddWork(-weight << 10)
+	}
+}
+
+// learn tells the connection what an answer shows of its credentials. An edge has no other way to know.
+func (p *place) learn(op framing.Op, answer []byte) {
+	const fieldReason = 1
+	if p.conn == nil {
+		return
+	}
+	switch reason.Reason(codec.View(framing.Peek(framing.Peek(answer, errorField(op)).Bytes, fieldReason).Bytes)) {
+	case "", reason.Revoked, reason.Suspended, reason.InProgress, reason.KeyReused:
+		if p.conn.NoteCredential(true); p.key != 0 {
+			p.conn.Identify(connlimit.Caller{Name: strconv.FormatUint(p.key, 16), IsKey: true})
+		} else if p.standing == unproven && p.root != "" {
+			p.conn.Identify(connlimit.Caller{Name: p.root.String()})
+		}
+	case reason.Unauthenticated, reason.Forbidden:
+		p.conn.NoteCredential(false)
+	default:
 	}
 }

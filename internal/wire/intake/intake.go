@@ -31,6 +31,7 @@ type Ticket struct {
 	Caller Caller
 	ID     uint64
 	Op     framing.Op
+	place  place
 }
 
 // Call is one commit, admit, check, settlement or spawn.

@@ -1,0 +1,185 @@
+package rpcserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/intake"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// frameRig is a server with TLS, whose batched calls the test itself answers.
+type frameRig struct {
+	apiv1.UnimplementedSinkServer
+	*testing.T
+	server  *Server
+	web     *httptest.Server
+	tickets chan intake.Ticket
+}
+
+func newFrameRig(t *testing.T) *frameRig {
+	r := &frameRig{T: t, tickets: make(chan intake.Ticket, 100)}
+	r.server = New(Config{Life: t.Context(), Door: intake.NewDoor(r), Observe: func(string, error) {}})
+	apiv1.RegisterSinkServer(r.server, r)
+	r.web = httptest.NewUnstartedServer(r.server)
+	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30})
+	r.web.Listener = pool.Listener(r.web.Listener)
+	connlimit.Watch(r.web.Config, nil)
+	r.web.StartTLS()
+	t.Cleanup(r.web.Close)
+	return r
+}
+
+func (r *frameRig) Take(batch *intake.Batch) {
+	for _, call := range batch.Calls {
+		r.tickets <- call.Ticket
+	}
+}
+
+// ListPermits waits until it is canceled, and then names its key.
+func (*frameRig) ListPermits(ctx context.Context, _ *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
+	<-ctx.Done()
+	return nil, reason.Pending.Errorf("%s", rpc.Key(ctx))
+}
+
+func (r *frameRig) answer(encoded []byte) {
+	var answers intake.Answers
+	ticket := <-r.tickets
+	answers.Give(&ticket, encoded)
+	answers.Flush()
+}
+
+type frameCaller struct {
+	*testing.T
+	conn   net.Conn
+	frames *framing.Reader
+}
+
+func (r *frameRig) dial() frameCaller {
+	security := r.web.Client().Transport.(*http.Transport).TLSClientConfig
+	conn := must.Get(tls.Dial("tcp", r.web.Listener.Addr().String(), security))
+	r.Cleanup(func() { conn.NetConn().Close() })
+	must.Do(r, conn.SetDeadline(time.Now().Add(time.Minute)))
+	must.Get(framing.Upgrade(conn, "host", "first"))
+	return frameCaller{r.T, conn, framing.NewReader(conn, 1<<10, framing.MaxReply)}
+}
+
+func (c frameCaller) send(kind framing.Kind, tag uint32, body []byte) {
+	must.Get(c.conn.Write(framing.Append(nil, kind, tag, body)))
+}
+
+// commit returns once the server has read the calls.
+func (c frameCaller) commit(calls int) {
+	var body []byte
+	for id := range calls {
+		body = framing.AppendBatched(body, framing.Commit, uint64(id), nil)
+	}
+	c.send(framing.SinkBatch, 0, body)
+	c.send(framing.Ping, 0, nil)
+	c.expect(framing.Pong)
+}
+
+func (c frameCaller) expect(kind framing.Kind) []byte {
+	c.Helper()
+	frame, err := c.frames.Next()
+	if frame.Kind != kind {
+		c.Fatalf("got a frame of the kind %d (%v), and want %d", frame.Kind, err, kind)
+	}
+	return frame.Body
+}
+
+func (c frameCaller) expectError(kind framing.Kind, want reason.Reason) (message string) {
+	c.Helper()
+	var e apiv1.Error
+	if err := proto.Unmarshal(c.expect(kind), &e); err != nil || e.Reason != string(want) {
+		c.Fatalf("got %v (%v), and want %s", &e, err, want)
+	}
+	return e.Message
+}
+
+func TestACallerThatDoesNotReadHoldsUpNoOther(t *testing.T) {
+	const calls = 32
+	r := newFrameRig(t)
+	deaf, other := r.dial(), r.dial()
+	deaf.commit(calls)
+	other.commit(1)
+	large := must.Get(proto.Marshal(&apiv1.SinkAnswer{Receipt: &apiv1.Receipt{Result: make([]byte, maxSend)}}))
+	for range calls + 1 {
+		r.answer(large)
+	}
+	other.expect(framing.SinkAnswers)
+	for id := range uint64(calls) {
+		var got apiv1.SinkAnswers
+		if err := proto.Unmarshal(deaf.expect(framing.SinkAnswers), &got); err != nil || got.Answers[0].Id != id {
+			t.Fatalf("the queued answer %d is damaged (%v)", id, err)
+		}
+	}
+}
+
+func TestEarlierCallsAreAnsweredAfterABadFrame(t *testing.T) {
+	for want, bad := range map[reason.Reason][]byte{
+		reason.Invalid:  framing.Append(nil, framing.SinkBatch, 0, []byte{0xff}),
+		reason.TooLarge: {0xff, 0, 0, 0, byte(framing.SinkBatch), 0, 0, 0, 0},
+	} {
+		t.Run(string(want), func(t *testing.T) {
+			t.Parallel()
+			r := newFrameRig(t)
+			c := r.dial()
+			c.commit(1)
+			must.Get(c.conn.Write(bad))
+			c.expectError(framing.GoingAway, want)
+			r.answer(nil)
+			c.expect(framing.SinkAnswers)
+			if _, err := c.frames.Next(); !errors.Is(err, io.EOF) {
+				t.Errorf("the connection ended with %v", err)
+			}
+		})
+	}
+}
+
+func TestAStoppingServerAnswersWhatItHasAndRefusesTheRest(t *testing.T) {
+	r := newFrameRig(t)
+	c := r.dial()
+	c.commit(1)
+	r.server.sendAway()
+	c.expectError(framing.GoingAway, reason.Unavailable)
+	c.send(framing.SpawnBatch, 0, framing.AppendBatched(nil, framing.Spawn, 1, nil))
+	var late apiv1.SpawnAnswers
+	must.Do(t, proto.Unmarshal(c.expect(framing.SpawnAnswers), &late))
+	if late.Answers[0].Error.GetReason() != string(reason.Unavailable) {
+		t.Errorf("a late call got %v", &late)
+	}
+	r.answer(nil)
+	c.expect(framing.SinkAnswers)
+	r.server.Drain()
+}
+
+func TestACallKeepsItsKeyAndEndsWhenCanceled(t *testing.T) {
+	c := newFrameRig(t).dial()
+	head := framing.CallHead{Method: apiv1.Sink_ListPermits_FullMethodName}
+	must.Get(c.conn.Write(framing.AppendCall(nil, 0, head, nil)))
+	c.send(framing.Key, 0, []byte("second"))
+	must.Get(c.conn.Write(framing.AppendCall(nil, 1, head, nil)))
+	for id, want := range []string{"first", "second"} {
+		c.send(framing.Cancel, uint32(id), nil)
+		if key := c.expectError(framing.Failure, reason.Pending); key != want {
+			t.Errorf("call %d had the key %q", id, key)
+		}
+	}
+	must.Get(c.conn.Write(framing.AppendCall(nil, 0, framing.CallHead{Method: "/no/Such"}, nil)))
+	c.expectError(framing.Failure, reason.NotFound)
+}
