@@ -1,18 +1,23 @@
 package cli_test
 
 import (
+	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 )
 
 func TestStoppingAndFinishingCarriers(t *testing.T) {
 	t.Parallel()
-	onShift(t, local.Spec{Shards: 2, Colocate: true}, aStop, aStopOfASharedCarrier, aStopThatWaits, aLimitedStop)
+	onShift(t, local.Spec{Shards: 2, Colocate: true, ManifestLimit: 10},
+		aStop, aStopOfASharedCarrier, aStopThatWaits, aLimitedStop, aRootNearItsLimit)
 }
 
 var stopID = regexp.MustCompile(`stop-[0-9a-f]{12}`)
@@ -116,4 +121,36 @@ func aLimitedStop(s *shift) {
 	s.pay(lent, "k")
 	s.pay(foreign, "k")
 	s.stop("own/1/1", "--key", revoker, "--out", "limited").ends(0, "1 final certificate")
+}
+
+func aRootNearItsLimit(s *shift) {
+	root := s.labelled("crowded", "a=g")
+	for i := range 8 {
+		s.child(root, fmt.Sprint("job-", i))
+	}
+	localtest.Eventually(s.T, func() error {
+		if status := s.run("status").ends(0); !strings.Contains(status, "limit of carriers, such as crowded/1") {
+			return errors.New(status)
+		}
+		return nil
+	})
+}
+
+func TestAStopIsArchivedCheckedAndRestored(t *testing.T) {
+	spec := payments()
+	spec.ArchiveAfter = 100 * time.Millisecond
+	s := startSite(t, spec)
+	s.pay("gone", "payments", 2)
+	id := stopID.FindString(s.exits(0, "revoke --carrier gone/1/1 --reason loops --yes"))
+	envelope := s.Envelope(id)
+	s.Acknowledge("gone")
+	s.d.await("2 with their whole ledger", "archive", "check", "archive", "--trust", "trust.json")
+	s.lose()
+
+	s.exits(0, "archive check archive --trust trust.json", "is sound")
+	s.restore(s.trust)
+	s.exports(id, 0, 2)
+	if s.Envelope(id) != envelope {
+		t.Error("the certificate has changed its bytes")
+	}
 }

@@ -70,6 +70,8 @@ type checker struct {
 	// groups has those of every generation, which keep their ids.
 	groups map[uint32]*topology.Group
 	items  *inventory
+	// readRows has the rows that were held against a certificate. A root's stops need the same ones.
+	readRows map[rowsKey]bool
 	// lostGenerations has the errors of earlier ones that are missing, and givenUp the objects not to look for.
 	lostGenerations map[string]error
 	givenUp         map[string]bool
@@ -80,14 +82,14 @@ type checker struct {
 func newChecker(ctx context.Context, store archive.Store, trust *certificate.Trust, followKeys bool) *checker {
 	return &checker{
 		ctx: ctx, store: store, trust: trust, followKeys: followKeys, report: Report{Problems: []string{}},
-		groups: map[uint32]*topology.Group{}, items: newInventory(),
+		groups: map[uint32]*topology.Group{}, items: newInventory(), readRows: map[rowsKey]bool{},
 		lostGenerations: map[string]error{}, givenUp: map[string]bool{},
 		listed: map[string][]certificate.TrustedKey{},
 	}
 }
 
 // Check reads a whole archive, and holds it against the public keys alone. An error means that it could not finish.
-// It keeps about 200 bytes in memory for each archived root at each of its groups.
+// It keeps about 250 bytes in memory for each archived root at each of its groups.
 // FollowKeys is as in Restore.
 func Check(ctx context.Context, store archive.Store, trust *certificate.Trust, followKeys bool) (*Report, error) {
 	newest, err := newestGeneration(store)
@@ -111,6 +113,7 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust, f
 		return nil
 	})
 	// What is left has no certificate in the archive yet.
+	maps.DeleteFunc(c.items.rows, func(key rowsKey, _ *pb.ArchivedRows) bool { return c.readRows[key] })
 	each(c, slices.Collect(maps.Keys(c.items.rows)), func(key rowsKey) error {
 		return c.eachPackedRow(key, func(*ledger.Row) error { return nil })
 	})
@@ -423,11 +426,11 @@ func (c *checker) checkLedger(d *pb.RootDetail, verified *certificate.Certificat
 	return c.count(total, err)
 }
 
-// eachPackedRow visits a root's rows at one partition, and forgets where they are.
+// eachPackedRow visits a root's rows at one partition, and notes that they have been read.
 func (c *checker) eachPackedRow(key rowsKey, visit func(*ledger.Row) error) error {
 	c.mu.Lock()
 	extents := c.items.rows[key].GetExtents()
-	delete(c.items.rows, key)
+	c.readRows[key] = true
 	c.mu.Unlock()
 	for _, extent := range extents {
 		if c.isGivenUp(key.partition, extent.Index) {
