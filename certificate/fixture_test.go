@@ -379,6 +379,11 @@ func wantError(t *testing.T, err error, part string) {
 }
 
 func digestManifest(in *Input) ([32]byte, error) {
+	if s := in.Stop; s != nil {
+		named, err := ident.ParseCarrier(s.Carrier)
+		digest := StopManifestDigest(in.Root, ident.NewRoot(s.Root, s.Epoch), named, pointersTo(in.Manifest))
+		return in.Endings.Bind(digest), err
+	}
 	var ev evidence
 	err := ev.digestManifest(in)
 	return ev.manifestDigest, err

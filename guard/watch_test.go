@@ -60,3 +60,30 @@ func TestAFenceEvictsOnlyCarriersWithNoLiveRoot(t *testing.T) {
 	next.Revoke()
 	<-survives.Done()
 }
+
+func TestAStopEvictsOnlyItsCarriers(t *testing.T) {
+	cluster := localtest.Start(t, local.Spec{Services: []local.Service{{Name: "mail", External: true}}, Shards: 1})
+	operator := localtest.Connect(t, cluster.File)
+	g := operator.Guard("mail")
+	defer closeGuard(t, g)
+	root := guardtest.NewRoot(t, cluster, "run", "mail")
+	looper, sibling := root.Child("looper", "mail"), root.Child("sibling", "mail")
+	localtest.Eventually(t, func() error { return g.CheckToken(t.Context(), looper) })
+	survives, stop := g.Watch(t.Context(), sibling)
+	defer stop()
+	evicted, stop := g.Watch(t.Context(), looper)
+	defer stop()
+
+	request := &apiv1.RevokeCarrierRequest{Carrier: must.Get(token.Parse(looper)).Carrier.String(), Reason: "it loops"}
+	localtest.Eventually(t, func() error {
+		_, err := operator.RevokeCarrier(t.Context(), request)
+		return err
+	})
+	<-evicted.Done()
+	if cause := context.Cause(evicted); !errors.Is(cause, reason.Revoked) || !guard.IsFenced(cause) {
+		t.Errorf("the watch ended with %v", cause)
+	}
+	must.Do(t, errors.Join(g.CheckToken(t.Context(), sibling), survives.Err()))
+	root.Revoke()
+	<-survives.Done()
+}

@@ -351,7 +351,7 @@ func reboundCarrierIsSuspended(w *world) {
 
 func (w *world) mustWithhold(parent *history.Carrier, name string) {
 	if spared, _ := w.spawnChildren(parent, name); spared != nil {
-		history.Violate(history.Paused, "the suspended %s got the token of the rebound %s", parent, spared[0])
+		history.Violate(history.Paused, "the powerless %s got the token of the rebound %s", parent, spared[0])
 	}
 }
 

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/test/sim/history"
+)
+
+func TestStopScripts(t *testing.T) {
+	t.Parallel()
+	withStops := func(s script) plan {
+		p := s.plan()
+		p.stops = true
+		return p
+	}
+	runScriptsOn(t, withStops, []script{
+		{"a parent that is stopped under two roots names a rebound child", three, stoppedParentNamesAReboundChild},
+		{"a step's other root has stopped it, and not yet let go", three, holderHasStoppedAStep},
+		{"a holder has stopped a carrier, and its home has not heard", three, holderStopsFirst},
+	})
+}
+
+func stoppedParentNamesAReboundChild(w *world) {
+	first, parent := w.agent()
+	second := w.rootIn(1)
+	w.rebind(w.rootIn(0), w.child(parent, "worker"))
+	w.rebind(second, parent)
+	w.revokeSome(first)
+	// The permit keeps the second root from releasing the parent.
+	w.send(7, parent, mail, habits{dawdle: 3 * time.Second})
+	w.sleep(50 * ms)
+	w.stopUnder(first, parent)
+	w.stopUnder(second, parent)
+	w.mustWithhold(parent, "worker")
+}
+
+// The step is born under its parent's second root, since the first is suspended, and the first adopts it.
+func holderHasStoppedAStep(w *world) {
+	first, top := w.agent()
+	second, workflow := w.rootIn(1), w.child(top, "workflow")
+	w.rebind(second, workflow)
+	number := w.mustPause(first)
+	step := w.child(workflow, "step2")
+	w.unpause(first, number)
+	w.dawdleUnderOtherRoot(step, second)
+	w.stopUnder(first, top)
+	w.revokeSome(second)
+}
+
+// The API asks a carrier's home first, but the shards do not rely on that.
+func holderStopsFirst(w *world) {
+	first, carrier := w.agent()
+	second := w.rootIn(1)
+	w.rebind(second, carrier)
+	w.dawdleUnderOtherRoot(carrier, first)
+	w.stopUnder(second, carrier)
+	w.revokeSome(first)
+	// The history cannot tell, since for all it knows the stop reached the first root too.
+	request := &pb.Await{Roots: []*apiv1.RootEpoch{reference(first)}}
+	if status := insist(w, w.shard(first.ID), request).Revocations[0]; status.Rebound > 0 {
+		history.Violate(history.P4, "%s is called rebound to a root that had stopped it: %v", carrier, status)
+	}
+}
+
+// dawdleUnderOtherRoot opens a slow permit, which keeps the carrier's other root from releasing it.
+func (w *world) dawdleUnderOtherRoot(carrier *history.Carrier, spared *history.Root) {
+	number := w.mustPause(spared)
+	w.send(7, carrier, mail, habits{dawdle: 3 * time.Second})
+	w.sleep(50 * ms)
+	w.unpause(spared, number)
+}
