@@ -67,6 +67,18 @@ The price is a copy of the set's manifest entries, and that `reauthorize`, `susp
 The simulator found two bugs. A root with a stop and an unknown outcome never came to rest in the archive's queue. And a rebind was answered while the grant of a step that had been handed over was still on its way
 (seed 5000000109), which needs no stop in principle.
 
+The independent check found a third. `archive check` forgot where a root's rows were once it had read them, so it called a sound archive damaged when a stop needed the same rows.
+
+These numbers are from 8 cores of a shared machine. Eight callers took turns to revoke a root of 30 carriers, and to stop 30 of a root's 60, on three local processes with two shards and two services.
+
+| until acknowledged, 1,000 of each, one run | median | p90 | p99 |
+|---|---|---|---|
+| a root | 4.8 ms | 8.5 ms | 53 ms |
+| a stop | 5.0 ms | 8.4 ms | 32 ms |
+
+The p99s rest on ten calls each, so they show only that a stop is not much slower. Each root had one row. A stop's leaf reads its root's rows up to the set's last, so a root with millions will be slower; that was not measured.
+For roots without stops, the benchmarks of effects, leaves, spawns and mass revokes make as many allocations as before. Their times varied by a fifth from run to run, so a smaller change would not have shown.
+
 ## What the models leave out
 
 They have no change of leader, amendments, archive or third root. The model of steps has no releases.

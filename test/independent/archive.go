@@ -217,8 +217,8 @@ func (s *story) markLeaving() int {
 			return 0
 		}
 	}
-	for _, e := range s.epochs {
+	for _, e := range s.certified() {
 		e.leaves = true
 	}
-	return len(s.epochs)
+	return len(s.certified())
 }

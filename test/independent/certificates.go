@@ -70,7 +70,7 @@ func (s *story) noteCertificate(e *epoch, sent instant, reply *apiv1.GetCertific
 	}
 	c, err := keys.open(reply.Envelope)
 	if err != nil || c.Root != e.root || c.Epoch != e.number || c.Final != reply.Final ||
-		c.Revision != reply.Revision || !s.mayHaveEnded(e, c) {
+		c.Revision != reply.Revision || c.isStop() != e.isStop() || !s.mayHaveEnded(e, c) {
 		s.flag(certificatesVerify, "%s: %v: %+v", e, err, c)
 		return reply.Envelope, nil
 	}

@@ -65,6 +65,8 @@ const (
 	rebootsNeedNobody
 	rollbacksAreRefused
 	restoreIsWhole
+	stopsTakeTheirSet
+	endingsAreTrue
 	noPanicOrRace
 	enoughTraffic
 	checkCount
@@ -140,8 +142,11 @@ var promises = [checkCount]string{
 		"its disks were rolled back",
 	restoreIsWhole: "a cluster that is lost under load is restored with whole effects, and has each row that it " +
 		"does not call missing",
-	noPanicOrRace: "no process panics, and the race detector reports nothing",
-	enoughTraffic: "the run has exercised each kind of result, settlement and rotation",
+	stopsTakeTheirSet: "a stop takes its carrier under every root, and no other but its descendants; its " +
+		"certificate and export say so",
+	endingsAreTrue: "a certificate marks just those carriers that had finished, or had been stopped, before its cut",
+	noPanicOrRace:  "no process panics, and the race detector reports nothing",
+	enoughTraffic:  "the run has exercised each kind of result, settlement and rotation",
 }
 
 const examplesOfEach = 5

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -126,7 +128,7 @@ func manifestDigest(s *statement) []byte {
 	if slices.ContainsFunc(s.Carriers, func(c entry) bool { return c.Scope >= uint(len(s.Scopes)) }) {
 		return nil
 	}
-	root, rest := string(rootBytes(s.Root, uint64(s.Epoch))), s.Carriers
+	root, rest := string(rootBytes(cmp.Or(s.Stop.Root, s.Root), uint64(cmp.Or(s.Stop.Epoch, s.Epoch)))), s.Carriers
 	b := appendField([]byte("rootfence manifest v1\n"), root)
 	if len(s.Services) > 0 {
 		b = appendList(appendField([]byte("rootfence manifest v2\n"), root), s.Services)
@@ -147,6 +149,10 @@ func manifestDigest(s *statement) []byte {
 		}
 	}
 	sum := sha256.Sum256(b)
+	if s.isStop() {
+		b = appendField([]byte("rootfence stop manifest v1\n"), string(rootBytes(s.Root, uint64(s.Epoch))))
+		sum = sha256.Sum256(slices.Concat(b, carrierBytes(s.Stop.Carrier), sum[:]))
+	}
 	if len(s.Layouts) > 0 {
 		b = append([]byte("rootfence layouts v1\n"), sum[:]...)
 		for _, id := range slices.Sorted(maps.Keys(s.Layouts)) {
@@ -156,6 +162,31 @@ func manifestDigest(s *statement) []byte {
 		}
 		sum = sha256.Sum256(b)
 	}
+	if len(s.Endings.Finished)+len(s.Endings.Stopped) > 0 {
+		b = append([]byte("rootfence endings v1\n"), sum[:]...)
+		for _, positions := range [][]uint64{s.Endings.Finished, s.Endings.Stopped} {
+			b = binary.AppendUvarint(b, uint64(len(positions)))
+			for _, position := range positions {
+				b = binary.AppendUvarint(b, position)
+			}
+		}
+		sum = sha256.Sum256(b)
+	}
+	return sum[:]
+}
+
+// stopDigest returns nil for a root's certificate.
+func stopDigest(s *statement) []byte {
+	if !s.isStop() {
+		return nil
+	}
+	var set [][]byte
+	for _, c := range s.Carriers {
+		set = append(set, carrierBytes(c.ID))
+	}
+	slices.SortFunc(set, bytes.Compare)
+	b := appendField([]byte("rootfence stop set v1\n"), string(rootBytes(s.Stop.Root, uint64(s.Stop.Epoch))))
+	sum := sha256.Sum256(append(b, slices.Concat(set...)...))
 	return sum[:]
 }
 

@@ -53,7 +53,9 @@ const (
 // history is all that the clients of one story sent and got back. Stories share
 // no root or carrier, so each is judged by itself.
 type history struct {
-	epochs   []*epoch
+	epochs []*epoch
+	// stops are kept like epochs, since each has an id, a certificate and a ledger.
+	stops    []*epoch
 	carriers []*carrier
 	// spawns and holders are by name and nonce, which are unique in a story.
 	spawns  map[string]*spawn
@@ -88,6 +90,8 @@ type epoch struct {
 	exports []export
 	// leaves says that it was due in the archive before its cluster was lost.
 	leaves bool
+	// stop is set if this is no root's epoch, but the stop of a carrier.
+	stop stop
 }
 
 func (e *epoch) String() string { return fmt.Sprintf("%s/%d", e.root, e.number) }
@@ -134,6 +138,8 @@ type carrier struct {
 	heldSince firstTimes
 	// minted is a time by which its token existed.
 	minted instant
+	// finishes has the calls that said that it had ended.
+	finishes []interval
 }
 
 func (c *carrier) mayBeUnder(e *epoch) bool {

@@ -36,7 +36,7 @@ type row struct {
 func newJudgement(h *history, outages []outage, f *findings) *judgement {
 	j := &judgement{history: h, findings: f, outages: outages}
 	j.ends, j.lastActive = map[*epoch]instant{}, map[*carrier]instant{}
-	for _, e := range h.epochs {
+	for _, e := range h.certified() {
 		j.ends[e] = e.ended()
 	}
 	return j
@@ -65,7 +65,10 @@ func (j *judgement) judgeAuthority() {
 	for _, s := range j.spawns {
 		j.judgeSpawn(s)
 	}
-	for _, e := range j.epochs {
+	for _, e := range j.stops {
+		j.judgeStop(e)
+	}
+	for _, e := range j.certified() {
 		j.judgeSightings(e)
 		j.judgeCertificates(e)
 		j.judgeEvents(e)
@@ -155,7 +158,7 @@ type keyStory struct {
 
 func (j *judgement) judgeRoute(l *route, rows []row) {
 	keys, revokedAt := j.sumCalls(l)
-	j.judgeRefusal(l.String(), l.carrier.birth, l.carrier.holds, revokedAt)
+	j.judgeRefusal(l.String(), l.carrier, revokedAt)
 	for _, a := range l.acts {
 		if a.key >= l.keys {
 			j.flag(upstreamMatchesLedger, "%s: the upstream has key %d, which nobody sent", l, a.key)
@@ -257,9 +260,9 @@ func (j *judgement) judgeRow(l *route, k *keyStory, r row, revokedAt instant) {
 	if k.origin > j.lastActive[c] {
 		j.lastActive[c] = k.origin
 	}
-	if k.origin > j.ends[r.under] {
+	if end := j.endFor(c, r.under); k.origin > end {
 		j.flag(nothingAfterAcknowledgement, "%s was first sent at %s, and %s had ended at %s",
-			r.Id, clock(k.origin), r.under, clock(j.ends[r.under]))
+			r.Id, clock(k.origin), r.under, clock(end))
 	}
 	j.judgePausedEffect(r, k.origin, k.confirmed)
 	if k.origin > revokedAt {
@@ -286,19 +289,24 @@ func (j *judgement) judgeAct(l *route, a act, r row) {
 	case r.GetAttemptId() != a.attempt:
 		j.flag(upstreamMatchesLedger, "%s, key %d happened as attempt %s, and its row is %v",
 			l, a.key, a.attempt, r.Receipt)
-	case r.Outcome != abandoned && a.at > j.ends[r.under]:
+	case r.Outcome != abandoned && a.at > j.endFor(l.carrier, r.under):
 		j.flag(nothingAfterAcknowledgement, "attempt %s happened at %s, and %s had ended at %s",
-			a.attempt, clock(a.at), r.under, clock(j.ends[r.under]))
+			a.attempt, clock(a.at), r.under, clock(j.endFor(l.carrier, r.under)))
 	}
 }
 
 // judgeRefusal checks a REVOKED that came at that time. Later rebinds count too, since nothing may revive a carrier.
-func (j *judgement) judgeRefusal(who string, birth *epoch, holds []*epoch, at instant) {
-	for _, e := range append([]*epoch{birth}, holds...) {
-		if at < e.cutSent {
-			j.flag(revokedIsTrue, "%s was told REVOKED at %s, and its root %s was live until %s",
-				who, clock(at), e, clock(e.cutSent))
-		}
+func (j *judgement) judgeRefusal(who string, c *carrier, at instant) {
+	for _, e := range append([]*epoch{c.birth}, c.holds...) {
+		j.judgeRefusalUnder(who, c, e, at)
+	}
+}
+
+// judgeRefusalUnder takes no carrier for a call with the root's own token.
+func (j *judgement) judgeRefusalUnder(who string, c *carrier, e *epoch, at instant) {
+	if cut := j.cutFor(c, e); at < cut {
+		j.flag(revokedIsTrue, "%s was told REVOKED at %s, and its root %s held it until %s",
+			who, clock(at), e, clock(cut))
 	}
 }
 

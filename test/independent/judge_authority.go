@@ -18,7 +18,7 @@ func (j *judgement) judgeSightings(e *epoch) {
 	}
 	for _, o := range j.outages {
 		reaches := func(c *carrier) bool {
-			return (c.birth == e || slices.Contains(c.holds, e)) && c.route(o.service) != nil
+			return e.mustList(c) && c.route(o.service) != nil
 		}
 		if e.cutSent > o.from && e.cutSent < o.to && slices.ContainsFunc(j.carriers, reaches) {
 			j.count("revokes begun while a service that they reach was cut off", 1)
@@ -43,16 +43,16 @@ func (j *judgement) judgeRebinds(c *carrier) {
 	}
 	for to, at := range c.refused {
 		if at < to.cutSent {
-			j.judgeRefusal(c.id+", rebinding to the live "+to.String()+",", c.birth, c.holds, at)
+			j.judgeRefusal(c.id+", rebinding to the live "+to.String()+",", c, at)
 		}
 	}
 }
 
 func (j *judgement) judgeSpawn(s *spawn) {
 	if s.parent == nil {
-		j.judgeRefusal("the spawn of "+s.name, s.under, nil, s.revokedAt)
+		j.judgeRefusalUnder("the spawn of "+s.name, nil, s.under, s.revokedAt)
 	} else {
-		j.judgeRefusal(s.parent.id+", spawning "+s.name+",", s.parent.birth, s.parent.holds, s.revokedAt)
+		j.judgeRefusal(s.parent.id+", spawning "+s.name+",", s.parent, s.revokedAt)
 	}
 	if len(s.ids) == 0 {
 		return
@@ -93,7 +93,7 @@ func (j *judgement) judgeTokensGiven(s *spawn, child *carrier) {
 	}
 	for _, call := range s.given {
 		for e, since := range child.heldSince {
-			if parentEnded < call.from && since < call.from && call.to < e.cutSent {
+			if parentEnded < call.from && since < call.from && call.to < j.cutFor(child, e) {
 				j.flag(onlyHoldersAuthorize, "a revoked parent got the token of %s at %s, while %s held it",
 					child.id, clock(call.to), e)
 			}
@@ -108,7 +108,7 @@ func (j *judgement) judgeTokensGiven(s *spawn, child *carrier) {
 func (j *judgement) lastEnd(c *carrier) (last instant) {
 	for _, e := range j.epochs {
 		if c.mayBeUnder(e) {
-			last = max(last, j.ends[e])
+			last = max(last, j.endFor(c, e))
 		}
 	}
 	return last
@@ -149,9 +149,9 @@ func (j *judgement) judgeSettlements(h *holder) {
 		}
 	}
 	if e := j.epoch(first.Root, first.Epoch); e != nil && len(h.attempts) > 0 {
-		if j.ends[e] < h.closing {
+		if end := j.endFor(h.route.carrier, e); end < h.closing {
 			j.flag(acknowledgementWaits, "%s ended at %s, and attempt %s was open until %s",
-				e, clock(j.ends[e]), first.AttemptId, clock(h.closing))
+				e, clock(end), first.AttemptId, clock(h.closing))
 		}
 		if e.cutSent < h.closing {
 			j.count("permits that were open after their revoke began", 1)

@@ -95,7 +95,7 @@ func (j *adapterJudgement) judgeReason(r *request, c *agentCall, own *visit) {
 			j.count(unavailableCount, 1)
 		}
 	case c.reason == reason.Revoked:
-		j.judgeRefusal(r.String(), r.carrier.birth, r.carrier.holds, c.got)
+		j.judgeRefusal(r.String(), r.carrier, c.got)
 		if acted || slices.ContainsFunc(r.visits, func(v *visit) bool { return v.landed != never }) {
 			j.flag(revokedIsFinal, "%s was REVOKED at %s, and took effect", r, clock(c.got))
 		}

@@ -31,6 +31,7 @@ func (j *judgement) judgeCertificates(e *epoch) {
 	j.count("final certificates: "+final.Verdict, 1)
 	j.judgeManifest(e, final)
 	j.judgeFinal(e, final)
+	j.judgeEndings(e, final)
 	j.judgeSurvivors(e)
 	if final.Issuer != e.issuer {
 		j.flag(issuersStayApart, "%s was created by %s, and its certificate says %s", e, e.issuer, final.Issuer)
@@ -65,7 +66,7 @@ func (j *judgement) judgeSettled(e *epoch, c *carrier, at instant) {
 			e, c.id, clock(at), clock(j.lastActive[c]))
 	}
 	for _, other := range append([]*epoch{c.birth}, c.holds...) {
-		if other.cutSent > at {
+		if j.cutFor(c, other) > at {
 			j.flag(bucketsAreTrue, "%s settled %s by %s, while %s was live and held it", e, c.id, clock(at), other)
 		}
 	}
@@ -91,15 +92,14 @@ func (j *judgement) judgeManifest(e *epoch, s *statement) {
 		if c.origin.parent != nil {
 			parent = c.origin.parent.id
 		}
-		if entry := listed[c.id]; (c.birth == e || slices.Contains(c.holds, e)) &&
-			(entry.Name != c.origin.name || entry.Parent != parent) {
+		if entry := listed[c.id]; e.mustList(c) && (entry.Name != c.origin.name || entry.Parent != parent) {
 			j.flag(manifestIsComplete, "%s holds %s, named %s, and lists it as %+v", e, c.id, c.origin.name, entry)
 		}
 	}
 }
 
 func (j *judgement) judgeFinal(e *epoch, s *statement) {
-	sums, digests := tally(e.ledger)
+	sums, digests := tally(e.signedRows())
 	if !maps.Equal(digests, s.digests) {
 		j.flag(talliesMatchLedger, "%s: the leaves' %d digests are not the ledger's %d",
 			e, len(s.digests), len(digests))
@@ -140,7 +140,8 @@ func (j *judgement) bucketFits(e *epoch, entry entry, sum counts) bool {
 		return !doubtful && sum == counts{} && !j.everAbandoned(entry.ID)
 	case bucketRebound:
 		c, to := j.carrier(entry.ID), j.epoch(entry.ReboundTo, entry.ReboundToEpoch)
-		return !doubtful && c != nil && to != nil && to != e && c.mayBeUnder(to) && j.endsSomewhere(entry)
+		return !doubtful && c != nil && to != nil && to != e && to != e.stop.under &&
+			c.mayBeUnder(to) && j.endsSomewhere(entry)
 	case bucketIndeterminate:
 		return doubtful || j.everAbandoned(entry.ID)
 	}

@@ -91,7 +91,7 @@ func (s *sample) accept(l *route, e *epoch, second int64, result, attempt string
 }
 
 func certify(e *epoch, entries ...entry) {
-	_, digests := tally(e.ledger)
+	_, digests := tally(e.signedRows())
 	pending := slices.Clone(entries)
 	pending[0].Bucket = bucketIndeterminate
 	e.certificates = []*statement{

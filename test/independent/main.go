@@ -252,9 +252,12 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	go func() { injected <- s.injectStoreFaults(ctx, log) }()
 	atOnce := min(max(given.rate/2500, 24), given.stories)
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
-		if st.random.oneIn(5) {
+		switch {
+		case st.random.oneIn(5):
 			st.playLifecycle(ctx, given.rate/atOnce, handOver)
-		} else {
+		case st.random.oneIn(4):
+			st.playStops(ctx, given.rate/atOnce, handOver)
+		default:
 			st.play(ctx, given.rate/atOnce, handOver)
 		}
 		st.revisit(ctx)

@@ -39,6 +39,8 @@ const (
 	survivedCount         = "rows of a cluster that was lost under load, which its restore had"
 	followedCount         = "redirects that a proxy followed"
 	newSignerCount        = "certificates by new keys"
+	stopsCount            = "stops of carriers"
+	endedCount            = "carriers that a certificate says had "
 )
 
 func resultCount(service string, b behaviour) string { return "results at " + service + ": " + b.name }
@@ -78,7 +80,8 @@ func (f *findings) requireTraffic() {
 func (f *findings) requireSinkTraffic() {
 	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount,
 		repeatedWebhooksCount, suspensionsCount, suspendedCount, finishedCount, expiredCount, blocksCount,
-		overlapsCount, actingCount, backlogCount, survivedCount, "faults: "+reboot.name)
+		overlapsCount, actingCount, backlogCount, survivedCount, "faults: "+reboot.name,
+		stopsCount, endedCount+finished, endedCount+stopped)
 }
 
 func (f *findings) require(counts ...string) {

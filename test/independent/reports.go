@@ -42,7 +42,8 @@ func (j *judgement) judgeReports(e *epoch) {
 			keeper := keepers[c.id]
 			saidToAct := keeper.GetState() == "live" || keeper.GetState() == "unknown"
 			acting := slices.IndexFunc(j.epochs, func(other *epoch) bool {
-				return other != e && c.heldBefore(other, r.from) && other.ranThroughout(r.interval)
+				return other != e && c.heldBefore(other, r.from) && other.ranThroughout(r.interval) &&
+					r.to < j.cutFor(c, other)
 			})
 			if acting >= 0 && c.heldBefore(e, r.from) && !saidToAct && !r.partial {
 				j.flag(reportsAreTrue, "%s ran and held %s, and the report of %s about %s has the keeper %v",
@@ -59,7 +60,7 @@ func (j *judgement) judgeReports(e *epoch) {
 // judgeKeeper checks an epoch under which a report says that the carrier still acts.
 func (j *judgement) judgeKeeper(c *carrier, keeper *epoch, call interval) {
 	j.count(actingCount, 1)
-	if keeper == nil || keeper != c.birth && c.mayHold.of(keeper) > call.to || j.ends[keeper] < call.from ||
+	if keeper == nil || keeper != c.birth && c.mayHold.of(keeper) > call.to || j.endFor(c, keeper) < call.from ||
 		slices.ContainsFunc(keeper.pauses, func(p *pause) bool { return p.covers(call.from, call.to) }) {
 		j.flag(reportsAreTrue, "a report of %s says that %s still acts under %s", clock(call.to), c.id, keeper)
 	}

@@ -40,7 +40,7 @@ type keepsake struct {
 }
 
 func (s *story) keep() keepsake {
-	k := keepsake{epochs: s.epochs}
+	k := keepsake{epochs: s.certified()}
 	for _, e := range s.epochs {
 		for _, r := range e.ledger {
 			if r.Service == tickets && birthRoot(r.Carrier) == s.epochs[0].root {

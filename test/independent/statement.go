@@ -57,6 +57,8 @@ type statement struct {
 	Scopes                             [][]string
 	Carriers                           []entry
 	Manifest                           *packedManifest
+	Stop                               stopStatement
+	Endings                            struct{ Finished, Stopped []uint64 }
 	Releases                           []releaseRecord
 	Leaves, SignedAmendments           []signedBody
 
@@ -67,9 +69,17 @@ type statement struct {
 	signers []string
 }
 
+type stopStatement struct {
+	Root    string
+	Epoch   uint32
+	Carrier string
+}
+
+func (s *statement) isStop() bool { return s.Stop != stopStatement{} }
+
 type totals struct {
 	AcceptedBeforeCut, Rejected, Rebound, Indeterminate uint64
-	Effects, Refused, Read, NotProcessed                uint64
+	Effects, Refused, Read, NotProcessed, Finished      uint64
 }
 
 type ground struct{ Service, Outcome, Declaration, Carrier, SettledBy, Note string }
@@ -82,9 +92,9 @@ type countedGround struct {
 type amendment struct{ Row, Service, Carrier, AttemptID, Outcome, AmendedBy, Note string }
 
 type entry struct {
-	ID, Name, Kind, Parent, Bucket string
-	Scope                          uint
-	Shared                         bool
+	ID, Name, Kind, Parent, Bucket, Ended string
+	Scope                                 uint
+	Shared                                bool
 	counts
 	ReboundTo      string
 	ReboundToEpoch uint32
@@ -120,12 +130,14 @@ func (t *trust) open(text string) (*statement, error) {
 	}
 	s := &payload.Predicate
 	s.bytes, s.signers = sha256.Sum256([]byte(text)), []string{envelope.Signatures[0].KeyID}
-	format := "v2"
+	format := "certificate/v2"
 	if s.Manifest != nil {
-		format = "v3"
+		format = "certificate/v3"
 		s.unpack()
+	} else if s.isStop() {
+		format = "stop/v1"
 	}
-	if payload.PredicateType != "https://github.com/rootfence/rootfence/certificate/"+format ||
+	if payload.PredicateType != "https://github.com/rootfence/rootfence/"+format ||
 		s.Cluster != t.Cluster || payload.Subject[0].Digest.SHA256 != hex.EncodeToString(manifestDigest(s)) {
 		return nil, errors.New("its type, cluster or subject is wrong")
 	}
@@ -171,6 +183,8 @@ func (e *evidence) readLeaves(manifest []byte) error {
 			return fmt.Errorf("the leaf of %s is for another epoch", leaf.Partition)
 		case !bytes.Equal(leaf.ManifestDigest, manifest):
 			return fmt.Errorf("%s was fenced with another manifest", leaf.Partition)
+		case !bytes.Equal(leaf.StopDigest, stopDigest(e.statement)):
+			return fmt.Errorf("%s has fenced another set of carriers", leaf.Partition)
 		case e.Final && len(leaf.Open) > 0:
 			return fmt.Errorf("it is final, and %s has an open permit", leaf.Partition)
 		}
@@ -249,8 +263,18 @@ func (e *evidence) readAmendments() error {
 	return nil
 }
 
+func (s *statement) ending(position int) string {
+	switch {
+	case slices.Contains(s.Endings.Finished, uint64(position)):
+		return finished
+	case slices.Contains(s.Endings.Stopped, uint64(position)):
+		return stopped
+	}
+	return ""
+}
+
 func (e *evidence) compare() error {
-	var all totals
+	all := totals{Finished: uint64(len(e.Endings.Finished))}
 	buckets := map[string]*uint64{
 		bucketAccepted: &all.AcceptedBeforeCut, bucketRejected: &all.Rejected,
 		bucketRebound: &all.Rebound, bucketIndeterminate: &all.Indeterminate,
@@ -259,8 +283,9 @@ func (e *evidence) compare() error {
 		c := &e.Carriers[i]
 		if e.Manifest != nil {
 			e.place(c)
+			c.Ended = e.ending(i)
 		}
-		if c.counts != *e.sums[c.ID] || buckets[c.Bucket] == nil {
+		if c.counts != *e.sums[c.ID] || buckets[c.Bucket] == nil || c.Ended != e.ending(i) {
 			return fmt.Errorf("it has %+v, and the leaves %+v", c, *e.sums[c.ID])
 		}
 		*buckets[c.Bucket]++
