@@ -178,12 +178,16 @@ func (c *call) conclude(answer []byte, err error) {
 	}
 	g, r := c.group, reason.Of(err)
 	now := g.client.now()
-	switch {
-	case r == reason.Overloaded || c.pinned != nil:
-	case r == reason.Unavailable || r == reason.StaleView || r == reason.OutcomeUnknown:
-		g.doubt()
-	case c.needsLeader():
-		g.answeredAt.Store(int64(now))
+	switch r {
+	case reason.Overloaded:
+	case reason.Unavailable, reason.StaleView, reason.OutcomeUnknown:
+		if c.pinned == nil {
+			g.doubt()
+		}
+	default:
+		if c.needsLeader() {
+			g.answeredAt.Store(int64(now))
+		}
 		if g.client.answers.Add(1); c.needsBudget() {
 			// A retry that is served costs nothing, so the calls that wait follow quickly once there is room.
 			g.client.answers.Add(int64(retryPace.answers))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -32,6 +31,7 @@ func commit(key string) *apiv1.CommitRequest {
 }
 
 // fakeCluster is three nodes, n1 to n3, that each host the authority, pay and mail. n1 leads.
+// They speak only gRPC, as some balancers do.
 type fakeCluster struct {
 	nodes   []*fakeNode
 	current atomic.Pointer[apiv1.ClusterMap]
@@ -48,7 +48,7 @@ type fakeNode struct {
 	leader atomic.Uint64
 	// paused says nothing at all. cutOff takes calls, and answers only GetMap.
 	paused, cutOff atomic.Bool
-	calls, batches, questions atomic.Int64
+	calls, batches atomic.Int64
 	// edge makes it answer as an edge does.
 	edge atomic.Bool
 
@@ -158,12 +158,9 @@ func (n *fakeNode) hints() map[uint32]uint64 {
 	return n.leaders()
 }
 
-func (n *fakeNode) GetMap(ctx context.Context, r *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
+func (n *fakeNode) GetMap(ctx context.Context, _ *apiv1.GetMapRequest) (*apiv1.GetMapResponse, error) {
 	if n.paused.Load() {
 		<-ctx.Done()
-	}
-	if r.KnownVersion != math.MaxUint64 { // That is gRPC's ping.
-		n.questions.Add(1)
 	}
 	if n.edge.Load() {
 		return &apiv1.GetMapResponse{Map: n.cluster.current.Load(), Edge: n.name()}, ctx.Err()
@@ -182,9 +179,6 @@ func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
-		}
-		if n.paused.Load() {
-			<-stream.Context().Done()
 		}
 		out := &apiv1.SinkAnswers{Leaders: n.hints()}
 		receipt := &apiv1.Receipt{Id: n.name(), Root: "run", Epoch: 1, Outcome: "committed"}
@@ -212,7 +206,9 @@ func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
 func onlyAudience(text string) (service string) {
 	parsed, _ := token.Parse(text)
 	for audience := range parsed.Audiences() {
-		service += audience
+		if audience != token.Authority {
+			service += audience
+		}
 	}
 	return service
 }

@@ -169,7 +169,7 @@ func (l *link) add(c *call) bool {
 	}
 	l.calls[l.lastID], l.queue = c, append(l.queue, l.lastID)
 	haste := withNextBatch
-	if c.awaited || len(l.calls) == 1 {
+	if c.awaited || len(l.calls) == 1 || len(l.queue) == batchCalls {
 		haste = atOnce
 	}
 	l.sendAndUnlock(haste)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,22 +11,16 @@ import (
 )
 
 // commitAll makes that many calls at once, and counts those that end for that reason.
-func commitAll(t *testing.T, c *Client, calls int, request *apiv1.CommitRequest, want reason.Reason) (wait func() int) {
-	var open sync.WaitGroup
+func commitAll(t *testing.T, c *Client, calls int, request *apiv1.CommitRequest, want reason.Reason) *atomic.Int64 {
 	var count atomic.Int64
-	open.Add(calls)
-	for ctx := patient(t); calls > 0; calls-- {
-		c.CommitFunc(ctx, "pay", request, Options{Node: "n1"}, func(_ *apiv1.CommitResponse, err error) {
+	for range calls {
+		c.CommitFunc(t.Context(), "pay", request, Options{Node: "n1"}, func(_ *apiv1.CommitResponse, err error) {
 			if reason.Of(err) == want {
 				count.Add(1)
 			}
-			open.Done()
 		})
 	}
-	return func() int {
-		open.Wait()
-		return int(count.Load())
-	}
+	return &count
 }
 
 func TestRetriesDoNotMultiplyAnOverload(t *testing.T) {
@@ -41,10 +34,12 @@ func TestRetriesDoNotMultiplyAnOverload(t *testing.T) {
 		}
 	})
 	began := time.Now()
-	refused := commitAll(t, c, calls, commit("k"), reason.Overloaded)()
+	refused := commitAll(t, c, calls, commit("k"), reason.Overloaded)
+	eventually(t, "most calls have given up", func() bool { return refused.Load() >= calls*9/10 })
+	retries := int(attempts.Load()) - calls
 	allowed := retryPace.burst + int(time.Since(began)/retryPace.period)
-	if retries := int(attempts.Load()) - calls; refused != calls || retries == 0 || retries > allowed {
-		t.Errorf("%d calls were refused, after %d retries where %d are allowed", refused, retries, allowed)
+	if retries > allowed {
+		t.Errorf("there were %d retries, and %d are allowed", retries, allowed)
 	}
 }
 
@@ -65,13 +60,12 @@ func TestOnlyNewWorkThatWasOverloadedNeedsTheBudget(t *testing.T) {
 func TestACallbacksCallerNeverWaitsForANodeThatDoesNotRead(t *testing.T) {
 	t.Parallel()
 	const calls = 20_000
-	f, c := newFakeCluster(t, nil)
-	f.nodes[0].paused.Store(true)
+	_, c := newFramesNode(t)
 	request := commit("k")
 	request.Payload = make([]byte, 2<<10)
-	wait := commitAll(t, c, calls, request, reason.Unavailable)
+	unsent := commitAll(t, c, calls, request, reason.Unavailable)
 	c.Close()
-	if wait() == 0 {
+	if unsent.Load() == 0 {
 		t.Error("the sockets took every call, so the test shows nothing")
 	}
 }

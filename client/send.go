@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// A write costs both ends as much as tens of the calls in it. So calls with callbacks leave at most once in each
-	// beat. All links have the same beats, so one wake-up serves them all, and the nodes' rounds coincide.
-	beat = time.Millisecond
+	// A write costs both ends as much as tens of the calls in it, and starts a round at a node. So calls with callbacks
+	// leave at most once in each beat. After a batch of busyCalls the beat is longer (journal/one-connection.md).
+	beat, busyBeat = time.Millisecond, 4 * time.Millisecond
+	busyCalls      = 8
 	// A batch ends at batchCalls calls, or with the call that takes it past batchBytes.
 	batchCalls, batchBytes = 1024, 1 << 20
 	// maxStreamed bounds one batched request, so that a batch always fits in a frame.
@@ -140,7 +141,6 @@ func (l *link) writeAll() {
 
 // write sends one batch, and reports whether another must follow at once. It lets go of the mutex meanwhile.
 func (l *link) write(now instant) (more bool) {
-	l.nextBeat = now.Truncate(beat) + beat
 	l.frames, l.written, l.control = append(l.frames[:0], l.control...), l.written+len(l.control), l.control[:0]
 	if l.state == draining {
 		l.queue = nil // The next sweep moves those calls.
@@ -153,6 +153,9 @@ func (l *link) write(now instant) (more bool) {
 		}
 	}
 	l.queue = slices.Delete(l.queue, 0, taken)
+	if len(l.batch) > 0 || now >= l.nextBeat {
+		l.nextBeat = l.beatAfter(now)
+	}
 	full := len(l.queue) > 0
 	l.mu.Unlock()
 	l.encode()
@@ -166,6 +169,17 @@ func (l *link) write(now instant) (more bool) {
 	l.batch = l.batch[:0]
 	l.mu.Lock()
 	return full || slices.ContainsFunc(l.queue, func(id uint32) bool { return l.calls[id] != nil && l.calls[id].awaited })
+}
+
+// beatAfter follows the wall clock. One wake-up then serves all links, and the batches of all edges share a round.
+func (l *link) beatAfter(now instant) instant {
+	length := beat
+	// A revoke may be waiting for the next settlement.
+	settles := func(c numbered) bool { return c.op == framing.Settle }
+	if len(l.batch) >= busyCalls && !slices.ContainsFunc(l.batch, settles) {
+		length = busyBeat
+	}
+	return now + length - (time.Duration(l.port.client.began.UnixNano())+now)%length
 }
 
 // encode appends the batch to the frames. It reads only what never changes in a call.
