@@ -12,7 +12,7 @@ var (
 	// retryPace is for the calls that were refused as OVERLOADED. Unpaced, their retries add to the load just when
 	// there is too much, and keep an overload going after its cause has ended. A fleet has thousands of these budgets.
 	retryPace = pace{burst: 32, answers: 10, period: 500 * time.Millisecond}
-	// questionPace is for the questions about a group whose calls are only slow, as those to a slow upstream always are.
+	// questionPace is for the questions about a group whose calls are only slow, as with a slow upstream.
 	questionPace = pace{burst: 16, answers: 100, period: time.Second}
 )
 

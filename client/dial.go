@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,8 +40,19 @@ type socketWire struct {
 	*framing.Reader
 }
 
+// notingReader notes each arrival of bytes, since a large frame may take long to arrive whole.
+type notingReader struct {
+	io.Reader
+	arrived *atomic.Bool
+}
+
+func (r notingReader) Read(p []byte) (int, error) {
+	defer r.arrived.Store(true)
+	return r.Reader.Read(p)
+}
+
 // open connects with frames, or with gRPC if the server takes the connection and does not start frames on it.
-func (c *Client) open(life context.Context, u *url.URL) (wire, error) {
+func (c *Client) open(life context.Context, u *url.URL, arrived *atomic.Bool) (wire, error) {
 	ctx, cancel := context.WithTimeout(life, dialTimeout)
 	defer cancel()
 	conn, socket, err := c.dialSecurely(ctx, u)
@@ -62,7 +74,7 @@ func (c *Client) open(life context.Context, u *url.URL) (wire, error) {
 	}
 	// Closing the TLS connection itself would wait for a peer that does not read.
 	context.AfterFunc(life, func() { socket.Close() })
-	frames := io.MultiReader(bytes.NewReader(early), conn)
+	frames := io.MultiReader(bytes.NewReader(early), notingReader{conn, arrived})
 	return socketWire{conn, framing.NewReader(frames, readBuffer, framing.MaxReply)}, nil
 }
 

@@ -181,3 +181,23 @@ func TestNoCallIsSentBeyondTheCredit(t *testing.T) {
 		must.Do(t, (<-open).err)
 	}
 }
+
+func TestALargeFrameOnASlowNetworkIsNoSilence(t *testing.T) {
+	for name, test := range map[string]struct {
+		eachTick func(*link)
+		fails    bool
+	}{
+		"nothing moves":     {func(*link) {}, true},
+		"a request leaves":  {func(l *link) { l.largest, l.largestEnd = 1<<20, 1<<20 }, false},
+		"an answer arrives": {func(l *link) { l.arrived.Store(true) }, false},
+	} {
+		l := &link{port: &port{node: &node{}}, state: serving}
+		for range 2 * balancedCloseTicks {
+			test.eachTick(l)
+			l.listen(0)
+		}
+		if l.port.failed.Load() != test.fails {
+			t.Errorf("while %s, failed should be %t", name, test.fails)
+		}
+	}
+}

@@ -183,7 +183,8 @@ func (w *grpcWire) startCall(f framing.Frame) {
 		}
 		if err == nil {
 			w.receive(framing.Frame{Kind: framing.Reply, Tag: f.Tag, Body: reply.ProtoReflect().GetUnknown()})
-		} else if ctx.Err() == nil { // Nobody waits for a canceled call, and the link takes any frame for a sign of life.
+		} else if ctx.Err() == nil {
+			// Nobody waits for a canceled call, and the link takes any frame for a sign of life.
 			w.receive(framing.Frame{Kind: framing.Failure, Tag: f.Tag, Body: encodeError(rpc.FromGRPC(err))})
 		}
 	}()

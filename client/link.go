@@ -80,7 +80,7 @@ func (l *link) run(life context.Context) error {
 	if l.port.unusable != nil {
 		return errors.New(messageOf(l.port.unusable))
 	}
-	w, err := c.open(life, l.port.parsed)
+	w, err := c.open(life, l.port.parsed, &l.arrived)
 	if err != nil {
 		return err
 	}
@@ -230,6 +230,7 @@ func (l *link) receive(f framing.Frame, out []answered) ([]answered, error) {
 		l.credit = max(int(f.Tag), 1)
 	case framing.Pong:
 		l.pong(l.port.client.now())
+		l.port.silentEnds.Store(0)
 	case framing.GoingAway:
 		l.drain(len(l.calls) > 0)
 	default: // A later release may send other kinds.
@@ -253,6 +254,7 @@ func followHints(answers []answered, hints map[uint32]uint64) {
 // hear notes a sign of life. It needs the mutex.
 func (l *link) hear() {
 	l.quiet = 0
+	l.arrived.Store(false)
 	if l.state == serving && l.port.failed.Load() {
 		l.port.failed.Store(false)
 	}

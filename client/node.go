@@ -64,6 +64,8 @@ type port struct {
 	failed atomic.Bool
 	// reached says that it has ever taken a connection.
 	reached atomic.Bool
+	// silentEnds counts the links that were closed for silence since the last pong. Each makes the next more patient.
+	silentEnds atomic.Int32
 
 	// mu orders the changes of link.
 	mu sync.Mutex

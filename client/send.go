@@ -49,6 +49,8 @@ type sender struct {
 	timer    *time.Timer
 	// written counts bytes, generously. The server is known to have read the first of them.
 	written, read int
+	// largest is the size of the largest call that may be unread, and largestEnd its offset.
+	largest, largestEnd int
 
 	// Whoever is writing owns these, without the mutex.
 	batch  []numbered
@@ -148,7 +150,9 @@ func (l *link) write(now instant) (more bool) {
 	taken, before := 0, l.written
 	for ; taken < len(l.queue) && len(l.batch) < batchCalls && l.written-before < batchBytes; taken++ {
 		if c := l.calls[l.queue[taken]]; c != nil {
-			l.written += c.size()
+			if l.written += c.size(); c.size() >= l.largest || l.read >= l.largestEnd {
+				l.largest, l.largestEnd = c.size(), l.written
+			}
 			c.sentAt, c.offset, l.batch = now, l.written, append(l.batch, numbered{l.queue[taken], c})
 		}
 	}
@@ -168,7 +172,8 @@ func (l *link) write(now instant) (more bool) {
 	}
 	l.batch = l.batch[:0]
 	l.mu.Lock()
-	return full || slices.ContainsFunc(l.queue, func(id uint32) bool { return l.calls[id] != nil && l.calls[id].awaited })
+	awaited := func(id uint32) bool { return l.calls[id] != nil && l.calls[id].awaited }
+	return full || slices.ContainsFunc(l.queue, awaited)
 }
 
 // beatAfter follows the wall clock. One wake-up then serves all links, and the batches of all edges share a round.

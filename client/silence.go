@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/wire/framing"
@@ -17,6 +18,8 @@ const (
 	failTicks = 12
 	// After these the connection is closed. A balancer may then choose another edge, but a node has only itself.
 	balancedCloseTicks, closeTicks = 20, 300
+	// On a slow network a ping waits behind a large call, which gets one more tick for each slowBytesPerTick.
+	slowBytesPerTick, maxDoublings = 16 << 10, 4
 	// A server whose pong was late may be silent for lateFactor times that long as well, for lateLapse.
 	// Otherwise a crowded fleet would send every call again elsewhere, and stay crowded.
 	lateFactor         = 4
@@ -28,6 +31,8 @@ var errSilent = errors.New("the server fell silent")
 // silence says for how long a link with open calls has heard nothing.
 type silence struct {
 	quiet int
+	// arrived says that a part of a frame has.
+	arrived atomic.Bool
 	// pingedAt is 0 unless a ping is unanswered.
 	pingedAt instant
 	late     time.Duration
@@ -43,6 +48,9 @@ func (s *silence) pong(now instant) {
 
 // listen counts a tick, and reports whether the server may have stopped. It needs the mutex.
 func (l *link) listen(now instant) (silent bool) {
+	if l.arrived.Swap(false) {
+		l.quiet = 0
+	}
 	if l.quiet++; l.quiet >= pingTicks && l.pingedAt == 0 && l.wire != nil {
 		l.pingedAt, l.control = now, framing.Append(l.control, framing.Ping, 0, nil)
 	}
@@ -50,6 +58,11 @@ func (l *link) listen(now instant) (silent bool) {
 	if now-l.lateAt < lateLapse {
 		quiet -= int(lateFactor * l.late / watchTick)
 	}
+	silent = quiet >= doubtTicks
+	if l.read < l.largestEnd {
+		quiet -= l.largest / slowBytesPerTick
+	}
+	quiet /= 1 << min(p.silentEnds.Load(), maxDoublings)
 	switch {
 	case l.state == draining:
 	case l.state == dialing && p == p.node.operator:
@@ -61,7 +74,8 @@ func (l *link) listen(now instant) (silent bool) {
 		p.failed.Store(true)
 	}
 	if l.wire != nil && (quiet >= closeTicks || quiet >= balancedCloseTicks && p.client.edge.Load() == p.node) {
+		p.silentEnds.Add(1)
 		l.hangUp(errSilent)
 	}
-	return quiet >= doubtTicks
+	return silent
 }
