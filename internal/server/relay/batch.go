@@ -47,27 +47,28 @@ type encoder struct {
 
 var spareEncoders = sync.Pool{New: func() any { return new(encoder) }}
 
-// Answer lets start begin the tickets' calls, and passes on their answers, all on a goroutine of its own.
-// With inOrder it waits for start.
+// Answer lets start begin the tickets' calls on another goroutine, and passes on their answers as they come.
+// No goroutine waits for them. With inOrder, Answer returns only after start.
 func Answer[A batchedAnswer](
 	caller replica.Caller, self topology.NodeID, tickets []intake.Ticket, inOrder bool, start func(*Outbox[A]),
 ) {
-	started := make(chan struct{})
-	go answer(caller, self, tickets, func(out *Outbox[A]) {
+	out, passOn, started := &Outbox[A]{}, passingOn[A](caller, self, tickets), make(chan struct{})
+	out.wake = func() { go out.drain(passOn) }
+	go func() {
 		start(out)
 		close(started)
-	})
+		out.drain(passOn)
+	}()
 	if inOrder {
 		<-started
 	}
 }
 
-// answer also tells the caller of each leader that is another node, so that the caller can go there directly.
-func answer[A batchedAnswer](
-	caller replica.Caller, self topology.NodeID, tickets []intake.Ticket, start func(*Outbox[A]),
-) {
+// passingOn returns what answers the tickets. It also names each leader that is another node,
+// so that the caller can go there directly.
+func passingOn[A batchedAnswer](caller replica.Caller, self topology.NodeID, tickets []intake.Ticket) func([]Part[A]) {
 	var answers []A
-	gatherParts(start, func(parts []Part[A]) {
+	return func(parts []Part[A]) {
 		e := spareEncoders.Get().(*encoder)
 		defer spareEncoders.Put(e)
 		for _, p := range parts {
@@ -88,5 +89,5 @@ func answer[A batchedAnswer](
 			}
 		}
 		e.Flush()
-	})
+	}
 }

@@ -12,25 +12,30 @@ type Part[Answer any] struct {
 	Calls int
 	// Via is the group that was asked, or 0.
 	Via topology.GroupID
-	// Unpack appends the answers. It runs on the outbox's goroutine, and not on a group's.
+	// Unpack appends the answers. It does not run on a group's goroutine.
 	Unpack func(answers []Answer) []Answer
 }
 
-// Outbox joins the groups that answer some calls with the one goroutine that waits for those.
+// Outbox takes the answers to some calls off the groups' goroutines.
 type Outbox[Answer any] struct {
 	// Sent, if set, hears that the answers so far have been passed on, so that their memory is free.
 	Sent func()
+	// wake has somebody call drain.
+	wake func()
 
-	mu     sync.Mutex
-	posted sync.Cond
-	ready  []Part[Answer]
+	mu    sync.Mutex
+	ready []Part[Answer]
 	// owed counts the calls that no part has ended yet.
 	owed int
+	// asleep is set from when drain returns until wake is called.
+	asleep bool
 }
 
 // Gather lets start begin some calls, and then passes their answers to take as they come, until all are answered.
 func Gather[Answer any](start func(*Outbox[Answer]), take func([]Answer)) {
-	gatherParts(start, func(parts []Part[Answer]) {
+	woken := make(chan struct{}, 1)
+	out := &Outbox[Answer]{wake: func() { woken <- struct{}{} }}
+	unpack := func(parts []Part[Answer]) {
 		var answers []Answer
 		for _, p := range parts {
 			answers = p.Unpack(answers)
@@ -38,17 +43,9 @@ func Gather[Answer any](start func(*Outbox[Answer]), take func([]Answer)) {
 		if len(answers) > 0 {
 			take(answers)
 		}
-	})
-}
-
-func gatherParts[Answer any](start func(*Outbox[Answer]), take func([]Part[Answer])) {
-	out := &Outbox[Answer]{}
-	out.posted.L = &out.mu
-	start(out)
-	for parts := out.collect(nil); len(parts) > 0; parts = out.collect(parts) {
-		if take(parts); out.Sent != nil {
-			out.Sent()
-		}
+	}
+	for start(out); out.drain(unpack) > 0; {
+		<-woken
 	}
 }
 
@@ -62,9 +59,12 @@ func (o *Outbox[Answer]) Owe(calls int) {
 // Post queues answers. It never blocks.
 func (o *Outbox[Answer]) Post(p Part[Answer]) {
 	o.mu.Lock()
-	o.ready, o.owed = append(o.ready, p), o.owed-p.Calls
+	asleep := o.asleep
+	o.ready, o.owed, o.asleep = append(o.ready, p), o.owed-p.Calls, false
 	o.mu.Unlock()
-	o.posted.Signal()
+	if asleep {
+		o.wake()
+	}
 }
 
 // Give posts answers that needed no group.
@@ -74,15 +74,20 @@ func (o *Outbox[Answer]) Give(answers []Answer) {
 	}
 }
 
-// collect takes back the last parts, and waits for more. It returns none once every call is answered.
-func (o *Outbox[Answer]) collect(last []Part[Answer]) []Part[Answer] {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	clear(last)
-	for len(o.ready) == 0 && o.owed > 0 {
-		o.posted.Wait()
+// drain passes on parts until none is ready, and returns how many calls are still owed.
+func (o *Outbox[Answer]) drain(take func([]Part[Answer])) int {
+	var parts []Part[Answer]
+	for {
+		clear(parts)
+		o.mu.Lock()
+		owed := o.owed
+		parts, o.ready, o.asleep = o.ready, parts[:0], len(o.ready) == 0
+		o.mu.Unlock()
+		if len(parts) == 0 {
+			return owed
+		}
+		if take(parts); o.Sent != nil {
+			o.Sent()
+		}
 	}
-	ready := o.ready
-	o.ready = last[:0]
-	return ready
 }
