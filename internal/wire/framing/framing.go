@@ -56,7 +56,7 @@ const (
 	// MaxRequest and MaxReply bound the body of a frame from a caller, and from a server.
 	MaxRequest = limits.Message + 1<<10
 	MaxReply   = 256 << 20
-	// FirstCredit is a connection's credit until a Credit frame says otherwise.
+	// FirstCredit is the credit of a gRPC stream, which no Credit frame can reach.
 	FirstCredit = 1 << 16
 	// ItemWindow is how many bytes of a call's items may be untaken before the server waits.
 	ItemWindow = 4 << 20
