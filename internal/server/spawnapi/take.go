@@ -10,8 +10,8 @@ import (
 func (a *Server) Take(batch *intake.Batch) {
 	var malformed intake.Answers
 	relay.CopyRequests(batch, nil)
-	size := len(batch.Calls)
-	tickets, calls, requests := relay.Tickets(batch), relay.Slab[apiv1.SpawnCall](size), make([]apiv1.SpawnRequest, size)
+	size, tickets := len(batch.Calls), relay.Tickets(batch)
+	calls, requests := relay.Slab[apiv1.SpawnCall](size), make([]apiv1.SpawnRequest, size)
 	decoder, decoded := spawnDecoder{children: make([]apiv1.CarrierSpec, size)}, 0
 	for i := range batch.Calls {
 		if err := decoder.request(batch.Calls[i].Request, &requests[i]); err != nil {

@@ -25,8 +25,8 @@ type CallHead struct {
 
 // AppendCall appends a whole Call frame.
 func AppendCall(to []byte, id uint32, head CallHead, request []byte) []byte {
-	timeout := min(max(head.Timeout, 0), math.MaxUint32*time.Millisecond)
-	frames := binary.BigEndian.AppendUint32(Begin(to, Call, id), uint32((timeout + time.Millisecond - 1).Milliseconds()))
+	timeout := min(max(head.Timeout, 0), math.MaxUint32*time.Millisecond) + time.Millisecond - 1
+	frames := binary.BigEndian.AppendUint32(Begin(to, Call, id), uint32(timeout.Milliseconds()))
 	frames = protowire.AppendString(protowire.AppendString(frames, head.Method), head.Service)
 	return End(append(frames, request...), len(to))
 }

@@ -50,6 +50,7 @@ const (
 	GoingAway Kind = 72
 )
 
+// Sizes and bounds.
 const (
 	// HeaderSize is that of a frame's length, kind and tag.
 	HeaderSize = 9

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 )
 
+// The start of a connection.
 const (
 	// Path and Protocol are those of the request that starts a connection.
 	Path     = "/rootfence.v1.Frames"

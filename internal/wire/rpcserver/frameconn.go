@@ -45,7 +45,8 @@ type frameConn struct {
 	// open counts the unanswered calls of every kind. calls has those that came in Call frames.
 	open  int
 	calls map[uint32]*frameCall
-	// leaving is why the caller was told to go away. quiet counts the server's sweeps since a frame began or a call ended.
+	// leaving is why the caller was told to go away.
+	// quiet counts the server's sweeps since a frame began or a call ended.
 	leaving  error
 	quiet    int
 	midFrame bool

@@ -52,7 +52,8 @@ type Server struct {
 	methods map[string]frameMethod
 
 	mu sync.Mutex
-	// conns has the connections of frames that may still have something to send. forgot tells Drain of each that leaves.
+	// conns has the connections of frames that may still have something to send.
+	// forgot tells Drain of each that leaves.
 	conns    map[*frameConn]bool
 	forgot   sync.Cond
 	draining bool
