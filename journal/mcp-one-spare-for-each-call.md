@@ -41,7 +41,9 @@ At a shared process, a call that fails after a fence no longer waits out the dec
 A doubt no longer leaves an `unknown` row for helpers when its gateway is killed. The call's own permit is still open then, and stands for all that the call did.
 That row also stands for a helper that comes and goes during the doubt, as a task's row does.
 
-## A declared read has no spare
+## A declared read had no spare
+
+[The last section](#a-declared-read-cannot-have-both) undoes this.
 
 A spare is ended by its gateway, by the next holder of that gateway's lock file, or by a person. So the spare of a read under `--reads-have-no-effects`
 held a revoke for a person when the gateway was lost, although the read's own permit ended by the declaration. A read that changes nothing starts no helper that acts, so it now gets no spare.
@@ -85,5 +87,6 @@ The sink gets the same messages in both. If it ever acknowledges the first witho
 | Give a spare only to the reads of a server that has started a process before | The first one is uncovered |
 | Hold each `fork` back with a seccomp filter until a hold is open | It would rule the second history out, on Linux. It was not built: without privileges such a filter disables setuid programs for the server and all that it starts |
 
-So the owner chooses. Without the declaration a read has its spare, and with it the certificate names the declaration that it relies on.
-[A script](../test/cases/mcp-temporal/mcp-declared-reads-helper-acts-late.py) shows what a false one costs.
+A pause may cost time, but never a right answer. So a declared read has its spare again, as in release 0.5.0, and the three stakes of a request are one flag again.
+`TestADeclaredReadHasASpare` replaces the test of the opposite, and failed before the change.
+The price is [a stall](../test/cases/mcp-temporal/mcp-spare-of-a-read-needs-person.py): a gateway that is lost during a read holds the revoke until its lock file or a person shows that it has stopped.

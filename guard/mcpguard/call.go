@@ -185,7 +185,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	var first *answer
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
-		sent.Stake = stakeOf(effect, attempt)
+		sent.HoldsRevoke = holdsRevoke(effect, attempt)
 		if q.method == callTool {
 			defer g.starts.begin(q)()
 		}

@@ -28,14 +28,9 @@ var errNoHelpersCame = errors.New("no helper came, or another permit stands for 
 
 func isHold(attempt guard.Attempt) bool { return attempt.Traits.Outlasts == traits.Helpers }
 
-func stakeOf(effect guard.Effect, attempt guard.Attempt) toolserver.Stake {
-	switch {
-	case declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) != "":
-		return toolserver.NoEffects
-	case effect.Read && attempt.Declarations.GetReadsHaveNoEffects():
-		return toolserver.DeclaredRead
-	}
-	return toolserver.MayAct
+// holdsRevoke is true of a declared read too, whose helpers could act while the gateway is paused.
+func holdsRevoke(effect guard.Effect, attempt guard.Attempt) bool {
+	return declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
 }
 
 // Hold implements toolserver.Sink.

@@ -29,9 +29,9 @@ type Request struct {
 	Params mcpwire.Object
 	// Attempt is the id of the fenced attempt, if this is one.
 	Attempt string
-	// Stake says how far the helpers that it leaves are covered.
-	Stake Stake
-	// StaysOpen reports an answer that leaves the call's permit open. It is needed with MayAct.
+	// HoldsRevoke means that a revoke waits for this call, and so must wait for the helpers that it leaves.
+	HoldsRevoke bool
+	// StaysOpen reports an answer that leaves the call's permit open. It is needed with HoldsRevoke.
 	StaysOpen func(Reply) bool
 	// Vouch returns nil if a process has given the task's id to no other call. It is needed with CallAboutTask.
 	Vouch func(context.Context) error

@@ -19,21 +19,6 @@ import (
 // ErrHelpersLeft ends a call whose permit is all that covers the helpers. No declared time may end that.
 var ErrHelpersLeft = fmt.Errorf("%w: some of its helper processes may still run", ErrNoAnswer)
 
-// Stake is what a request may do, by its owner's declarations.
-type Stake int
-
-// The stakes.
-const (
-	// NoEffects holds no revoke.
-	NoEffects Stake = iota
-	// DeclaredRead changes nothing, but a revoke waits for its answer. Helpers that run then get a hold.
-	DeclaredRead
-	// MayAct also has a spare, for the helpers that may come while its permit is open.
-	MayAct
-)
-
-func (r Request) holdsRevoke() bool { return r.Stake != NoEffects }
-
 // HoldKind is what is known of a hold as it opens, which is all that is left of it if the gateway dies.
 type HoldKind int
 
@@ -78,7 +63,7 @@ type hold struct {
 func (t *rootProcesses) coverCall(
 	p *rootProcess, client Client, request Request, reply Reply, err error,
 ) (Reply, error) {
-	if !request.holdsRevoke() || !p.started() {
+	if !request.HoldsRevoke || !p.started() {
 		return reply, err
 	}
 	if h := t.holdFor(p, client.Carrier, client.Token, request.Fenced); h != nil {

@@ -97,10 +97,10 @@ type rootProcesses struct {
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.
 func (t *rootProcesses) call(ctx context.Context, client Client, request Request) (reply Reply, _ Route, err error) {
-	p, err := t.take(client, request.holdsRevoke(), t.server.noHelpers)
+	p, err := t.take(client, request.HoldsRevoke, t.server.noHelpers)
 	var looked <-chan struct{}
 	if errors.Is(err, errStartNeedsHold) {
-		p, looked, err = t.takeUnderHold(ctx, client, request.holdsRevoke())
+		p, looked, err = t.takeUnderHold(ctx, client, request.HoldsRevoke)
 	}
 	if p == nil {
 		return Reply{SessionLost: err == nil}, Route{}, err
@@ -108,7 +108,7 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	mayWork, task := false, ""
 	var s *spare
 	defer func() {
-		t.release(p, client.Carrier, request.holdsRevoke(), mayWork, task)
+		t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task)
 		reply, err = t.afterCall(s, p, client, request, reply, err)
 	}()
 	if err := t.awaitStart(ctx, p, request); err != nil {
@@ -137,7 +137,7 @@ func (t *rootProcesses) awaitStart(ctx context.Context, p *rootProcess, request 
 	if request.Fenced != nil {
 		fenced = request.Fenced().Done()
 	}
-	if !request.holdsRevoke() {
+	if !request.HoldsRevoke {
 		givenUp = ctx.Done()
 	}
 	select {
@@ -148,7 +148,7 @@ func (t *rootProcesses) awaitStart(ctx context.Context, p *rootProcess, request 
 	case <-givenUp:
 	case <-fenced:
 	}
-	if !request.holdsRevoke() {
+	if !request.HoldsRevoke {
 		return ErrNotSent
 	}
 	t.mu.Lock()

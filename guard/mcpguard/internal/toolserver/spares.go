@@ -58,7 +58,7 @@ func (t *rootProcesses) takeUnderHold(
 func (t *rootProcesses) coverStart(
 	ctx context.Context, p *rootProcess, client Client, fence Fence, endLook func(),
 ) HoldEnd {
-	err := t.awaitStart(ctx, p, Request{Stake: MayAct, Fenced: fence})
+	err := t.awaitStart(ctx, p, Request{HoldsRevoke: true, Fenced: fence})
 	sawHelpers := p.started() && p.link.process.command.HasHelpers() && !p.link.broken()
 	t.release(p, client.Carrier, true, false, "")
 	switch {
@@ -113,7 +113,7 @@ type spare struct {
 // it too: other calls there put off its kill, and meanwhile a person may settle this one. It may return nil.
 func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Request) (*spare, error) {
 	// A process that is unseen is served only if helpers are ruled out.
-	if request.Stake != MayAct || t.server.noHelpers {
+	if !request.HoldsRevoke || t.server.noHelpers {
 		return nil, nil
 	}
 	s := &spare{
