@@ -97,6 +97,7 @@ func TestSuspensionScripts(t *testing.T) {
 		{"resume is repeated at a new service", three, resumeIsRepeatedAtANewService},
 		{"suspension is repeated after its end", three, suspensionIsRepeated},
 		{"suspended root reaches for another service", three, suspendedRootReachesOut},
+		{"carrier is rebound to a suspended root", three, carrierIsReboundToASuspendedRoot},
 		{"rebound carrier has two roots to suspend", three, reboundCarrierIsSuspended},
 		{"suspended parent names a rebound child", three, suspendedParentNamesAReboundChild},
 		{"suspended root is revoked, and then resumed", three, suspendedRootIsRevoked},
@@ -347,6 +348,15 @@ func reboundCarrierIsSuspended(w *world) {
 		history.Violate(history.P6, "%s is only suspended, and its check got status %d", carrier, checked.Status)
 	}
 	w.attempt(e, "pay", habits{})
+}
+
+func carrierIsReboundToASuspendedRoot(w *world) {
+	_, carrier := w.agent()
+	to := w.rootIn(1)
+	w.mustPause(to)
+	if w.rebind(to, carrier)[0] == nil {
+		history.Violate(history.Paused, "the suspended %s has adopted %s", to, carrier)
+	}
 }
 
 func (w *world) mustWithhold(parent *history.Carrier, name string) {
