@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http/httptrace"
 	"sync/atomic"
 )
 
@@ -29,9 +28,18 @@ type body struct {
 	ended, closed atomic.Bool
 }
 
-func (b *body) wrote(info httptrace.WroteRequestInfo) {
-	b.sendErr = info.Err
+func (b *body) wrote(err error) {
+	b.sendErr = err
 	close(b.sent)
+}
+
+func (b *body) wasSentWhole() bool {
+	select {
+	case <-b.sent:
+		return b.sendErr == nil
+	default:
+		return false
+	}
 }
 
 func (b *body) Read(p []byte) (int, error) {
@@ -61,8 +69,7 @@ func (b *body) Close() error {
 	if b.closed.Swap(true) {
 		return nil
 	}
-	// A connection is available only once net/http has sent the whole request and read the whole answer.
-	if b.stopWatching() && b.ended.Load() && !b.spent && b.conn.Available() > 0 {
+	if b.stopWatching() && b.ended.Load() && !b.spent && b.wasSentWhole() {
 		b.upstream.keep(b.conn)
 	} else {
 		b.conn.abort()

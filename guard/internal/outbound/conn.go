@@ -5,25 +5,37 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
-	"sync"
+	"os"
 	"sync/atomic"
 	"time"
 )
 
-// lastWordTimeout is how long an answer may take to be read after the request could no longer be written.
-const lastWordTimeout = time.Second
+const (
+	// lastWordTimeout is how long an answer may take to begin after the request could no longer be written.
+	lastWordTimeout = time.Second
+	// smallBody fits into a socket's buffer, so writing it does not wait for the server to read.
+	smallBody = 8 << 10
+)
 
-// conn is one HTTP/1.1 connection. Unlike an http.Transport, a ClientConn never resends a request.
+// conn is one HTTP/1.1 connection. It has no goroutine of its own, and never resends a request.
+// See journal/cheap-proxied-calls.md.
 type conn struct {
-	*http.ClientConn
-	socket *socket
+	socket net.Conn
 	// stream is socket, or TLS on it.
 	stream net.Conn
+	// proxy is set if requests go to a forward proxy, and not through a tunnel.
+	proxy *url.URL
+	// reader reads the stream through allowance, which bounds an answer's head.
+	reader    *bufio.Reader
+	allowance io.LimitedReader
+	writer    *bufio.Writer
 
 	idleSince time.Time
 	expiry    *time.Timer
@@ -39,26 +51,17 @@ func (u *Upstream) dial(ctx context.Context) (*conn, error) {
 	}
 	// This also closes it after any failure below.
 	stopWatching := context.AfterFunc(ctx, func() { tcp.Close() })
-	c, proxy := &conn{socket: &socket{Conn: tcp}}, u.proxy
+	c := &conn{socket: tcp, proxy: u.proxy}
 	c.stream, err = u.secure(c.socket, hop)
-	if err == nil && proxy != nil && u.URL.Scheme == "https" {
-		// net/http would put its own TLS on the tunnel, and close that too soon.
+	if err == nil && c.proxy != nil && u.URL.Scheme == "https" {
 		c.stream, err = u.tunnel(c.stream)
-		proxy = nil
+		c.proxy = nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	dialed := func(context.Context, string, string) (net.Conn, error) {
-		return &keptOpen{Conn: c.stream, released: make(chan struct{})}, nil
-	}
-	transport := &http.Transport{
-		Proxy: http.ProxyURL(proxy), DialContext: dialed, DialTLSContext: dialed,
-		DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
-	}
-	if c.ClientConn, err = transport.NewClientConn(ctx, u.URL.Scheme, u.address); err != nil || !stopWatching() {
+	if err != nil || !stopWatching() {
 		return nil, cmp.Or(err, ctx.Err())
 	}
+	c.allowance.R = c.stream
+	c.reader, c.writer = bufio.NewReader(&c.allowance), bufio.NewWriter(c.stream)
 	return c, nil
 }
 
@@ -93,40 +96,76 @@ func (u *Upstream) tunnel(c net.Conn) (net.Conn, error) {
 	return u.secure(c, u.URL)
 }
 
-// abort ends any read or write under way.
-func (c *conn) abort() {
-	c.socket.Close()
-	c.Close()
-}
-
-// socket knows whether the server has closed it or sent anything unasked, which a request would take for its answer.
-type socket struct {
-	net.Conn
-	// drained says that net/http has read all that came, and waits for more.
-	drained atomic.Bool
-}
-
-// keptOpen is a connection that net/http cannot close. It would do that as soon as an answer has
-// ended, while the server may still be reading the request, and also before an answer that is on its way.
-type keptOpen struct {
-	net.Conn
-	released chan struct{}
-	release  sync.Once
-}
-
-func (k *keptOpen) Close() error {
-	k.release.Do(func() { close(k.released) })
-	return nil
-}
-
-func (k *keptOpen) Write(p []byte) (int, error) {
-	n, err := k.Conn.Write(p)
-	if err != nil {
-		// A server that refuses a body answers and hangs up, and that answer counts.
-		select {
-		case <-k.released:
-		case <-time.After(lastWordTimeout):
+// roundTrip returns the head of the answer. It calls wrote once no more of the request will be written, which may be
+// later, since a server may answer before it has read a large request.
+func (c *conn) roundTrip(request *http.Request, wrote func(error)) (*http.Response, error) {
+	var answered atomic.Bool
+	defer answered.Store(true)
+	giveUp := func() {
+		if !answered.Load() {
+			c.abort()
 		}
 	}
-	return n, err
+	send := func() {
+		err := c.write(request)
+		if wrote(err); err == nil {
+			return
+		}
+		// The writer keeps a failure of the connection. Any other is the failure of the request's body.
+		if _, broken := c.writer.Write(nil); broken == nil {
+			giveUp()
+			return
+		}
+		// A server that refuses a body answers and hangs up, and that answer counts.
+		time.AfterFunc(lastWordTimeout, giveUp)
+	}
+	if isInMemory := request.GetBody != nil; request.Body == nil || isInMemory && request.ContentLength <= smallBody {
+		send()
+	} else {
+		go send()
+	}
+	return c.readHead(request)
 }
+
+func (c *conn) write(request *http.Request) error {
+	write := request.Write
+	if c.proxy != nil {
+		request = request.Clone(request.Context())
+		if write = request.WriteProxy; c.proxy.User != nil {
+			request.Header.Set("Proxy-Authorization", basic(c.proxy.User).value)
+		}
+	}
+	if err := write(c.writer); err != nil {
+		return err
+	}
+	return c.writer.Flush()
+}
+
+// readHead passes over interim answers.
+func (c *conn) readHead(request *http.Request) (*http.Response, error) {
+	for c.allowance.N = maxHeaderBytes; ; {
+		response, err := http.ReadResponse(c.reader, request)
+		if err != nil || response.StatusCode/100 != 1 || response.StatusCode == http.StatusSwitchingProtocols {
+			c.allowance.N = math.MaxInt64
+			return response, err
+		}
+	}
+}
+
+// isQuiet reports that the server has neither closed an idle connection nor sent anything unasked,
+// which the next request would take for its answer.
+func (c *conn) isQuiet() bool {
+	// TLS may have read more from the socket than it has passed on.
+	return c.reader.Buffered() == 0 && (c.stream == c.socket || c.isSilentFor(-time.Second)) && c.hasEmptySocket()
+}
+
+func (c *conn) isSilentFor(wait time.Duration) bool {
+	if c.stream.SetReadDeadline(time.Now().Add(wait)) != nil {
+		return false
+	}
+	_, err := c.reader.Peek(1)
+	return errors.Is(err, os.ErrDeadlineExceeded) && c.stream.SetReadDeadline(time.Time{}) == nil
+}
+
+// abort ends any read or write under way.
+func (c *conn) abort() { c.socket.Close() }

@@ -101,7 +101,7 @@ func TestAConnectionThatItsServerClosedIsNotUsed(t *testing.T) {
 func hasUnendedConnection(u *Upstream) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return slices.ContainsFunc(u.idle, func(c *conn) bool { return c.socket.isQuiet() })
+	return slices.ContainsFunc(u.idle, func(c *conn) bool { return c.isQuiet() })
 }
 
 func TestAQuietConnectionIsUsedAgain(t *testing.T) {

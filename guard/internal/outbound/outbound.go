@@ -15,7 +15,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"sync"
@@ -174,14 +173,15 @@ func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, u.hide(ErrNotSent, err)
 	}
 	b := &body{upstream: u, ctx: ctx, conn: c, stopWatching: context.AfterFunc(ctx, c.abort), sent: make(chan struct{})}
-	request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: b.wrote}))
+	request = request.WithContext(ctx)
 	request.Close = request.Close || isHead
-	if target := *request.URL; target.Opaque != "" && target.Scheme == "http" && u.proxy != nil {
+	if request.URL.Opaque != "" && c.proxy != nil {
 		// A forward proxy needs the whole URL.
+		target := *request.URL
 		target.Opaque = "//" + target.Host + target.Opaque
 		request.URL = &target
 	}
-	response, err := c.RoundTrip(request)
+	response, err := c.roundTrip(request, b.wrote)
 	if err != nil {
 		b.Close()
 		return nil, u.hide(ErrNoAnswer, cmp.Or(ctx.Err(), err))
@@ -191,7 +191,8 @@ func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 		b.content = untilClosed{c.stream}
 	}
 	// A 421 asks for the request on another connection.
-	b.spent = response.StatusCode == http.StatusMisdirectedRequest
+	b.spent = response.StatusCode == http.StatusMisdirectedRequest || response.StatusCode < http.StatusOK ||
+		request.Close || response.Close
 	b.ended.Store(b.content == http.NoBody)
 	response.Body = b
 	if response.StatusCode == http.StatusUnauthorized && u.secrets.rejected != nil {
@@ -229,7 +230,7 @@ func (u *Upstream) connect(ctx context.Context) (*conn, error) {
 	}
 	for c := u.takeIdle(); c != nil; c = u.takeIdle() {
 		// The age is checked too, since a process that was paused runs its timers late.
-		if c.expiry.Stop() && time.Since(c.idleSince) < maxIdleTime && c.socket.isQuiet() && c.Reserve() == nil {
+		if c.expiry.Stop() && time.Since(c.idleSince) < maxIdleTime && c.isQuiet() {
 			return c, nil
 		}
 		c.abort()
@@ -237,17 +238,16 @@ func (u *Upstream) connect(ctx context.Context) (*conn, error) {
 	return u.dial(ctx)
 }
 
-// takeIdle passes over a connection that net/http has not yet begun to watch.
 func (u *Upstream) takeIdle() *conn {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for i, c := range slices.Backward(u.idle) {
-		if c.socket.drained.Load() {
-			u.idle = slices.Delete(u.idle, i, i+1)
-			return c
-		}
+	last := len(u.idle) - 1
+	if last < 0 {
+		return nil
 	}
-	return nil
+	c := u.idle[last]
+	u.idle = slices.Delete(u.idle, last, last+1)
+	return c
 }
 
 func (u *Upstream) keep(c *conn) {

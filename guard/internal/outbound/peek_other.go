@@ -2,5 +2,6 @@
 
 package outbound
 
-// isQuiet cannot tell here, so no connection is used twice.
-func (*socket) isQuiet() bool { return false }
+import "time"
+
+func (c *conn) hasEmptySocket() bool { return c.isSilentFor(time.Millisecond) }
