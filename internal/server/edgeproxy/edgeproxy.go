@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,7 @@ type Proxies struct {
 	self     *pb.EdgeHolder
 	lock     *guard.Lock
 	services *hosting.Set
+	window   *window
 	// ownNames are the edge's host names, which choose no service.
 	ownNames []string
 
@@ -68,6 +70,7 @@ func Start(ctx context.Context, c *config.Edge, access client.Config, log *slog.
 		p.self.Holder = p.lock.HolderPrefix()
 	}
 	p.services = &hosting.Set{Process: "edge " + c.Name, DataDir: c.DataDir, Cluster: p, Implement: p.implement}
+	p.window = newWindow(min(placesPerProcessor*runtime.GOMAXPROCS(0), maxPlaces))
 	p.lease.Store(&lease{})
 	access.Key = c.Keys.APIKey
 	var err error

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -201,7 +202,8 @@ func (p *Proxies) find(service string) *proxy {
 func (p *Proxies) build(offer *pb.ServiceSettings, effects *guard.Guard) *proxy {
 	p.following.Do(func() { p.running.Go(p.followSettings) })
 	if effects == nil {
-		effects = guard.NewUnderLock(p.client.GuardSink(offer.Service), p.log, p.lock)
+		sink := pacedSink{p.client.GuardSink(offer.Service).(*client.Sink), p.window}
+		effects = guard.NewUnderLock(sink, p.log, p.lock)
 	}
 	keys := config.SecretList{Keys: map[uint16][]byte{0: []byte(p.config.Keys.APIKey)}}
 	hosted, err := p.services.Add(hosting.Offered(offer), keys)
