@@ -1,20 +1,25 @@
 package httpguard_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -156,6 +161,28 @@ func TestEdgesAndNodesMaskEachOthersSecrets(t *testing.T) {
 	if api.count() < 4 {
 		t.Errorf("the API was sent only %d secrets", api.count())
 	}
+}
+
+// An edge reads the credential file only for a request, so an idle one still has the secret from before.
+func TestAnIdleEdgeDoesNotBringAnEndedSecretBack(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	file := filepath.Join(t.TempDir(), "headers")
+	must.Do(t, os.WriteFile(file, []byte(credentials), 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		keeper := outbound.NewKeeper(slog.Default(), nil)
+		must.Get(keeper.Use("http://127.0.0.1", file))
+		keeper.NoteWith(func(context.Context, *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
+			asked.Add(1)
+			return &apiv1.NoteSecretsResponse{}, nil
+		})
+		keeper.Current()
+		time.Sleep(time.Minute)
+		must.Do(t, keeper.Problem())
+		if synctest.Wait(); asked.Load() != 1 {
+			t.Errorf("one request and one health check told the cluster of the secret %d times", asked.Load())
+		}
+	})
 }
 
 func TestNothingPassesAFailingEdgeAfterAnAcknowledgement(t *testing.T) {

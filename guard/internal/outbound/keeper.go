@@ -56,6 +56,8 @@ type Keeper struct {
 	path    string
 	current *Secrets
 	looked  time.Time
+	// usedAt is when Current last returned.
+	usedAt time.Time
 	// inURL has what may be secret in the upstream's URL.
 	upstream url.URL
 	inURL    []entry
@@ -125,6 +127,7 @@ func (k *Keeper) Current() *Secrets {
 	k.await(k.noteIfDue())
 	k.await(k.renew())
 	k.remember()
+	k.usedAt = time.Now()
 	return k.current
 }
 

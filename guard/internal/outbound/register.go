@@ -77,7 +77,12 @@ func (k *Keeper) NoteWith(note NoteFunc) {
 func (k *Keeper) Problem() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.noteIfDue(); k.register.standing == lacking {
+	// An idle keeper has not followed its file, and would record a secret that its owner has ended since.
+	idle := time.Since(k.usedAt)
+	if idle < noteEvery {
+		k.noteIfDue()
+	}
+	if k.register.standing == lacking && idle < time.Minute {
 		return errLacking
 	}
 	return nil
