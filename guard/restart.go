@@ -24,6 +24,8 @@ import (
 const (
 	firstSweepPause = 100 * time.Millisecond
 	lastSweepPause  = 5 * time.Second
+	// idleSweepPause is the last for a guard with no resolver to hand permits to. An edge has one for each service.
+	idleSweepPause = time.Minute
 )
 
 // Lock stands for a lock that this process holds until it dies, and that an earlier process may have held.
@@ -109,12 +111,14 @@ func (g *Guard) sweep(ctx context.Context) {
 			return
 		}
 	}
-	for delay := firstSweepPause; ; delay = min(2*delay, lastSweepPause) {
+	for delay := firstSweepPause; ; delay = min(2*delay, idleSweepPause) {
 		if found, complete := g.reportDeadHolders(ctx); found > 0 {
 			g.log.Info("an earlier process died with open permits, and the sink is told so", "permits", found)
 			delay = firstSweepPause
 		} else if !complete {
 			delay = min(delay, time.Second)
+		} else if g.hasResolver.Load() {
+			delay = min(delay, lastSweepPause)
 		}
 		if !pause.For(ctx, delay) {
 			return
