@@ -114,6 +114,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [What the adapters still got wrong](what-the-adapters-still-got-wrong.md)
 - [The proxy without guesses](the-proxy-without-guesses.md)
 - [Edges serve the proxies, as holders that the control group lists](proxies-at-edges.md)
+- [The cost of a proxied call, and its bound at an edge](cheap-proxied-calls.md)
 - [A resolver that declares its findings finished need not wait for a dead proxy](finished-findings.md)
 - [A running proxy's settings, long calls and jobs](settings-and-jobs.md)
 - [Credentials that change, sign and expire](real-credentials.md)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -123,6 +124,10 @@ func printLocalCluster(w io.Writer, cluster *local.Cluster) error {
 		if n.ProxyURL != "" {
 			say(w, "  proxy:        %s for %s on %s", n.ProxyURL, n.Service, n.Name)
 		}
+	}
+	hasProxy := slices.ContainsFunc(cluster.File.Nodes, func(n client.ClusterNode) bool { return n.ProxyURL != "" })
+	if edges := cluster.EdgeURLs(""); hasProxy && len(edges) > 0 {
+		say(w, "  by an edge:   %s", strings.Replace(edges[0], "127.0.0.1", "SERVICE.localhost", 1))
 	}
 	authority := slices.IndexFunc(cluster.File.Nodes, func(n client.ClusterNode) bool {
 		return n.Role == topology.KindAuthority

@@ -24,7 +24,7 @@ const (
 	placesPerProcessor, maxPlaces = 64, 512
 	// A place is taken back after one or two periods, so that a partition with no leader holds up no other.
 	period = 20 * time.Millisecond
-	// maxWait is how long a call waits for a place. Waiting costs nothing, and a refusal half as much as a call.
+	// maxWait is how long a call waits for a place. Waiting costs nothing, while refusals displace work.
 	maxWait = time.Second
 )
 
