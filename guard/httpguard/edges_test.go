@@ -69,7 +69,9 @@ func TestTheHostNameChoosesAnEdgesProxy(t *testing.T) {
 	} {
 		q := order(root, "one")
 		q.host = host
-		if a := q.sendOnce(t.Context(), edge); a.reason() != want && !(want == "" && a.reason().Temporary()) {
+		if want == "" {
+			q.send(t, edge, want)
+		} else if a := q.sendOnce(t.Context(), edge); a.reason() != want {
 			t.Errorf("the host %s got %v", host, a)
 		}
 	}
