@@ -26,6 +26,9 @@ So a busy edge serves 7,000 to 9,100 calls for each second of CPU, and one at ha
 **A connection to an upstream has no goroutines.** `ClientConn` has two, and each call passed through both. The caller now writes a small request and reads its answer itself, still with net/http's `Request.Write` and `ReadResponse`.
 A large request gets a goroutine, since a server may answer before reading it. Two wrappers that kept net/http from closing or reading the socket are gone. Interim answers such as 103 no longer reach a caller in observe mode. They never reached one with a token.
 
+The first version of this took a broken answer for a whole one. The body from `ReadResponse` reports a break only once, and then a plain end, and the MCP gateway reads twice. `ClientConn` had repeated the error.
+`TestOutcomes` in `mcpguard` found it.
+
 ## The profile
 
 This is at 8,000 calls a second on eight processors, and the parts overlap. System calls on sockets take 22%, the scheduler's search for work 12% and its futexes 9%, allocation 9%, and sending to the nodes over gRPC 12%.

@@ -19,7 +19,9 @@ type body struct {
 	// stopWatching reports false if ctx has aborted the connection.
 	stopWatching func() bool
 	content      io.Reader
-	succeeded    bool
+	// readErr is how the content ended. It would give a plain end after it has once said that it broke off.
+	readErr   error
+	succeeded bool
 	// spent says that the connection must take no other request.
 	spent bool
 	// sent is closed when no more of the request will be written, and sendErr then says why if it is not whole.
@@ -42,8 +44,11 @@ func (b *body) wasSentWhole() bool {
 	}
 }
 
-func (b *body) Read(p []byte) (int, error) {
-	n, err := b.content.Read(p)
+func (b *body) Read(p []byte) (n int, err error) {
+	if b.readErr == nil {
+		n, b.readErr = b.content.Read(p)
+	}
+	err = b.readErr
 	if errors.Is(err, io.EOF) && b.succeeded {
 		// A server may answer first, and read afterwards.
 		select {
