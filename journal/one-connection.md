@@ -32,6 +32,18 @@ Markers, rests and a crowded linger had been added to damp that. This was the me
 The first run of the new client had a beat of 1 ms and the profiler on. A drill shared its disk, which probably explains its long waits. We did not confirm that.
 The floor of a quiet client is a write, a read and one wake-up. System calls take 30% of the profile, and the scheduler 18%. A busy client gains next to nothing, since it already batched.
 
+## A crowded machine
+
+A drill offered 50,000 effects a second from 1,000 clients for 10 s, with the generator and the cluster on the same 8 cores. Each row is one run, and no effect failed.
+The servers of the new client's run were a few commits newer.
+
+| | served a second | generator's CPU for an effect, µs | servers' | live p99, s | attempts that ended with "fell silent" |
+|---|--:|--:|--:|--:|--:|
+| old client | 18,300 | 165 | 194 | 14.6 | 1,794 |
+| new client | 40,000 | 39 | 99 | 2.4 | 0 |
+
+The generator's own lateness was nearly all of both waits. It has one goroutine for 25,000 calls a second, and that goroutine now makes each quiet client's system call.
+
 ## The beat
 
 Calls with callbacks leave at most once in each beat. We guessed that cheap frames would make a short beat free. **That was wrong:** each batch starts a round at its node, and the round costs more than the message.
