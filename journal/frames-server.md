@@ -42,8 +42,21 @@ The door counts the weight under way for each root, by the rule of `base/share`.
 - So a connection is believed from its first accepted credential, and doubted while its refused ones lead by 32. A caller that mixes good tokens with forged ones can still
   use another root's share for the moment until a node refuses them.
 
-The bounds are fixed, and large. They bound memory and runaway roots, and leave it to the leaders to shed what they cannot serve in time. A bound that follows the delay
-would shrink whenever one partition elects a leader, and refuse the calls of all the others. I did not build one.
+**Fixed bounds were not enough.** They are large, so that one stuck partition leaves room for the others, and I expected the leaders to shed the rest in time.
+But a peak filled the door with calls whose callers had given up, and nothing was confirmed for nine seconds.
+
+A bound that follows the answers' delay would also shrink during an election, or behind a slow upstream. So the door times how long a goroutine waits for a processor (`crowding.go`).
+If that is over 5 ms while more than 2,048 batches are under way, it takes new work only from roots with nothing under way, and beyond 4,096 batches from none. These numbers were not tuned.
+
+Each row is one run on 8 cores of a shared machine, with four for the cluster. 1,000 Go clients offered 15,000 effects a second, and 60,000 for 5 s.
+The generator was 0.9 and 0.4 s late at p99, so the runs prove nothing about speed. The second build also had a few minutes of unrelated changes.
+
+| | failed, of 630,113 | attempts that timed out | confirmed in the worst second from the peak on | CPU for an effect, µs |
+|---|--:|--:|--:|--:|
+| fixed bounds | 198,711 | 1,190,613 | 0 | 315 |
+| and refusing when crowded | 5,960 | 0 | 16,300 until the backlog was gone | 113 |
+
+The best second had 65,900, so the goal of serving 90% of the best rate throughout an overload is not shown.
 
 **Not replaced.** `relay.Workers`, `sinkapi/excess.go` and `connlimit/pace.go` remain, and so does the meter under grpc-go, which is still the only bound on what gRPC callers hold.
 Proxied requests do not pass the door.

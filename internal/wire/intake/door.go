@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
@@ -43,6 +44,8 @@ type place struct {
 	root     ident.Root
 	weight   int32
 	standing standing
+	// batches is 1 for the first admitted call of a batch, which stands for the batch.
+	batches int8
 	// key stands for the API key of an unproven call that needs one, and is otherwise 0.
 	key uint64
 }
@@ -76,15 +79,19 @@ func (b *book[Holder]) give(holder Holder, weight int) {
 
 // Door admits calls to a Backend. A process has one, which all its ports share. It is safe for concurrent use.
 type Door struct {
-	backend Backend
+	backend  Backend
+	crowding crowding
 
 	mu                 sync.Mutex
 	roots              book[ident.Root]
 	unproven, checking book[*connlimit.Conn]
+	batches            int
 }
 
 // NewDoor returns a door to the backend.
-func NewDoor(backend Backend) *Door { return &Door{backend: backend} }
+func NewDoor(backend Backend) *Door {
+	return &Door{backend: backend, crowding: crowding{began: time.Now()}}
+}
 
 // Take sees that each call is answered once. It waits only if the batch is InOrder.
 // It may change the batch, and keeps no part of it.
@@ -92,13 +99,7 @@ func (d *Door) Take(batch *Batch) {
 	for i := range batch.Calls {
 		batch.Calls[i].place = d.placeFor(batch, &batch.Calls[i])
 	}
-	d.mu.Lock()
-	for i := range batch.Calls {
-		if p := &batch.Calls[i].place; !d.enter(p) {
-			*p = place{}
-		}
-	}
-	d.mu.Unlock()
+	d.admit(batch.Calls)
 	var refusals Answers
 	admitted, weight := batch.Calls[:0], 0
 	for i := range batch.Calls {
@@ -138,14 +139,31 @@ func (d *Door) placeFor(batch *Batch, call *Call) place {
 	return p
 }
 
-// enter needs the lock.
-func (d *Door) enter(p *place) bool {
+// admit clears the places of the calls that it refuses.
+func (d *Door) admit(calls []Call) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	crowded, before := d.batches > manyBatches && d.crowding.isCrowded(), d.batches
+	for i := range calls {
+		if p := &calls[i].place; !d.enter(p, crowded) {
+			*p = place{}
+		} else if d.batches == before {
+			p.batches, d.batches = 1, before+1
+		}
+	}
+}
+
+// enter needs the lock. In a crowd, only roots with nothing under way get in, until there are twice as many batches.
+func (d *Door) enter(p *place, crowded bool) bool {
 	switch p.standing {
 	case unproven:
 		return d.unproven.take(p.conn, int(p.weight), connectionsWeight)
 	case checking:
 		return d.checking.take(p.conn, int(p.weight), rootsWeight)
 	case rooted:
+		if crowded && (d.roots.held[p.root] > 0 || d.batches > 2*manyBatches) {
+			return false
+		}
 		return d.roots.take(p.root, int(p.weight), rootsWeight)
 	default:
 		return true
@@ -159,6 +177,7 @@ func leave(places []place) {
 		d.mu.Lock()
 		for ; len(places) > 0 && places[0].door == d && places[0].conn == conn; places = places[1:] {
 			p := &places[0]
+			d.batches -= int(p.batches)
 			switch weight += int(p.weight); p.standing {
 			case unproven:
 				d.unproven.give(conn, int(p.weight))

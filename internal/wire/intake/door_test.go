@@ -4,6 +4,8 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -129,4 +131,29 @@ func TestForgedTokensDoNotUseTheShareOfTheRootThatTheyName(t *testing.T) {
 	if n := r.offer(honest, framing.Commit, "victim", 100); n != 100 {
 		t.Errorf("only %d calls of the root itself got in", n)
 	}
+}
+
+func TestACrowdedProcessTakesOnlyCalmRootsAndSettlements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		conn := r.proven()
+		for range manyBatches + 1 {
+			r.door.Take(&Batch{Conn: conn, Calls: []Call{{Ticket: Ticket{Caller: r, Op: framing.Settle}}}})
+		}
+		// On the simulated clock nothing waits for a processor, as in an election.
+		r.offer(conn, framing.Commit, "busy", 1)
+		time.Sleep(time.Second)
+		if r.offer(conn, framing.Commit, "busy", 2) != 2 {
+			t.Error("calls that merely wait made the door refuse others")
+		}
+		r.door.crowding.until.Store(int64(time.Minute))
+		if r.offer(conn, framing.Commit, "busy", 1) != 0 || r.offer(conn, framing.Commit, "calm", 2) != 1 ||
+			r.offer(conn, framing.Settle, "", 2) != 2 {
+			t.Error("the crowded door chose the wrong calls")
+		}
+		r.answerAll(nil)
+		if r.offer(conn, framing.Commit, "busy", 2) != 2 {
+			t.Error("the door refuses with few calls under way")
+		}
+	})
 }
