@@ -85,7 +85,7 @@ func (a *activity) addOpen(p *permit) {
 	}
 	a.of(detached(p.carrier)).OpenPermits++
 	if len(a.Open) < OpenShown {
-		row := attemptRow(p.admit(), p.attempt, ident.Open, stamp{timeMs: p.timeMs})
+		row := p.rowAs(ident.Open, p.timeMs)
 		a.Open = append(a.Open, a.effect(&row))
 	}
 }

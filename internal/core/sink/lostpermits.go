@@ -57,7 +57,7 @@ func (m *machine) noteOpen(p *permit) {
 	if !m.isNoted(p) {
 		return
 	}
-	row := attemptRow(p.admit(), p.attempt, ident.Abandoned, stamp{timeMs: p.timeMs})
+	row := p.rowAs(ident.Abandoned, p.timeMs)
 	row.Sequence = sequencesBefore(m.stream.Generation()) + sequencesPerGeneration/2 + p.attempt
 	row.SettledBy, row.Note = []byte("restore"), []byte("it was an open permit when its cluster was lost")
 	if p.stop != nil {

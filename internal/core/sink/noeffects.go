@@ -32,7 +32,7 @@ func (m *machine) fileReads(root ident.Root, only *pb.Subset) {
 	}
 	slices.SortFunc(reads, byAttempt)
 	for _, p := range reads {
-		row := attemptRow(p.admit(), p.attempt, ident.Read, stamp{timeMs: p.timeMs})
+		row := p.rowAs(ident.Read, p.timeMs)
 		row.Declaration = p.admit().Declaration
 		freeIfUnanswered(&row)
 		m.permits.close(p)

@@ -146,21 +146,18 @@ func (o *Op) Decode(r *codec.Reader) bool {
 	from := r.Rest
 	kind := r.Byte()
 	*o = Op{Kind: OpKind(kind &^ (extended | inLayout | freshKey)), fresh: kind&freshKey != 0}
-	o.Carrier.Birth = viewRoot(r.Bytes())
-	o.Carrier.Ordinal = uint32(r.Uvarint())
-	if kind&inLayout != 0 {
-		o.Layout = ident.Layout(r.Uvarint())
-	}
-	o.Key, o.Payload = r.Bytes(), r.Bytes()
-	if o.Kind != Commit {
-		o.PayloadDigest, o.Holder, o.Operation = r.Bytes(), r.Bytes(), r.Bytes()
+	o.Carrier, o.Layout = readCarrier(r, kind)
+	if o.Kind == Commit {
+		r.Fields(&o.Key, &o.Payload)
+	} else {
+		r.Fields(&o.Key, &o.Payload, &o.PayloadDigest, &o.Holder, &o.Operation)
 		o.Attempt, o.Outcome, o.ExternalRef = r.Uvarint(), ident.Outcome(r.Byte()), r.Bytes()
 	}
 	if kind&extended != 0 {
 		flags := r.Byte()
 		o.Voidable, o.Read, o.Exclusive = flags&flagVoidable != 0, flags&flagRead != 0, flags&flagExclusive != 0
 		o.Forbidden = flags&flagForbidden != 0
-		o.VoidScope, o.Declaration, o.SettledBy, o.Note = r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()
+		r.Fields(&o.VoidScope, &o.Declaration, &o.SettledBy, &o.Note)
 		if flags&flagTraits != 0 {
 			o.Traits = readTraits(r)
 		}
@@ -183,6 +180,15 @@ func (o *Op) Decode(r *codec.Reader) bool {
 		return len(o.SettledBy) > 0 && (o.Outcome == ident.Committed || o.Outcome == ident.Failed)
 	}
 	return false
+}
+
+// readCarrier reads what stands between an operation's stored kind and its key.
+func readCarrier(r *codec.Reader, kind byte) (carrier ident.Carrier, layout ident.Layout) {
+	carrier = ident.Carrier{Birth: viewRoot(r.Bytes()), Ordinal: uint32(r.Uvarint())}
+	if kind&inLayout != 0 {
+		layout = ident.Layout(r.Uvarint())
+	}
+	return carrier, layout
 }
 
 // viewRoot avoids a copy for each effect. Requests and log entries never change.

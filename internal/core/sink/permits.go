@@ -24,6 +24,8 @@ type permit struct {
 	encoded []byte
 	carrier ident.Carrier
 	key     string
+	// afterKey is where the key ends in encoded.
+	afterKey int
 	// hash and sameHash are permits.byEffect's.
 	hash     uint64
 	sameHash *permit
@@ -53,10 +55,10 @@ type permit struct {
 }
 
 // admit returns the operation that opened it.
-func (p *permit) admit() *Op { return p.readAdmit(new(Op)) }
+func (p *permit) admit() *Op { return readAdmit(p.encoded, new(Op)) }
 
-func (p *permit) readAdmit(op *Op) *Op {
-	if !op.Decode(&codec.Reader{Rest: p.encoded}) {
+func readAdmit(encoded []byte, op *Op) *Op {
+	if !op.Decode(&codec.Reader{Rest: encoded}) {
 		panic("sink: a permit holds a malformed operation")
 	}
 	return op
@@ -73,9 +75,20 @@ func (ps *permits) awaitedOf(root ident.Root) []*permit {
 	return slices.DeleteFunc(slices.Clone(ps.byRoot.of(root)), func(p *permit) bool { return !p.isAwaited() })
 }
 
+// rowAs returns the attempt's row. It reads only those fields of the admission that a row has.
+func (p *permit) rowAs(outcome ident.Outcome, timeMs int64) ledger.Row {
+	var payload, digest, holder, operation []byte
+	in := codec.Reader{Rest: p.encoded[p.afterKey:]}
+	in.Fields(&payload, &digest, &holder, &operation)
+	return ledger.Row{
+		Carrier: p.carrier, Key: codec.BytesOf(p.key), PayloadDigest: [32]byte(digest), Outcome: outcome,
+		TimeMs: timeMs, Attempt: p.attempt, Holder: holder, Operation: operation,
+	}
+}
+
 // row describes a permit whose holder has stopped.
 func (p *permit) row() ledger.Row {
-	row := attemptRow(p.admit(), p.attempt, ident.Open, stamp{timeMs: p.timeMs})
+	row := p.rowAs(ident.Open, p.timeMs)
 	row.Result, row.ExternalRef = p.stop.Payload, p.publicRef()
 	return row
 }
@@ -132,7 +145,7 @@ func loadPermits(records []*pb.PermitRecord) permits {
 		contestedReads: map[uint64]*permit{},
 	}
 	for _, r := range records {
-		p := ps.open(r.Admit, ident.Root(r.Root), r.Attempt, r.TimeMs)
+		p := ps.open(readAdmit(r.Admit, new(Op)), ident.Root(r.Root), r.Attempt, r.TimeMs)
 		if len(r.Stop) > 0 {
 			ps.setStop(p, r.Stop)
 		}
@@ -145,14 +158,16 @@ func (ps *permits) find(carrier ident.Carrier, key []byte) *permit {
 }
 
 // open copies the operation, so that a permit does not keep its whole entry alive.
-func (ps *permits) open(encoded []byte, root ident.Root, attempt uint64, timeMs int64) *permit {
-	p, stored := takeSpare(&ps.spare), storePermit(attempt, timeMs, root, encoded)
+func (ps *permits) open(admit *Op, root ident.Root, attempt uint64, timeMs int64) *permit {
+	p, stored := takeSpare(&ps.spare), storePermit(attempt, timeMs, root, admit.encoded)
 	*p = permit{}
 	p.attempt, p.timeMs, p.root, p.encoded = stored.read()
-	admit := p.admit()
-	p.carrier, p.key, p.hash = admit.Carrier, codec.View(admit.Key), hashEffect(admit.Carrier, admit.Key)
+	in := codec.Reader{Rest: p.encoded[1:]}
+	p.carrier, _ = readCarrier(&in, p.encoded[0])
+	p.key = codec.View(in.Bytes())
+	p.afterKey, p.hash = len(p.encoded)-len(in.Rest), hashEffect(admit.Carrier, admit.Key)
 	if p.exclusive, p.noEffects = admit.Exclusive, len(admit.Declaration) > 0; p.exclusive {
-		ps.unanswered[twinOf(admit)] = p
+		ps.unanswered[twinOf(p.admit())] = p
 	}
 	ps.order.add(p, stored)
 	ps.byEffect.add(p)

@@ -25,7 +25,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 		return Recorded
 	}
 	row := &m.row
-	*row = attemptRow(open.admit(), open.attempt, op.Outcome, at)
+	*row = open.rowAs(op.Outcome, at.timeMs)
 	if open.stop != nil && !op.Outcome.FreesKey() {
 		row.Result, row.ExternalRef = open.stop.Payload, open.publicRef()
 	}
@@ -101,7 +101,7 @@ func (m *machine) giveUp(op *Op, s carrierRoots, known Status, at stamp, out *ap
 	switch {
 	case known == Permitted:
 		open := m.permits.find(op.Carrier, op.Key)
-		row := attemptRow(open.admit(), open.attempt, ident.Failed, at)
+		row := open.rowAs(ident.Failed, at.timeMs)
 		return m.close(s, open, &row, out)
 	case m.result.Row.Outcome != 0: // The key or the holder is spent already.
 		return known
@@ -112,17 +112,13 @@ func (m *machine) giveUp(op *Op, s carrierRoots, known Status, at stamp, out *ap
 	}
 	// The holder's Admit may still be on its way. A failed row turns it away.
 	m.record.Attempts++
-	row := attemptRow(op, m.record.Attempts, ident.Failed, at)
+	row := ledger.Row{
+		Carrier: op.Carrier, Key: op.Key, PayloadDigest: op.digest(), Outcome: ident.Failed, TimeMs: at.timeMs,
+		Attempt: m.record.Attempts, Holder: op.Holder, Operation: op.Operation,
+	}
 	status := m.file(s, op.Carrier.Birth, &row)
 	if known == 0 {
 		return status
 	}
 	return known
-}
-
-func attemptRow(admit *Op, attempt uint64, outcome ident.Outcome, at stamp) ledger.Row {
-	return ledger.Row{
-		Carrier: admit.Carrier, Key: admit.Key, PayloadDigest: admit.digest(), Outcome: outcome, TimeMs: at.timeMs,
-		Attempt: attempt, Holder: admit.Holder, Operation: admit.Operation,
-	}
 }

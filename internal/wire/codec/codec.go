@@ -76,3 +76,20 @@ func (r *Reader) Bytes() []byte {
 	}
 	return r.Fixed(r.Uvarint())
 }
+
+// Fields does what a call of Bytes for each field would. It is faster, since its place stays in a register.
+func (r *Reader) Fields(fields ...*[]byte) {
+	rest, at := r.Rest, 0
+	for _, field := range fields {
+		if at < len(rest) && rest[at] < 0x80 {
+			if end := at + 1 + int(rest[at]); end <= len(rest) {
+				*field, at = rest[at+1:end:end], end
+				continue
+			}
+		}
+		r.Rest = rest[at:]
+		*field = r.Bytes()
+		rest, at = r.Rest, 0
+	}
+	r.Rest = rest[at:]
+}
