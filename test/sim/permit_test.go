@@ -20,7 +20,44 @@ func TestPermitScripts(t *testing.T) {
 		{"key is sent again until it is processed", three, keyIsSentAgain},
 		{"key goes to another payload, and no client learns of it", three, anotherPayloadWinsUnseen},
 		{"holder asks for its permit again after the fence", three, admissionIsRepeatedAfterTheFence},
+		{"settlement is repeated once its key has another permit", three, settlementMeetsTheNextPermit},
+		{"fence meets a root whose permits have closed out of order", three, fenceMeetsTheLastOfManyPermits},
 	})
+}
+
+func settlementMeetsTheNextPermit(w *world) {
+	_, carrier := w.agent()
+	e := w.history.Effect(carrier, mail, "again")
+	first, next := w.history.Holder(e, w.name("holder"), "pay"), w.history.Holder(e, w.name("holder"), "pay")
+	failure := sink.Op{Attempt: w.admit(first, habits{}).Permit, Outcome: ident.Failed}
+	w.settle(first, failure)
+	permit := w.admit(next, habits{}).Permit
+	w.settle(first, failure)
+	w.settle(next, sink.Op{Attempt: permit, Outcome: w.act(next, habits{})})
+}
+
+// There are enough permits for the indexes to grow, and to move some when others leave.
+func fenceMeetsTheLastOfManyPermits(w *world) {
+	root, carrier := w.agent()
+	var ends []func()
+	for range 64 {
+		holder := w.history.Holder(w.history.Effect(carrier, mail, w.name("key")), w.name("holder"), "pay")
+		permit := w.admit(holder, habits{}).Permit
+		ends = append(ends, func() {
+			w.admit(holder, habits{})
+			w.settle(holder, sink.Op{Attempt: permit, Outcome: w.act(holder, habits{})})
+		})
+	}
+	const last = 20
+	for i, end := range ends {
+		if i != last {
+			end()
+		}
+	}
+	w.cut(root, 100)
+	w.sleep(200 * ms)
+	ends[last]()
+	w.certify(root)
 }
 
 // The holder's first answer was lost. The second must not tell it to act if a check has already said to stop.

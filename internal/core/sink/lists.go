@@ -141,7 +141,7 @@ func (r *role) listPermits(query listQuery) (page *pb.PermitPage, rest time.Dura
 			}
 		}
 	} else {
-		for _, open := range r.permits.byRoot.all() {
+		for _, open := range r.permits.roots() {
 			consider(open)
 		}
 	}

@@ -14,45 +14,28 @@ import (
 // permitSeed decides only where in memory a permit is kept.
 var permitSeed = maphash.MakeSeed()
 
-// effectIndex finds a permit by its carrier and key. A hash leads to the first of the permits that have it.
-type effectIndex map[uint64]*permit
+// spread is an odd number that mixes the parts of a hash.
+const spread = 0x9e3779b97f4a7c15
+
+func hashRoot(root ident.Root) uint64 { return maphash.String(permitSeed, string(root)) }
 
 func hashEffect(carrier ident.Carrier, key []byte) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	return maphash.Bytes(permitSeed, key) ^
-		(maphash.String(permitSeed, string(carrier.Birth))+uint64(carrier.Ordinal))*odd
+	return maphash.Comparable(permitSeed,
+		maphash.Bytes(permitSeed, key)^(hashRoot(carrier.Birth)+uint64(carrier.Ordinal))*spread)
 }
 
-func (x effectIndex) find(carrier ident.Carrier, key []byte) *permit {
-	if len(x) == 0 {
+func (ps *permits) find(carrier ident.Carrier, key []byte) *permit {
+	if ps.order.open == 0 {
 		return nil
 	}
-	p := x[hashEffect(carrier, key)]
-	for p != nil && (p.carrier != carrier || p.key != string(key)) {
-		p = p.sameHash
-	}
-	return p
+	return ps.byEffect.find(hashEffect(carrier, key), func(p *permit) bool {
+		return p.carrier == carrier && p.key == string(key)
+	})
 }
 
-func (x effectIndex) add(p *permit) { p.sameHash, x[p.hash] = x[p.hash], p }
-
-func (x effectIndex) remove(p *permit) {
-	switch before := x[p.hash]; {
-	case before != p:
-		for before.sameHash != p {
-			before = before.sameHash
-		}
-		before.sameHash = p.sameHash
-	case p.sameHash != nil:
-		x[p.hash] = p.sameHash
-	default:
-		delete(x, p.hash)
-	}
-}
-
-// rootIndex has each root's permits. A root's slot is a hash already.
+// rootIndex has each root's permits.
 type rootIndex struct {
-	bySlot [4096]*rootPermits
+	byHash hashIndex[rootPermits]
 	spare  []*rootPermits
 }
 
@@ -61,60 +44,56 @@ type rootPermits struct {
 	open []*permit
 	// root is that of one of them.
 	root ident.Root
-	next *rootPermits
+	hash uint64
+	// few is the memory of open until that outgrows it, so that most roots take one cache line.
+	few [2]*permit
 }
 
-// place returns the link that leads to the root's permits, or the nil one where they belong.
-func (x *rootIndex) place(root ident.Root) **rootPermits {
-	link := &x.bySlot[int(root.Slot())%len(x.bySlot)]
-	for *link != nil && (*link).root != root {
-		link = &(*link).next
-	}
-	return link
+func (x *rootIndex) find(hash uint64, root ident.Root) *rootPermits {
+	return x.byHash.find(hash, func(own *rootPermits) bool { return own.root == root })
 }
 
 // of returns a slice that is valid until a permit opens or closes.
 func (x *rootIndex) of(root ident.Root) []*permit {
-	if own := *x.place(root); own != nil {
+	if own := x.find(hashRoot(root), root); own != nil {
 		return own.open
 	}
 	return nil
 }
 
-func (x *rootIndex) all() iter.Seq2[ident.Root, []*permit] {
+// roots yields each root that has permits, with those, in an order that does not depend on permitSeed.
+func (ps *permits) roots() iter.Seq2[ident.Root, []*permit] {
 	return func(yield func(ident.Root, []*permit) bool) {
-		for _, own := range &x.bySlot {
-			for ; own != nil; own = own.next {
-				if !yield(own.root, own.open) {
-					return
-				}
+		for p := range ps.order.all() {
+			if p.position == 0 && !yield(p.root, p.among.open) {
+				return
 			}
 		}
 	}
 }
 
 func (x *rootIndex) add(p *permit) {
-	link := x.place(p.root)
-	if *link == nil {
-		*link = takeSpare(&x.spare)
-		(*link).root = p.root
+	hash := hashRoot(p.root)
+	own := x.find(hash, p.root)
+	if own == nil {
+		own = takeSpare(&x.spare)
+		own.root, own.hash, own.open = p.root, hash, own.few[:0]
+		x.byHash.add(hash, own)
 	}
-	own := *link
-	p.position, own.open = len(own.open), append(own.open, p)
+	p.among, p.position, own.open = own, len(own.open), append(own.open, p)
 }
 
 // remove reports whether the permit was its root's last.
 func (x *rootIndex) remove(p *permit) (last bool) {
-	link := x.place(p.root)
-	own := *link
+	own := p.among
 	end := len(own.open) - 1
 	own.open[end].position = p.position
 	own.open[p.position], own.open[end] = own.open[end], nil
 	if own.open = own.open[:end]; end > 0 {
 		return false
 	}
-	const few = 8
-	if *link, own.next = own.next, nil; len(x.spare) < maxSpare && cap(own.open) <= few {
+	x.byHash.remove(own.hash, own)
+	if *own = (rootPermits{}); len(x.spare) < maxSpare {
 		x.spare = append(x.spare, own)
 	}
 	return true
@@ -133,22 +112,27 @@ func takeSpare[T any](spare *[]*T) *T {
 
 // warm reads what opening or closing each lookup's permit will, so that the waits for memory overlap.
 func (ps *permits) warm(lookups []ledger.Lookup) {
-	var hashes [ledger.WarmBatch]uint64
-	var found [ledger.WarmBatch]*permit
-	var owners [ledger.WarmBatch]*rootPermits
+	var effects, roots [ledger.WarmBatch]uint64
+	var homes [ledger.WarmBatch]hashed[permit]
 	for i, l := range lookups {
-		hashes[i] = hashEffect(l.Carrier, l.Key)
-	}
-	for i, l := range lookups {
-		found[i], owners[i] = ps.byEffect[hashes[i]], ps.byRoot.bySlot[int(l.Carrier.Home())%len(ps.byRoot.bySlot)]
+		effects[i], roots[i] = hashEffect(l.Carrier, l.Key), hashRoot(l.Carrier.Birth)
 	}
 	for i := range lookups {
-		if p := found[i]; p != nil {
-			ps.noise += p.encoded[0] + p.encoded[len(p.encoded)-1] +
-				byte(p.fencedBytes+len(ps.order.slots[p.slot].stored))
-		}
-		if own := owners[i]; own != nil {
-			ps.noise += own.root[0] + byte(own.open[len(own.open)-1].position)
+		homes[i] = ps.byEffect.atHome(effects[i])
+		ps.noise += byte(ps.byRoot.byHash.atHome(roots[i]).hash)
+	}
+	spare := ps.spare
+	for i, home := range homes[:len(lookups)] {
+		if p := home.item; p != nil && home.hash == effects[i] {
+			ps.noise += p.touch() + p.encoded[0] + p.encoded[len(p.encoded)-1] +
+				byte(len(p.among.open)+len(ps.order.slots[p.slot].stored))
+		} else if len(spare) > 0 {
+			ps.noise += takeSpare(&spare).touch()
 		}
 	}
+}
+
+// touch reads from each of the permit's cache lines.
+func (p *permit) touch() byte {
+	return byte(p.attempt) + byte(p.afterKey) + byte(p.slot) + byte(p.status)
 }

@@ -26,10 +26,11 @@ type permit struct {
 	key     string
 	// afterKey is where the key ends in encoded.
 	afterKey int
-	// hash and sameHash are permits.byEffect's.
-	hash     uint64
-	sameHash *permit
-	// position is its place in permits.byRoot, and slot that in permits.order.
+	// hash is its hash in permits.byEffect. twinHash is that in permits.unanswered, or 0 if it is not there.
+	hash, twinHash uint64
+	// among has its root's permits.
+	among *rootPermits
+	// position is its place among those, and slot that in permits.order.
 	position, slot int
 	// stop is the operation that said that the holder has stopped sending, or nil. It points into encodedStop.
 	stop        *Op
@@ -39,8 +40,8 @@ type permit struct {
 	// fencedBytes is what it adds to permits.fencedBytes.
 	fencedBytes int
 	closed      bool
-	// exclusive and noEffects repeat what its admission says.
-	exclusive, noEffects bool
+	// noEffects repeats what its admission says.
+	noEffects bool
 	// suspended says that its root is.
 	suspended bool
 
@@ -105,14 +106,14 @@ const (
 // permits holds a partition's open permits. They are short-lived, so a checkpoint stores them all.
 type permits struct {
 	order    permitOrder
-	byEffect effectIndex
-	byRoot   *rootIndex
+	byEffect hashIndex[permit]
+	byRoot   rootIndex
 	// awaited has the roots of byRoot that are suspended, or have had a permit fenced.
 	awaited map[ident.Root]bool
 	// fencedBytes is the part of bytes that fenced roots hold.
 	bytes, fencedBytes int
 	// unanswered has the exclusive permits that their twins wait for.
-	unanswered map[twinID]*permit
+	unanswered hashIndex[permit]
 	// stopped has, by attempt, those whose holder has stopped sending.
 	stopped map[uint64]*permit
 	// contestedReads is a hint that has, by attempt, the calls with no effects whose key another holder waits for.
@@ -140,8 +141,7 @@ func (ps *permits) recycle() {
 
 func loadPermits(records []*pb.PermitRecord) permits {
 	ps := permits{
-		byEffect: effectIndex{}, byRoot: new(rootIndex), awaited: map[ident.Root]bool{},
-		stopped: map[uint64]*permit{}, keptByRoot: map[ident.Root]int{}, unanswered: map[twinID]*permit{},
+		awaited: map[ident.Root]bool{}, stopped: map[uint64]*permit{}, keptByRoot: map[ident.Root]int{},
 		contestedReads: map[uint64]*permit{},
 	}
 	for _, r := range records {
@@ -153,10 +153,6 @@ func loadPermits(records []*pb.PermitRecord) permits {
 	return ps
 }
 
-func (ps *permits) find(carrier ident.Carrier, key []byte) *permit {
-	return ps.byEffect.find(carrier, key)
-}
-
 // open copies the operation, so that a permit does not keep its whole entry alive.
 func (ps *permits) open(admit *Op, root ident.Root, attempt uint64, timeMs int64) *permit {
 	p, stored := takeSpare(&ps.spare), storePermit(attempt, timeMs, root, admit.encoded)
@@ -166,11 +162,11 @@ func (ps *permits) open(admit *Op, root ident.Root, attempt uint64, timeMs int64
 	p.carrier, _ = readCarrier(&in, p.encoded[0])
 	p.key = codec.View(in.Bytes())
 	p.afterKey, p.hash = len(p.encoded)-len(in.Rest), hashEffect(admit.Carrier, admit.Key)
-	if p.exclusive, p.noEffects = admit.Exclusive, len(admit.Declaration) > 0; p.exclusive {
-		ps.unanswered[twinOf(p.admit())] = p
+	if p.noEffects = len(admit.Declaration) > 0; admit.Exclusive {
+		ps.holdTwins(p, twinOf(admit))
 	}
 	ps.order.add(p, stored)
-	ps.byEffect.add(p)
+	ps.byEffect.add(p.hash, p)
 	ps.byRoot.add(p)
 	ps.bytes += len(p.root) + len(p.encoded)
 	return p
@@ -242,7 +238,7 @@ func (ps *permits) noteFence(fenced []*permit) {
 // close removes the permit, and reports whether it was its root's last.
 func (ps *permits) close(p *permit) (last bool) {
 	p.closed, ps.closing = true, append(ps.closing, p)
-	ps.byEffect.remove(p)
+	ps.byEffect.remove(p.hash, p)
 	ps.order.remove(p)
 	ps.admitTwins(p)
 	ps.bytes -= len(p.root) + len(p.encoded)

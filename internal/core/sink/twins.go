@@ -1,6 +1,10 @@
 package sink
 
-import "github.com/rootfence/rootfence/internal/wire/codec"
+import (
+	"hash/maphash"
+
+	"github.com/rootfence/rootfence/internal/wire/codec"
+)
 
 // Twins are effects that an upstream cannot tell apart, because they have one idempotency key there: those of
 // carriers with the same birth root's id, in any epoch, that have the same key and payload. They share a partition.
@@ -13,12 +17,25 @@ func twinOf(admit *Op) twinID {
 	return twinID{admit.Carrier.Birth.Name(), codec.View(admit.Key), codec.View(admit.PayloadDigest)}
 }
 
+// hash is never 0.
+func (t twinID) hash() uint64 {
+	name, key := maphash.String(permitSeed, t.birthName), maphash.String(permitSeed, t.key)
+	return ((name*spread+key)*spread + maphash.String(permitSeed, t.digest)) | 1<<63
+}
+
+// holdTwins makes the twins of an exclusive permit wait.
+func (ps *permits) holdTwins(p *permit, id twinID) {
+	p.twinHash = id.hash()
+	ps.unanswered.add(p.twinHash, p)
+}
+
 // awaitsTwin reports whether an admission must wait.
 func (ps *permits) awaitsTwin(admit *Op) bool {
 	if !admit.Exclusive {
 		return false
 	}
-	twin := ps.unanswered[twinOf(admit)]
+	id := twinOf(admit)
+	twin := ps.unanswered.find(id.hash(), func(p *permit) bool { return twinOf(p.admit()) == id })
 	if twin != nil {
 		ps.contest(twin)
 	}
@@ -27,11 +44,9 @@ func (ps *permits) awaitsTwin(admit *Op) bool {
 
 // admitTwins is for a permit that has its upstream's answer, or has closed.
 func (ps *permits) admitTwins(p *permit) {
-	if !p.exclusive {
-		return
-	}
-	if twin := twinOf(p.admit()); ps.unanswered[twin] == p {
-		delete(ps.unanswered, twin)
+	if p.twinHash != 0 {
+		ps.unanswered.remove(p.twinHash, p)
+		p.twinHash = 0
 	}
 }
 
