@@ -50,19 +50,19 @@ func (s *Server) host(name string, upstream guard.Upstream, place string) *hoste
 }
 
 // prepare checks a call, which has exactly one request, and returns its partition. The operation points into the call.
-func (h *hosted) prepare(m *topology.Map, call *apiv1.SinkCall, op *sink.Op) (*topology.Group, error) {
+func (h *hosted) prepare(p *parser, m *topology.Map, call *apiv1.SinkCall, op *sink.Op) (*topology.Group, error) {
 	var err error
 	switch {
 	case call.Commit != nil:
-		err = h.prepareCommit(call.Commit, op)
+		err = h.prepareCommit(p, call.Commit, op)
 	case call.Admit != nil:
-		err = h.prepareAdmit(call.Admit, op)
+		err = h.prepareAdmit(p, call.Admit, op)
 	case call.Check.GetToken() != "":
-		err = h.prepareTokenCheck(call.Check, op)
+		err = h.prepareTokenCheck(p, call.Check, op)
 	case call.Check != nil:
-		err = h.preparePermit(sink.Check, call.Check.Permit, op)
+		err = h.preparePermit(p, sink.Check, call.Check.Permit, op)
 	default:
-		err = h.prepareSettle(call.Settle, op)
+		err = h.prepareSettle(p, call.Settle, op)
 	}
 	// Calling the wrong kind of service is the deeper mistake, so it is reported first.
 	partitions := m.Partitions(h.name)
@@ -94,8 +94,8 @@ func errAtomic(service string) error {
 }
 
 // identify starts an operation for the token's carrier, whose scope must cover the call.
-func (h *hosted) identify(kind sink.OpKind, text, key, call string, op *sink.Op) error {
-	t, err := token.Parse(text)
+func (h *hosted) identify(p *parser, kind sink.OpKind, text, key, call string, op *sink.Op) error {
+	t, err := p.token(text)
 	if err != nil {
 		return err
 	}
@@ -120,20 +120,20 @@ func (h *hosted) identify(kind sink.OpKind, text, key, call string, op *sink.Op)
 	return limits.Text("key", key, limits.Key)
 }
 
-func (h *hosted) prepareCommit(r *apiv1.CommitRequest, op *sink.Op) error {
-	if err := h.identify(sink.Commit, r.Token, r.Key, "", op); err != nil {
+func (h *hosted) prepareCommit(p *parser, r *apiv1.CommitRequest, op *sink.Op) error {
+	if err := h.identify(p, sink.Commit, r.Token, r.Key, "", op); err != nil {
 		return err
 	}
 	op.Payload = r.Payload
 	return limits.Count("bytes of payload", len(r.Payload), limits.Payload)
 }
 
-func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
+func (h *hosted) prepareAdmit(p *parser, r *apiv1.AdmitRequest, op *sink.Op) error {
 	kind, call := sink.Admit, cmp.Or(r.Call, r.Operation)
 	if r.GiveUp {
 		kind, call = sink.GiveUp, token.NoCall
 	}
-	if err := h.identify(kind, r.Token, r.Key, call, op); err != nil {
+	if err := h.identify(p, kind, r.Token, r.Key, call, op); err != nil {
 		return err
 	}
 	if len(r.PayloadDigest) != sha256.Size {
@@ -153,15 +153,15 @@ func (h *hosted) prepareAdmit(r *apiv1.AdmitRequest, op *sink.Op) error {
 		limits.OptionalText("voidScope", r.VoidScope, limits.VoidScope))
 }
 
-func (h *hosted) prepareTokenCheck(r *apiv1.CheckPermitRequest, op *sink.Op) error {
+func (h *hosted) prepareTokenCheck(p *parser, r *apiv1.CheckPermitRequest, op *sink.Op) error {
 	if r.Permit != "" {
 		return reason.Invalid.Errorf("the check has both a permit and a token; send one of them")
 	}
-	return h.identify(sink.Check, r.Token, "token", token.NoCall, op)
+	return h.identify(p, sink.Check, r.Token, "token", token.NoCall, op)
 }
 
-func (h *hosted) preparePermit(kind sink.OpKind, text string, op *sink.Op) error {
-	permit, err := permitid.Parse(text, h.server.cluster)
+func (h *hosted) preparePermit(p *parser, kind sink.OpKind, text string, op *sink.Op) error {
+	permit, err := p.permit(text, h.server.cluster)
 	if err != nil {
 		return err
 	}
@@ -181,14 +181,13 @@ func OpOn(permit permitid.ID, kind sink.OpKind) sink.Op {
 	return sink.Op{Kind: kind, Carrier: permit.Carrier, Layout: permit.Layout, Key: permit.Key, Attempt: permit.Attempt}
 }
 
-func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
-	if err := h.preparePermit(sink.Settle, r.Permit, op); err != nil {
+func (h *hosted) prepareSettle(p *parser, r *apiv1.SettleRequest, op *sink.Op) error {
+	if err := h.preparePermit(p, sink.Settle, r.Permit, op); err != nil {
 		return err
 	}
 	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), codec.BytesOf(r.ExternalRef), r.Result
 	op.Declaration = codec.BytesOf(r.Declaration)
-	// This needs no lease, since the holder was given the declaration under one.
-	if m, _ := h.server.config.Leased(); r.Declaration != "" && !declared.Has(m.Declarations(h.name), r.Declaration) {
+	if r.Declaration != "" && !h.hasDeclaration(r.Declaration) {
 		// The service's owner never made this declaration, or has withdrawn it.
 		// If only this map is behind, the partition ends the permit.
 		op.Outcome = ident.Open
@@ -199,6 +198,12 @@ func (h *hosted) prepareSettle(r *apiv1.SettleRequest, op *sink.Op) error {
 		op.SetEmptyAnswer()
 	}
 	return cmp.Or(CheckSettlement(r), takeOutlasts(h.server.config.Leased, r, op))
+}
+
+// hasDeclaration needs no lease, since the holder was given the declaration under one.
+func (h *hosted) hasDeclaration(name string) bool {
+	m, _ := h.server.config.Leased()
+	return declared.Has(m.Declarations(h.name), name)
 }
 
 // CheckSettlement checks all of a settlement but its permit.
@@ -240,7 +245,7 @@ func checkOutcome(outcome ident.Outcome, r *apiv1.SettleRequest) error {
 // do carries out one call and waits for it.
 func (h *hosted) do(call *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
 	var op sink.Op
-	partition, err := h.prepare(h.server.config.Caller.Map(), call, &op)
+	partition, err := h.prepare(new(parser), h.server.config.Caller.Map(), call, &op)
 	if err != nil {
 		return nil, err
 	}

@@ -3,15 +3,14 @@ package sinkapi
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/server/relay"
-	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/token"
 )
 
 // Commit implements apiv1.SinkServer.
@@ -60,6 +59,9 @@ func (s *Server) serviceFor(ctx context.Context, call *apiv1.SinkCall) (*hosted,
 	return g.pass(call)
 }
 
+// usualServices is how many services a batch seldom exceeds.
+const usualServices = 16
+
 // gate finds the service of each call in one request or batch, and checks the key for it.
 type gate struct {
 	server *Server
@@ -67,10 +69,11 @@ type gate struct {
 	// fixed is the service of every call, if that is known. err fails every call.
 	fixed *hosted
 	err   error
-	// allowed is the last service for which the key was good.
-	allowed *hosted
+	// allowed has the services for which the key was good.
+	allowed []*hosted
 	// keyErr fails every call that needs the key. The check may be slow when it cannot tell, so it is not repeated.
 	keyErr error
+	parser parser
 }
 
 // For returns the same server, for a port at which a call that names no service is for this one.
@@ -112,9 +115,9 @@ func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
 			"a call has no request, or several; set exactly one of commit, admit, check and settle")
 	}
 	if err == nil && h == nil {
-		h, err = g.server.inferService(call)
+		h, err = g.server.inferService(&g.parser, call)
 	}
-	if err != nil || call.Commit != nil || g.allowed == h {
+	if err != nil || call.Commit != nil || slices.Contains(g.allowed, h) {
 		return h, err
 	}
 	if g.keyErr != nil {
@@ -126,7 +129,10 @@ func (g *gate) pass(call *apiv1.SinkCall) (*hosted, error) {
 		}
 		return nil, err
 	}
-	g.allowed = h
+	if g.allowed == nil {
+		g.allowed = make([]*hosted, 0, usualServices)
+	}
+	g.allowed = append(g.allowed, h)
 	return h, nil
 }
 
@@ -153,15 +159,15 @@ func count(conditions ...bool) (n int) {
 }
 
 // inferService never guesses between two services: an effect at the wrong one could not be taken back.
-func (s *Server) inferService(call *apiv1.SinkCall) (*hosted, error) {
+func (s *Server) inferService(p *parser, call *apiv1.SinkCall) (*hosted, error) {
 	if call.Commit == nil && call.Admit == nil && call.Check.GetToken() == "" {
-		permit, err := permitid.Parse(cmp.Or(call.Check.GetPermit(), call.Settle.GetPermit()), s.cluster)
+		permit, err := p.permit(cmp.Or(call.Check.GetPermit(), call.Settle.GetPermit()), s.cluster)
 		if err != nil {
 			return nil, err
 		}
 		return s.hostedService(permit.Service)
 	}
-	t, err := token.Parse(cmp.Or(call.Commit.GetToken(), call.Admit.GetToken(), call.Check.GetToken()))
+	t, err := p.token(cmp.Or(call.Commit.GetToken(), call.Admit.GetToken(), call.Check.GetToken()))
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -37,5 +39,48 @@ func TestAKeyThatCannotBeCheckedFailsOnlyTheCallsThatNeedIt(t *testing.T) {
 	}
 	if keys.checks != 1 {
 		t.Errorf("the slow check ran %d times", keys.checks)
+	}
+}
+
+// allButPay knows a key that is good for every service but "pay".
+type allButPay struct {
+	access.Authorizer
+	granted int
+}
+
+func (k *allButPay) Authorize(_ string, roles ...access.Role) (string, error) {
+	if roles[0] == access.Service("pay") {
+		return "", reason.Forbidden.Errorf("not for pay")
+	}
+	k.granted++
+	return "holder", nil
+}
+
+func TestNoCallOfABatchPassesOnAnothersPermitOrService(t *testing.T) {
+	keys := &allButPay{}
+	s := &Server{config: Config{Access: keys}, services: &services{}}
+	byName := map[string]*hosted{"mail": {name: "mail"}, "chat": {name: "chat"}, "pay": {name: "pay"}}
+	s.services.current.Store(&serviceList{byName: byName})
+	g := s.gate("key", "")
+	for i, service := range []string{"", "mail", "chat", "pay", "pay", "mail", "", "chat", "junk", "junk", "chat"} {
+		permit := service
+		if byName[service] != nil {
+			carrier := ident.Carrier{Birth: ident.NewRoot("r", 1), Ordinal: 1}
+			permit = permitid.ID{Service: service, Carrier: carrier, Attempt: 1}.String()
+		}
+		h, err := g.pass(&apiv1.SinkCall{Settle: &apiv1.SettleRequest{Permit: permit}})
+		right := h == byName[service] && err == nil
+		switch service {
+		case "pay":
+			right = reason.Of(err) == reason.Forbidden
+		case "", "junk":
+			right = reason.Of(err) == reason.Invalid
+		}
+		if !right {
+			t.Errorf("call %d, for %q, gets %v and %v", i, service, h, err)
+		}
+	}
+	if keys.granted != 2 {
+		t.Errorf("the key passed %d checks for two services", keys.granted)
 	}
 }

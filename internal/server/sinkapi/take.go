@@ -33,7 +33,7 @@ func (s *Server) Take(received *intake.Batch) {
 	calls.decode(received)
 	// The key is checked for each batch, so that revoking it reaches open connections.
 	g := s.gate(received.Key, received.Service)
-	b := batch{server: s, room: &answerRoom{}, arrived: time.Now()}
+	b := batch{server: s, room: &answerRoom{}, arrived: time.Now(), parser: &g.parser}
 	relay.Answer(s.config.Caller, s.config.Self, tickets, received.InOrder, func(out *outbox) {
 		defer calls.release()
 		out.Sent = b.room.release

@@ -35,7 +35,7 @@ func TestOnlyAConfirmedMapSaysThatTheClusterIsTooOldForTraits(t *testing.T) {
 		"":               mapAt(topology.SixthVersion, true),
 	} {
 		h := &hosted{name: "api", server: &Server{cluster: id.Cluster, config: Config{Leased: newest}}}
-		if _, err := h.prepare(lagging, call, &sink.Op{}); reason.Of(err) != want {
+		if _, err := h.prepare(new(parser), lagging, call, &sink.Op{}); reason.Of(err) != want {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
