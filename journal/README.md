@@ -159,6 +159,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [The cluster records a fingerprint of each upstream secret](upstream-secret-fingerprints.md)
 - [Whoever may write to a Temporal namespace has its workflows' authority](who-may-write-to-a-temporal-namespace.md)
 - [Two commits can leave a revoke's path, each under a rule](a-shorter-revoke.md)
+- [Edges hold the callers' connections](edges.md)
+- [JSON calls without net/http's server](hot-json.md)
 
 ## Checking it
 

@@ -23,10 +23,12 @@ const (
 )
 
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	// In a batch, the receipt leaves nothing out, as in a unary call. From cluster version 6.
+	WholeReceipt  bool `protobuf:"varint,15,opt,name=whole_receipt,json=wholeReceipt,proto3" json:"whole_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *CommitRequest) GetPayload() []byte {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetWholeReceipt() bool {
+	if x != nil {
+		return x.WholeReceipt
+	}
+	return false
 }
 
 type CommitResponse struct {
@@ -164,7 +173,9 @@ type AdmitRequest struct {
 	// The service has had another upstream, so declarations that name no place are out of date.
 	UpstreamMoved bool `protobuf:"varint,12,opt,name=upstream_moved,json=upstreamMoved,proto3" json:"upstream_moved,omitempty"`
 	// What may work on after the request: "job", or "helpers" for a permit that stands for a stdio server's processes.
-	Outlasts      string `protobuf:"bytes,13,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
+	Outlasts string `protobuf:"bytes,13,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
+	// As in CommitRequest.
+	WholeReceipt  bool `protobuf:"varint,15,opt,name=whole_receipt,json=wholeReceipt,proto3" json:"whole_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +313,13 @@ func (x *AdmitRequest) GetOutlasts() string {
 		return x.Outlasts
 	}
 	return ""
+}
+
+func (x *AdmitRequest) GetWholeReceipt() bool {
+	if x != nil {
+		return x.WholeReceipt
+	}
+	return false
 }
 
 // Either a permit and its attempt id, or a receipt.
@@ -512,7 +530,9 @@ type SettleRequest struct {
 	// The declaration that the outcome relies on or, with "open", the one that would have ended the attempt.
 	Declaration string `protobuf:"bytes,6,opt,name=declaration,proto3" json:"declaration,omitempty"`
 	// What works on after the request: "nothing", "job", "helpers" or "next_run". From cluster version 6.
-	Outlasts      string `protobuf:"bytes,7,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
+	Outlasts string `protobuf:"bytes,7,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
+	// As in CommitRequest.
+	WholeReceipt  bool `protobuf:"varint,15,opt,name=whole_receipt,json=wholeReceipt,proto3" json:"whole_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +614,13 @@ func (x *SettleRequest) GetOutlasts() string {
 		return x.Outlasts
 	}
 	return ""
+}
+
+func (x *SettleRequest) GetWholeReceipt() bool {
+	if x != nil {
+		return x.WholeReceipt
+	}
+	return false
 }
 
 type SettleResponse struct {
@@ -1365,14 +1392,15 @@ var File_rootfence_v1_sink_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\n" +
-	"\x17rootfence/v1/sink.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\"Q\n" +
+	"\x17rootfence/v1/sink.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\"v\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"]\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12#\n" +
+	"\rwhole_receipt\x18\x0f \x01(\bR\fwholeReceipt\"]\n" +
 	"\x0eCommitResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xa7\x03\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xcc\x03\n" +
 	"\fAdmitRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
@@ -1390,7 +1418,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	" \x01(\tR\aadapter\x12\x1a\n" +
 	"\bupstream\x18\v \x01(\tR\bupstream\x12%\n" +
 	"\x0eupstream_moved\x18\f \x01(\bR\rupstreamMoved\x12\x1a\n" +
-	"\boutlasts\x18\r \x01(\tR\boutlasts\"\xed\x01\n" +
+	"\boutlasts\x18\r \x01(\tR\boutlasts\x12#\n" +
+	"\rwhole_receipt\x18\x0f \x01(\bR\fwholeReceipt\"\xed\x01\n" +
 	"\rAdmitResponse\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
@@ -1404,7 +1433,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05token\x18\x1e \x01(\tR\x05token\"G\n" +
 	"\x13CheckPermitResponse\x12\x18\n" +
 	"\aproceed\x18\x01 \x01(\bR\aproceed\x12\x16\n" +
-	"\x06fenced\x18\x1e \x01(\bR\x06fenced\"\xe7\x01\n" +
+	"\x06fenced\x18\x1e \x01(\bR\x06fenced\"\x8c\x02\n" +
 	"\rSettleRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12!\n" +
@@ -1412,7 +1441,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x11upstream_finished\x18\x04 \x01(\bR\x10upstreamFinished\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12 \n" +
 	"\vdeclaration\x18\x06 \x01(\tR\vdeclaration\x12\x1a\n" +
-	"\boutlasts\x18\a \x01(\tR\boutlasts\"A\n" +
+	"\boutlasts\x18\a \x01(\tR\boutlasts\x12#\n" +
+	"\rwhole_receipt\x18\x0f \x01(\bR\fwholeReceipt\"A\n" +
 	"\x0eSettleResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.rootfence.v1.ReceiptR\areceipt\"*\n" +
 	"\x10OpenTokenRequest\x12\x16\n" +

@@ -137,7 +137,8 @@ func liveAndRevoke(ctx context.Context, t *testing.T, operator, billing *client.
 	token := localtest.Carrier(t, operator, root, "payments", "billing")
 	commit := &apiv1.CommitRequest{Token: token, Key: "first", Payload: []byte("{}")}
 	first := must(operator.Commit(ctx, "payments", commit))
-	if again := must(operator.Commit(ctx, "payments", commit)); !again.Replayed || again.Receipt.Id != first.Receipt.Id {
+	again := must(operator.Commit(ctx, "payments", commit))
+	if !again.Replayed || again.Receipt.Id != first.Receipt.Id {
 		t.Errorf("the first answer was %v, and the second %v", first, again)
 	}
 	sink := billing.Sink("billing", client.Options{})
@@ -177,7 +178,7 @@ func TestOneURLServesEveryCall(t *testing.T) {
 
 func (s *site) checkJSONCalls(url, key string) {
 	token := localtest.Carrier(s.t, s.operator, "json", "payments", "billing")
-	commit, path := &apiv1.CommitRequest{Token: token, Key: "k", Payload: []byte("{}")}, apiv1.Sink_Commit_FullMethodName
+	commit, path := &apiv1.CommitRequest{Token: token, Key: "k"}, apiv1.Sink_Commit_FullMethodName
 	var viaEdge, direct apiv1.CommitResponse
 	s.expect(reason.Invalid, url+path, commit, &viaEdge)
 	s.expect(reason.Invalid, url+path, commit, &viaEdge, rpc.ServiceHeader, "nothing")
@@ -245,7 +246,8 @@ func (s *site) checkMap(url string) {
 }
 
 func (s *site) checkInsight(url, serviceKey string) {
-	if _, _, text := s.send(http.MethodGet, url+"/metrics", ""); !strings.Contains(text, "rootfence_port_connections") ||
+	_, _, text := s.send(http.MethodGet, url+"/metrics", "")
+	if !strings.Contains(text, "rootfence_port_connections") ||
 		!strings.Contains(text, `rootfence_api_calls_total{method="Authority/CreateRoot",reason="OK"}`) {
 		s.t.Errorf("the metrics are:\n%s", text)
 	}
@@ -255,7 +257,7 @@ func (s *site) checkInsight(url, serviceKey string) {
 		localtest.Eventually(s.t, func() error {
 			_, why, text := s.send(http.MethodGet, url+"/debug/pprof/", "", rpc.KeyHeader, "Bearer "+key)
 			if why != want || strings.Contains(text, "goroutine") != (want == "") {
-				return fmt.Errorf("a profile got %q, not %q: %s", why, want, text)
+				return fmt.Errorf("a profile got %q, not %q: %s", string(why), string(want), text)
 			}
 			return nil
 		})

@@ -38,7 +38,9 @@ func (e *edge) forward(batch *intake.Batch, call *intake.Call) (err error) {
 	case framing.Spawn:
 		err = e.checkSpawn(call.Request)
 	case framing.Commit, framing.Admit, framing.Check, framing.Settle:
-		service, err = e.serviceOf(batch.Service, call)
+		var shown credential
+		shown.token, shown.permit = call.Credential()
+		service, err = e.serviceOf(batch.Service, shown)
 	default:
 		err = reason.Invalid.Errorf("a call has no request, or several; set exactly one")
 	}
@@ -48,12 +50,15 @@ func (e *edge) forward(batch *intake.Batch, call *intake.Call) (err error) {
 	return e.uplink.Forward(service, batch.Key, call)
 }
 
-// serviceOf returns the service that a Sink call names, or the only one that it can mean. The call may be nil.
-func (e *edge) serviceOf(named string, call *intake.Call) (service string, err error) {
+// credential is a call's token or its permit, if it has either.
+type credential struct{ token, permit []byte }
+
+// serviceOf returns the service that a Sink call names, or the only one that it can mean.
+func (e *edge) serviceOf(named string, shown credential) (service string, err error) {
 	if service = cmp.Or(named, e.config.Only); service == "" {
 		if all := e.uplink.Map().Services; len(all) == 1 {
 			service = all[0].Name
-		} else if service, err = impliedService(call); err != nil {
+		} else if service, err = impliedService(shown.token, shown.permit); err != nil {
 			return "", err
 		}
 	}
@@ -64,11 +69,10 @@ func (e *edge) serviceOf(named string, call *intake.Call) (service string, err e
 }
 
 // impliedService never guesses between two services: an effect at the wrong one could not be taken back.
-func impliedService(call *intake.Call) (only string, err error) {
-	if call == nil {
+func impliedService(text, permit []byte) (only string, err error) {
+	if text == nil && permit == nil {
 		return "", errNoService
 	}
-	text, permit := call.Credential()
 	if permit != nil {
 		if only = permitid.Service(string(permit)); only == "" {
 			return "", reason.Invalid.Errorf("%.60q is not a permit; send the permit as Admit returned it", permit)

@@ -57,9 +57,19 @@ func (r *relayed) open(ctx context.Context, receive func(any) error) (proto.Mess
 	err := receive(request)
 	if err == nil && r.ofSink {
 		list, _ := request.(*apiv1.ListPermitsRequest)
-		service, err = r.serviceOf(cmp.Or(rpc.Header(ctx, rpc.ServiceHeader), list.GetService()), asCall(request))
+		service, err = r.serviceOf(cmp.Or(rpc.Header(ctx, rpc.ServiceHeader), list.GetService()), credentialOf(request))
 	}
 	return request, r.uplink.Relay(service, rpc.Key(ctx), ""), cmp.Or(err, r.checkGrant(request))
+}
+
+func credentialOf(request proto.Message) credential {
+	if r, ok := request.(interface{ GetToken() string }); ok && r.GetToken() != "" {
+		return credential{token: []byte(r.GetToken())}
+	}
+	if r, ok := request.(interface{ GetPermit() string }); ok {
+		return credential{permit: []byte(r.GetPermit())}
+	}
+	return credential{}
 }
 
 //nolint:revive // grpc-go fixes the order

@@ -10,28 +10,19 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/port"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// These have the methods that an edge does not pass on one call at a time.
-type (
-	authority struct {
-		apiv1.UnimplementedAuthorityServer
-		*edge
-	}
-	sink struct {
-		apiv1.UnimplementedSinkServer
-		*edge
-	}
-	cluster struct {
-		apiv1.UnimplementedClusterServer
-		*edge
-	}
-)
+// cluster has the one method of that service which an edge serves itself.
+type cluster struct {
+	apiv1.UnimplementedClusterServer
+	*edge
+}
 
 // serve returns once ctx has ended and the calls have drained.
 func (e *edge) serve(ctx context.Context, p *port.Port) {
 	counted := port.NewCallCounter()
-	api := rpcserver.New(rpcserver.Config{Life: ctx, Door: e.door, Observe: counted.Observe})
+	api := rpcserver.New(rpcserver.Config{Life: ctx, Door: e.door, Observe: counted.Observe, Singles: e.batchesSingles})
 	e.register(api)
 	p.Drain = port.EffectDrainTimeout
 	routes := e.routes(api, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect)))
@@ -39,10 +30,14 @@ func (e *edge) serve(ctx context.Context, p *port.Port) {
 	api.Drain()
 }
 
+// batchesSingles is false while a node may be of version 5, which gives a whole receipt only to a unary call.
+func (e *edge) batchesSingles() bool {
+	return topology.Version(e.uplink.Map().ClusterVersion) >= topology.SixthVersion
+}
+
 func (e *edge) register(server grpc.ServiceRegistrar) {
-	server.RegisterService(
-		e.relaying(apiv1.Authority_ServiceDesc, apiv1.Authority_Spawn_FullMethodName), authority{edge: e})
-	server.RegisterService(e.relaying(apiv1.Sink_ServiceDesc), sink{edge: e})
+	server.RegisterService(e.relaying(apiv1.Authority_ServiceDesc), apiv1.UnimplementedAuthorityServer{})
+	server.RegisterService(e.relaying(apiv1.Sink_ServiceDesc), apiv1.UnimplementedSinkServer{})
 	server.RegisterService(e.relaying(apiv1.Cluster_ServiceDesc, apiv1.Cluster_GetMap_FullMethodName), cluster{edge: e})
 }
 

@@ -50,9 +50,6 @@ type Port struct {
 	ByKey func(string) connlimit.Caller
 	// DiskReserve, if set, is the free space that handlers must leave to the node.
 	DiskReserve func() int64
-	// Hot, if set, gets each HTTP/1.1 connection on a goroutine of its own, in place of net/http. It may pass the
-	// connection on with toWeb. The port neither waits for the connections that Hot keeps, nor closes them.
-	Hot func(conn net.Conn, toWeb func(net.Conn))
 }
 
 // New returns a port whose connections are in the pool. Without security it speaks plain text.
@@ -64,6 +61,7 @@ func New(listener net.Listener, security *tls.Config, pool *connlimit.Pool) *Por
 
 // Serve runs until ctx has ended and the calls have drained. Without a gRPC server, all is HTTP/1.1.
 func (p *Port) Serve(ctx context.Context, handler http.Handler, calls *grpc.Server) {
+	toWeb := newHandoff(p.listener.Addr())
 	web := &http.Server{
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -71,13 +69,12 @@ func (p *Port) Serve(ctx context.Context, handler http.Handler, calls *grpc.Serv
 		ReadTimeout:       timeoutPerMessage * p.timeout,
 		IdleTimeout:       rpcserver.IdleTimeout,
 		BaseContext: func(net.Listener) context.Context {
-			return diskreserve.NewContext(context.Background(), p.DiskReserve)
+			return diskreserve.NewContext(rpcserver.WithWeb(context.Background(), toWeb.give), p.DiskReserve)
 		},
 	}
 	connlimit.Watch(web, p.identify)
 	var servers sync.WaitGroup
 	defer servers.Wait()
-	toWeb := newHandoff(p.listener.Addr())
 	toRPC, protocols := toWeb, []string{alpnHTTP1}
 	// Serve fails only when its listener does, and a handoff is only ever closed.
 	servers.Go(func() { _ = web.Serve(toWeb) })
@@ -133,8 +130,6 @@ func (p *Port) accept(ctx context.Context, toWeb, toRPC *handoff) {
 			case isHTTP2 && toRPC != toWeb:
 				wholeMessage := timeoutPerMessage * p.timeout
 				toRPC.give(rpcserver.Meter(&writeDeadlineConn{conn, wholeMessage}, wholeMessage))
-			case p.Hot != nil:
-				go p.Hot(&writeDeadlineConn{conn, p.timeout}, toWeb.give)
 			default:
 				toWeb.give(&writeDeadlineConn{conn, p.timeout})
 			}

@@ -57,8 +57,6 @@ type request struct {
 	ops   []sentOp
 	// arrived is when the node read the calls, or zero if that was just now.
 	arrived time.Time
-	// whole asks for receipts with the fields that a stream leaves out.
-	whole bool
 
 	// These belong to whoever unpacks its replies.
 	room     *answerRoom
@@ -88,15 +86,17 @@ type sentOp struct {
 	answered bool
 	// unleased is the operation's Unleased.
 	unleased bool
+	// whole asks for a receipt with the fields that a batch leaves out.
+	whole bool
 }
 
-func (r *request) add(id uint64, op *sink.Op) {
+func (r *request) add(id uint64, op *sink.Op, whole bool) {
 	if op.Kind == sink.Amend || op.Kind == sink.Settle && op.Outcome != ident.Open {
 		// Every settlement passes here, and this one makes a row.
 		op.ExternalRef = codec.BytesOf(externalref.Public(codec.View(op.ExternalRef)))
 	}
 	d := r.draft
-	d.ops = append(d.ops, sentOp{id: id, at: uint32(len(d.data)), unleased: op.Unleased})
+	d.ops = append(d.ops, sentOp{id: id, at: uint32(len(d.data)), unleased: op.Unleased, whole: whole})
 	if d.data = op.Append(d.data); op.Kind == sink.Commit {
 		digest := sha256.Sum256(op.Payload)
 		d.digests = append(d.digests, digest[:]...)
@@ -221,7 +221,7 @@ func (r *request) names() sink.Names {
 }
 
 func (r *request) receipt(i int, result *sink.Result) *apiv1.Receipt {
-	if r.whole {
+	if r.ops[i].whole {
 		op := r.sent(i)
 		result.Row.Carrier, result.Row.Key = op.Carrier, op.Key
 		return r.names().Receipt(result.Root, &result.Row)
@@ -234,8 +234,7 @@ func (r *request) receipt(i int, result *sink.Result) *apiv1.Receipt {
 // Send carries out one checked operation, and returns within about requestTimeout. Its answer is never nil.
 func (s *Server) Send(partition *topology.Group, op *sink.Op) (answer *apiv1.SinkAnswer, err error) {
 	r := s.newRequest(partition, classOf(op.Kind), keptRoom())
-	r.whole = true
-	r.add(0, op)
+	r.add(0, op, true)
 	relay.Gather(r.send, func(answers []*apiv1.SinkAnswer) { answer = answers[0] })
 	return answer, reason.FromProto(answer.Error)
 }

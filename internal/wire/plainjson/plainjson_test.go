@@ -35,7 +35,8 @@ var (
 	}
 	unusual = []string{
 		``, `null`, `[]`, `{"key":null}`, `{"key":"a","key":"b"}`, `{"giveUp":true,"give_up":true}`, `{"kye":"a"}`,
-		`{"key":"a",}`, `{"key":"a"}x`, `{"key":"a"}{}`, `{"key":"a"} "`, `{"key":"a"} [`, `{} t`, `{} -`, `{} 1`, `{"key":"a"`,
+		`{"key":"a",}`, `{"key":"a"}x`, `{"key":"a"}{}`, `{"key":"a"} "`, `{"key":"a"} [`,
+		`{} t`, `{} -`, `{} 1`, `{"key":"a"`,
 		`{"key":"\ud83d"}`, "{\"key\":\"\xff\"}", "{\"key\":\"\n\"}", `{"key":1}`, `{"read":"true"}`, `{"read":truex}`,
 		`{"payload":"AAE"}`, `{"payload":"-_-_"}`, `{"payload":"AA\n=="}`, `{"payload":"A==="}`, `{"carriers":[null]}`,
 		`{"carriers":[{},]}`, `{"carriers":{}}`, `{"ttlMs":"5"}`, `{"labels":{"a":"b"}}`, "\uFEFF{}", "{}\x00",

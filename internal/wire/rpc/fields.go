@@ -15,4 +15,7 @@ const (
 	FieldAdmit  protowire.Number = 3
 	FieldCheck  protowire.Number = 4
 	FieldSettle protowire.Number = 5
+
+	// FieldWholeReceipt is in a CommitRequest, an AdmitRequest and a SettleRequest.
+	FieldWholeReceipt protowire.Number = 15
 )

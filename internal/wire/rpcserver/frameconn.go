@@ -259,3 +259,5 @@ func (c *frameConn) Flush() {
 }
 
 func (c *frameConn) Gone() bool { return c.life.Err() != nil }
+
+func (c *frameConn) cut() { c.limited.Close() }

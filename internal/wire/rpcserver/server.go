@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -39,6 +40,8 @@ type Config struct {
 	Callers Callers
 	// Service, if set, is that of a batch which names none.
 	Service string
+	// Singles says whether unary commits, admits, checks, settlements and spawns pass the door too. It may be nil.
+	Singles func() bool
 }
 
 // Server serves one port's API over gRPC, Connect and frames. It is the http.Handler for the last two.
@@ -51,24 +54,34 @@ type Server struct {
 	web     *ConnectServer
 	methods map[string]frameMethod
 
+	lastRefusal atomic.Pointer[hotRefusal]
+
 	mu sync.Mutex
-	// conns has the connections of frames that may still have something to send.
-	// forgot tells Drain of each that leaves.
-	conns    map[*frameConn]bool
+	// conns has the connections that may still have something to send. forgot tells Drain of each that leaves.
+	conns    map[keptConn]bool
 	forgot   sync.Cond
 	draining bool
+}
+
+// keptConn is a connection that the server has taken from net/http, for frames or for hot requests.
+type keptConn interface {
+	// sweep is called every sweepInterval.
+	sweep()
+	// goAway ends it once its calls are answered, and cut at once.
+	goAway(why error)
+	cut()
 }
 
 // New returns a server with no services.
 func New(config Config) *Server {
 	s := &Server{
-		config: config, methods: map[string]frameMethod{}, conns: map[*frameConn]bool{},
+		config: config, methods: map[string]frameMethod{}, conns: map[keptConn]bool{},
 		calls: NewGRPCServer(config.Observe, config.Callers), web: NewConnectServer(config.Observe, config.Callers),
 	}
 	s.GRPC, s.forgot.L = s.calls.Server, &s.mu
 	go func() {
 		for pause.For(config.Life, sweepInterval) {
-			s.eachConn((*frameConn).sweep)
+			s.eachConn(keptConn.sweep)
 		}
 		s.sendAway()
 	}()
@@ -83,8 +96,12 @@ var batchStreams = map[string]framing.Kind{
 // RegisterService implements grpc.ServiceRegistrar.
 func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	own, prefix := *service, "/"+service.ServiceName+"/"
-	own.Streams = slices.Clone(own.Streams)
-	for _, method := range own.Methods {
+	own.Methods, own.Streams = slices.Clone(own.Methods), slices.Clone(own.Streams)
+	for i := range own.Methods {
+		method := &own.Methods[i]
+		if m := singles[prefix+method.MethodName]; m != nil {
+			method.Handler = s.throughDoor(m, method.Handler)
+		}
 		s.methods[prefix+method.MethodName] = unaryFrameMethod(method.Handler, implementation)
 	}
 	for i, stream := range own.Streams {
@@ -106,7 +123,9 @@ func (s *Server) take(batch *intake.Batch) {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	limited := connlimit.FromContext(r.Context())
 	if limited == nil || !framing.IsUpgrade(r) {
-		s.web.ServeHTTP(w, r)
+		if cold := s.takeIfHot(w, r); cold != nil {
+			s.web.ServeHTTP(w, cold)
+		}
 		return
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
@@ -121,13 +140,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.WriteString(conn, framing.Accepted) // The reader notices a broken connection.
 	c := &frameConn{server: s, conn: conn, limited: limited, key: rpc.BearerKey(r.Header.Get(rpc.KeyHeader))}
 	c.life, c.hangUp = context.WithCancel(context.WithoutCancel(r.Context()))
-	s.mu.Lock()
-	s.conns[c] = true
-	late := s.draining
-	s.mu.Unlock()
-	if late {
-		c.goAway(errStopping)
-	}
+	s.remember(c)
 	// A new goroutine has a small stack, and lets net/http drop its buffers.
 	go func() {
 		defer s.forget(c)
@@ -143,14 +156,24 @@ type readAhead struct {
 
 func (c readAhead) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
-func (s *Server) forget(c *frameConn) {
+func (s *Server) remember(c keptConn) {
+	s.mu.Lock()
+	s.conns[c] = true
+	late := s.draining
+	s.mu.Unlock()
+	if late {
+		c.goAway(errStopping)
+	}
+}
+
+func (s *Server) forget(c keptConn) {
 	s.mu.Lock()
 	delete(s.conns, c)
 	s.mu.Unlock()
 	s.forgot.Broadcast()
 }
 
-func (s *Server) eachConn(do func(*frameConn)) {
+func (s *Server) eachConn(do func(keptConn)) {
 	s.mu.Lock()
 	conns := slices.Collect(maps.Keys(s.conns))
 	s.mu.Unlock()
@@ -163,14 +186,14 @@ func (s *Server) sendAway() {
 	s.mu.Lock()
 	s.draining = true
 	s.mu.Unlock()
-	s.eachConn(func(c *frameConn) { c.goAway(errStopping) })
+	s.eachConn(func(c keptConn) { c.goAway(errStopping) })
 }
 
-// Drain ends the connections of frames, which a port does not know of. It returns once their calls are answered,
+// Drain ends the kept connections, which a port does not know of. It returns once their calls are answered,
 // or after a short time.
 func (s *Server) Drain() {
 	s.sendAway()
-	cut := time.AfterFunc(drainTimeout, func() { s.eachConn(func(c *frameConn) { c.limited.Close() }) })
+	cut := time.AfterFunc(drainTimeout, func() { s.eachConn(keptConn.cut) })
 	defer cut.Stop()
 	s.mu.Lock()
 	defer s.mu.Unlock()

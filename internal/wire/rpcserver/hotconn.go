@@ -1,0 +1,233 @@
+package rpcserver
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/intake"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
+)
+
+// hotBuffer is what each hot connection keeps to read into, and the longest head of a hot request.
+const hotBuffer = 4 << 10
+
+// hotConn is a connection whose last request was hot. It has one goroutine, which reads. Whoever has the answer
+// writes it, so a call wakes that goroutine only once. It is an intake.Caller.
+type hotConn struct {
+	server  *Server
+	conn    net.Conn
+	limited *connlimit.Conn
+	// host is that of the first request. The port may have another handler for another host.
+	host  string
+	toWeb func(net.Conn)
+	gone  atomic.Bool
+
+	// These belong to the reader. memory counts a buffer that has grown.
+	unread []byte
+	memory *connlimit.Hold
+	batch  intake.Batch
+
+	mu       sync.Mutex
+	answered sync.Cond
+	// open is the method of the call that has no answer yet, or nil.
+	open *single
+	// leaving says that no further call begins.
+	leaving bool
+	// quiet counts the server's sweeps since a call ended.
+	quiet int
+	// partial counts them since a part of a request arrived, from 1. It is 0 between requests.
+	partial atomic.Int32
+}
+
+// hotRoom is the memory for reading one request, or for writing one reply.
+type hotRoom struct {
+	head    bytes.Reader
+	lines   *bufio.Reader
+	encoded []byte
+}
+
+var hotRooms = sync.Pool{New: func() any { return &hotRoom{lines: bufio.NewReaderSize(nil, hotBuffer)} }}
+
+func (c *hotConn) run() {
+	for c.serveNext() { //nolint:revive // The condition does the work.
+	}
+	c.mu.Lock()
+	for c.open != nil {
+		c.answered.Wait()
+	}
+	c.leaving = true
+	c.mu.Unlock()
+	c.limited.BlockWrites()
+	c.memory.Release()
+	if len(c.unread) == 0 || c.conn.SetDeadline(time.Time{}) != nil {
+		c.conn.Close()
+	} else {
+		c.toWeb(&returnedConn{c.conn, c.unread})
+	}
+}
+
+// serveNext starts the next call. It returns false, with the request unread, if that is not hot.
+func (c *hotConn) serveNext() bool {
+	// As net/http does, it waits for a few bytes, and skips the line break that old clients add to a body.
+	const few = 4
+	if !c.fill(few) {
+		c.unread = nil
+		return false
+	}
+	if stray := few - len(bytes.TrimLeft(c.unread[:few], "\r\n")); stray > 0 {
+		c.consume(stray)
+	}
+	start := headSize(c.unread)
+	for ; start == 0; start = headSize(c.unread) {
+		if len(c.unread) >= hotBuffer || !mayBeHot(c.unread) || !c.fill(len(c.unread)+1) {
+			return false
+		}
+	}
+	r := parseHead(c.unread[:start])
+	if r == nil || r.Host != c.host {
+		return false
+	}
+	m, end := c.server.hotMethod(r), start+int(r.ContentLength)
+	if m == nil || !c.fill(end) {
+		return false
+	}
+	c.limited.AwaitSent(0)
+	room := hotRooms.Get().(*hotRoom)
+	defer hotRooms.Put(room)
+	var ok bool
+	if room.encoded, ok = m.json.AppendBinary(room.encoded[:0], c.unread[start:end]); !ok || !c.begin(m) {
+		return false
+	}
+	c.take(m, r.Header, room.encoded)
+	c.consume(end)
+	return true
+}
+
+// mayBeHot keeps the reader from waiting for the rest of a head that net/http might refuse at once.
+func mayBeHot(begun []byte) bool {
+	return len(begun) == 0 || bytes.HasPrefix(begun, []byte("POST /rootfence.v1."))
+}
+
+// headSize returns where the first blank line ends, or 0.
+func headSize(request []byte) int {
+	size := 0
+	for line := range bytes.Lines(request) {
+		if size += len(line); string(line) == "\r\n" || string(line) == "\n" {
+			return size
+		}
+	}
+	return 0
+}
+
+// parseHead uses the parser of net/http's server, so the two cannot disagree on where a request ends.
+func parseHead(head []byte) *http.Request {
+	room := hotRooms.Get().(*hotRoom)
+	defer hotRooms.Put(room)
+	room.head.Reset(head)
+	room.lines.Reset(&room.head)
+	r, _ := http.ReadRequest(room.lines) // net/http will say what is wrong with it.
+	return r
+}
+
+// fill reads until it has that many bytes.
+func (c *hotConn) fill(size int) bool {
+	if size > cap(c.unread) {
+		c.memory.Set(size)
+		c.unread = append(make([]byte, 0, size), c.unread...)
+	}
+	for len(c.unread) < size {
+		if len(c.unread) > 0 {
+			c.partial.CompareAndSwap(0, 1)
+		}
+		n, err := c.conn.Read(c.unread[len(c.unread):cap(c.unread)])
+		if c.unread = c.unread[:len(c.unread)+n]; err != nil {
+			c.gone.Store(!errors.Is(err, os.ErrDeadlineExceeded))
+			return false
+		}
+	}
+	return true
+}
+
+func (c *hotConn) consume(size int) {
+	rest := c.unread[size:]
+	if c.partial.Store(0); cap(c.unread) > hotBuffer && len(rest) <= hotBuffer {
+		c.memory.Set(0)
+		c.unread = make([]byte, 0, hotBuffer)
+	}
+	c.unread = append(c.unread[:0], rest...)
+}
+
+// begin waits for the last call's answer, since HTTP answers in order. It fails if the connection is leaving.
+func (c *hotConn) begin(m *single) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.open != nil {
+		c.answered.Wait()
+	}
+	if !c.leaving {
+		c.open = m
+	}
+	return !c.leaving
+}
+
+func (c *hotConn) take(m *single, header http.Header, request []byte) {
+	config, batch := &c.server.config, &c.batch
+	batch.Conn, batch.Key = c.limited, rpc.BearerKey(header.Get(rpc.KeyHeader))
+	batch.Service = cmp.Or(header.Get(rpc.ServiceHeader), config.Service)
+	if config.Callers.ByKey != nil && c.limited.Anonymous() {
+		c.limited.Identify(config.Callers.ByKey(batch.Key))
+	}
+	call := intake.Call{Ticket: intake.Ticket{Caller: c, Op: m.op}, Request: m.askWhole(request)}
+	batch.Calls = append(batch.Calls[:0], call)
+	c.server.take(batch)
+	clear(batch.Calls)
+}
+
+func (c *hotConn) Answer(_ framing.Op, _ uint64, answer []byte) {
+	room := hotRooms.Get().(*hotRoom)
+	defer hotRooms.Put(room)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// The reader notices a broken connection.
+	_, _ = c.conn.Write(c.server.hotReply(room, c.open, answer, c.leaving))
+	c.open, c.quiet = nil, 0
+	c.answered.Signal()
+}
+
+func (*hotConn) Leader(framing.Op, uint32, uint64) {}
+func (*hotConn) Flush()                            {}
+func (c *hotConn) Gone() bool                      { return c.gone.Load() }
+
+// goAway ends the reader. It does nothing once the connection may be net/http's again.
+func (c *hotConn) goAway(error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.leaving {
+		c.leaving = true
+		_ = c.conn.SetReadDeadline(time.Now()) // It fails only on a closed socket.
+	}
+}
+
+// sweep closes an idle connection, and leaves a slow request to net/http's timeouts.
+func (c *hotConn) sweep() {
+	c.mu.Lock()
+	c.quiet++
+	idle := c.open == nil && time.Duration(c.quiet)*sweepInterval > IdleTimeout
+	slow := c.open == nil && !c.partial.CompareAndSwap(1, 2) && c.partial.Load() == 2
+	c.mu.Unlock()
+	if idle || slow {
+		c.goAway(errIdle)
+	}
+}
+
+func (c *hotConn) cut() { c.limited.Close() }
