@@ -10,3 +10,5 @@ Found by a tester of overload. Over 96% of all effects failed, and about 100,000
 On a machine that had other work, 38% of the effects then failed, and 12,524 attempts ended in silence.
 
 **Test.** test/cases/overload/crowded-cluster-taken-for-silent.py needs an idle machine.
+
+**With edges and frames**, one run on a very busy machine had no attempt that ended in silence, though 64% of the effects failed. That was before [the door](../../frames-server.md#the-door) refused work when crowded.

@@ -38,3 +38,6 @@ The Python and TypeScript clients send single calls, and have no such bound.
 
 **At a smaller size it does not show.** The nodes had two cores and the generator two, with 150 clients and 2,000 effects a second, on a machine that had other work.
 Peaks of 10,000 and 35,000 a second failed 9 and 6,169 effects, in one run each, and both runs were back at the full rate by 26 s. That says nothing about 1,000 clients.
+
+**With edges and [the door](../../frames-server.md#the-door).** On a very busy machine the script still showed the bug with the door's fixed bounds: none of 20,000 a second were confirmed from 26 s on.
+Once the door refused work when crowded, 9,268 were, but the script could not tell, since only 17,268 were confirmed before the peak. Each is one run. It has yet to run on an idle machine.
