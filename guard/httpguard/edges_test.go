@@ -2,6 +2,7 @@ package httpguard_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,6 +46,12 @@ func (q *quoter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		q.seen = append(q.seen, sent)
 	}
 	fmt.Fprint(w, r.URL.Path, " ", q.seen)
+}
+
+func (q *quoter) isQuotedIn(text string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.ContainsFunc(q.seen, func(secret string) bool { return strings.Contains(text, secret) })
 }
 
 func (q *quoter) count() int {
@@ -137,10 +144,9 @@ func TestAnEdgeThatMissedAChangeSendsNothingByTheOldSettings(t *testing.T) {
 
 func TestEdgesAndNodesMaskEachOthersSecrets(t *testing.T) {
 	t.Parallel()
-	var issued atomic.Int32
 	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(w, `{"access_token": "an-access-token-%d", "token_type": "bearer"}`, issued.Add(1))
+		fmt.Fprintf(w, `{"access_token": %q, "token_type": "bearer", "expires_in": 3600}`, rand.Text())
 	}))
 	t.Cleanup(provider.Close)
 	api := &quoter{}
@@ -156,9 +162,16 @@ func TestEdgesAndNodesMaskEachOthersSecrets(t *testing.T) {
 	must.Do(t, errors.Join(r.Kill(second.Name), os.Remove(r.credentialFile)))
 	must.Do(t, errors.Join(os.RemoveAll(must.Get(config.LoadEdge(second.Config)).DataDir), r.Restart(second.Name)))
 	for _, proxy := range slices.Concat(r.edges, r.proxies[:1], r.edges) {
-		if a := call.send(t, proxy, ""); strings.Contains(a.body, secret) || strings.Contains(a.body, "access-token") {
-			t.Errorf("%s let a secret through: %s", proxy, a.body)
+		if a := call.send(t, proxy, ""); strings.Contains(a.body, secret) {
+			t.Errorf("%s let the former secret through: %s", proxy, a.body)
 		}
+		// A new access token waits only a moment for a proxy that is slow, and is then told to it again.
+		localtest.Eventually(t, func() error {
+			if a := call.send(t, proxy, ""); api.isQuotedIn(a.body) {
+				return fmt.Errorf("%s let an access token through: %s", proxy, a.body)
+			}
+			return nil
+		})
 	}
 	if api.count() < 4 {
 		t.Errorf("the API was sent only %d secrets", api.count())
