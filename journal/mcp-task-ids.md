@@ -63,3 +63,9 @@ The gateway's own answers to a fenced agent's questions are changes too, so it n
 **The cost** falls on a correct server that counts: its tasks can be neither cancelled nor given input, until it uses random ids.
 
 **Tests.** `TestTaskIDs` in guard/mcpguard. It replaces a case of `TestTasks` that let a poll pass by its date.
+
+## No question of a later task
+
+A second reader found the same window in `tasks/result`, on whose stream a server sends the task's questions. If the id passed on after the first look, the agent was shown a later task's question, and could answer it.
+The gateway now looks again after each question has come. A date never comes back, so the question is the task's own if the id still is. Otherwise the server gets an error.
+A notification cannot wait for a look, so those of such a request are dropped. The case "a short one brings no question of a later task" of `TestTaskIDs` failed before.

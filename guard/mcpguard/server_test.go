@@ -184,6 +184,9 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		// It does not keep its clients' tasks apart.
 		return raw(`{"tasks":[` + string(task) + `]}`)
 	case method == "tasks/result" && mcpwire.AsObject(task).True("ask"):
+		if mcpwire.AsObject(task).True("passesOn") {
+			_ = os.Rename(filepath.Join(s.dir, "later"), filepath.Join(s.dir, "task"))
+		}
 		return s.ask("elicitation/create", say)
 	case method == "tasks/result":
 		if mcpwire.AsObject(task).Text("status") == "working" {

@@ -1,6 +1,7 @@
 package mcpguard_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -28,6 +29,26 @@ func TestTaskIDs(t *testing.T) {
 	forEach(t, cluster, "a short one goes to a task that nobody asked for", stdioSetups, taskIDOfAnUnaskedTask)
 	forEach(t, cluster, "a short one goes to a later task with no date", stdioSetups, undatedTasksWithOneID)
 	forEach(t, cluster, "a short one is never changed", allSetups, shortIDIsNeverChanged)
+	forEach(t, cluster, "a short one brings no question of a later task", []setup{httpSessions}, questionOfALaterTask)
+}
+
+func questionOfALaterTask(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	task := a.startTask("")
+	later := `{"taskId":"t1","createdAt":"later","status":"input_required"}`
+	must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "later"), []byte(later), 0o600))
+	for _, passesOn := range []bool{false, true} {
+		r.setTask(t, fmt.Sprintf(`"status":"input_required","ask":true,"passesOn":%v`, passesOn))
+		ctx, hangUp := context.WithCancel(t.Context())
+		first := <-a.start(ctx, "tasks/result", task).messages
+		hangUp()
+		if asked := first.Method() == "elicitation/create"; asked == passesOn {
+			t.Errorf("with passesOn %v, the agent got %s", passesOn, mcpwire.Encode(first))
+		}
+	}
+	a.RevokeAndBeHeldUp()
+	a.Force()
 }
 
 // The id could pass to a later task just after any look.

@@ -53,7 +53,7 @@ func (t Task) callOn(ctx context.Context, c *conn, request Request) (Reply, erro
 			return Reply{}, err
 		}
 	}
-	reply, err := c.call(ctx, request)
+	reply, err := c.call(ctx, t.withOwnMessages(c, request))
 	switch {
 	case err != nil:
 		return reply, err
@@ -72,6 +72,25 @@ func (t Task) callOn(ctx context.Context, c *conn, request Request) (Reply, erro
 		return Reply{}, err
 	}
 	return reply, nil
+}
+
+// withOwnMessages keeps what the server says about a later task from the agent. A question waits for another look.
+// A notification cannot, since it would hold up the answer to that look.
+func (t Task) withOwnMessages(c *conn, request Request) Request {
+	if request.Method != "tasks/result" || !t.HasShortID() {
+		return request
+	}
+	sent := request
+	sent.Notify = nil
+	if request.Ask != nil {
+		sent.Ask = func(ctx context.Context, question mcpwire.Object) mcpwire.Object {
+			if found, _ := c.call(ctx, t.Request("tasks/get", nil)); t.checkOwn(ctx, request, found.Result()) != nil {
+				return mcpwire.Failure(mcpwire.CodeInvalidRequest, "the gateway cannot tell whose task this is", nil)
+			}
+			return request.Ask(ctx, question)
+		}
+	}
+	return sent
 }
 
 // checkOwn returns nil if the state, which may be nil, is this task's.
