@@ -362,6 +362,7 @@ No run showed an effect after an acknowledgement, a lost or doubled effect, or a
 | Two resumes got `OVERRULED`, some steps missed a rebind during which they were born, and naming a step succeeded where it had followed its parent | The checker's rules were older or stricter than the design | The rules were corrected |
 
 Our first guess at the `INVALID` was that the node had no lease yet. A real node without one proved to refuse the token first, with or without the fix.
+A second reader later found the same mistake in the stop and the finish of a carrier, and in a node's answer to an edge. They now go by the map under the lease too.
 The checks of version 6 for a permit's traits and for a whole bundle had the same short lag, which unit tests later showed. They now share the spawn's check.
 
 One run had no faults, and one no steps or redirects. None had damaged disks, loss of power, wrong clocks, MCP, Temporal or restores, and judged no speed.

@@ -12,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -78,13 +77,7 @@ func (a *Server) takeList(
 }
 
 // checkWholeBundles returns nil if the cluster's version lets an index say what it is the whole of.
-func (a *Server) checkWholeBundles() error {
-	m, leased := a.config.Caller.Map(), true
-	if a.config.Leased != nil {
-		m, leased = a.config.Leased()
-	}
-	return m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, "a whole bundle")
-}
+func (a *Server) checkWholeBundles() error { return a.requireSixthVersion("a whole bundle") }
 
 // takeWhole returns the final epochs of an incident or a period, and puts the others into the index as pending.
 func (a *Server) takeWhole(

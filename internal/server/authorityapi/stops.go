@@ -24,7 +24,7 @@ import (
 func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierRequest) (*apiv1.RevokeResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	if err := cmp.Or(err, limits.OptionalText("reason", r.Reason, limits.Reason),
-		a.config.Caller.Map().ClusterVersion().Require(topology.SixthVersion, "the stop of a carrier")); err != nil {
+		a.requireSixthVersion("the stop of a carrier")); err != nil {
 		return nil, err
 	}
 	carrier, err := ident.ParseCarrier(r.Carrier)
@@ -113,8 +113,7 @@ func (a *Server) FinishCarrier(
 	ctx context.Context, r *apiv1.FinishCarrierRequest,
 ) (*apiv1.FinishCarrierResponse, error) {
 	carrier, err := a.bearerOf(r.Token)
-	if err := cmp.Or(err,
-		a.config.Caller.Map().ClusterVersion().Require(topology.SixthVersion, "the finish of a carrier")); err != nil {
+	if err := cmp.Or(err, a.requireSixthVersion("the finish of a carrier")); err != nil {
 		return nil, err
 	}
 	if carrier.Ordinal == 0 {

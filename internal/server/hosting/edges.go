@@ -57,7 +57,8 @@ func (e *Edges) authorize(key string) error {
 		roles = append(roles, access.EdgeFor(service))
 	}
 	_, err := e.Cache.Authorize(key, roles...)
-	return cmp.Or(e.Cache.Map().ClusterVersion().Require(topology.SixthVersion, "a proxy at an edge"), err)
+	m, leased := e.Cache.Leased()
+	return cmp.Or(m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, "a proxy at an edge"), err)
 }
 
 func (e *Edges) whileAlive(ctx context.Context) (context.Context, func()) {
