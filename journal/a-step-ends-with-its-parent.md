@@ -28,7 +28,7 @@ Two revoked roots cannot rely on each other, because each asks only after it has
 Nor can they wait for each other, because a parent's release waits for no step.
 
 The usual case pays nothing. A step that was born under its parent's birth root, and has a live holder, is released in the same entry as the parent.
-Any other step is released one entry after its parent, and after a handover if the parent lives on. A handover is a rebind, so it slows down while hundreds of cuts arrive. We did not time it.
+Any other step is released one entry after its parent, and after a handover if the parent lives on. A handover is a rebind, so it slows down while hundreds of cuts arrive. We did not time it in such a storm.
 
 ## A root must take the step
 
@@ -50,6 +50,30 @@ Its checker had three excuses for a step that lacked a root: a suspension, a ful
 | 6 steps were missing from a root's certificate | A spawn that fell back to the parent's birth root never asked for the other roots, since they had always refused before |
 | 2 effects were refused for want of a root | The grant of an older root was not awaited, because it preceded the birth root's fence in the feed. An anchored step can get it after that fence, or after a suspension |
 
-The rule has no Spin model. It deleted the spawn's own check for a step that had ended on the way.
+The rule deleted the spawn's own check for a step that had ended on the way.
 
 **Tests.** `internal/core/authority/handover_test.go`, whose seven tests all failed before the change, and `TestSeedsWithSteps` in test/sim.
+
+## The second reading
+
+**The model.** [model/handover.pml](../model/handover.pml) has a parent, a step and three roots, and lets a spawn or a rebind fail before it copies any root.
+It has no violation and no deadlock in 1,706,328 states, and each of its 5 mutants has a violation. It has no suspensions, partitions or full manifests.
+It is a file of its own, because [the model of stops](../model/stopstep.pml) has only two roots and no releases.
+
+**Stops.** `TestAStepActsAsLongAsItsParentUnlessItIsStopped` races spawns, rebinds and revokes with stops of a step, its parent and its grandparent, while messages are held and leaders restart.
+It requires that each revoke and stop is acknowledged, and that a step which no stop named acts exactly if its parent does. It found nothing in 3,000 seeds, and runs 200.
+Its first version failed 71 of them, because it stopped a carrier only under its birth root, where the API goes on to the others and waits.
+
+**Size.** On real processes of a crowded machine, a parent with 9,000 steps was rebound, and the steps' birth root was revoked. Each row is one run, and each certificate verified.
+
+| beside the revoke | rebind | acknowledgement |
+|---|--:|--:|
+| nothing | 0.15 s | 0.08 s |
+| each authority node is killed in turn | 0.13 s | 1.19 s |
+| three steps are stopped | 0.14 s | 0.14 s |
+
+**A step can still end first, if no root has room.** A step is born during its parent's rebind, and the new root reaches twice its limit before the step follows.
+The rebind then gets `IN_PROGRESS`, which names the step and says to use a new root. If the old root is revoked all the same, the step ends, and the certificate says so.
+A repeat of the rebind then succeeds, since it passes over steps that have ended. By our reading, the bounds on evidence and on a root's rebinds act alike.
+A revoke that waited for room could wait for ever, and a rebind that failed for an ended step could never move that parent again. So this is now among the known limits.
+`TestAStepThatFindsNoRoomHoldsUpItsRebindAndNoRevoke` shows it, and that a rebind to another root saves the step.

@@ -145,3 +145,33 @@ func TestASpawnThatHasEnteredAStepDoesNotSayThatItDidNothing(t *testing.T) {
 	_, err := spawn.Spawned()
 	w.Want(err, reason.OutcomeUnknown)
 }
+
+// A revoke never waits for room, so the rebind must not succeed before it, and its certificate must show the loss.
+func TestAStepThatFindsNoRoomHoldsUpItsRebindAndNoRevoke(t *testing.T) {
+	for _, triesAnother := range []bool{false, true} {
+		w, r, q, c := rebindWorld(t)
+		coretest.HoldAll[*pb.Adopts](w, "")
+		rebind := w.StartRebind(c, q)
+		w.Run(coretest.Tick)
+		step := stepOf(w, c, "born during the rebind")
+		coretest.HoldAll[*pb.Rebinds](w, "")
+		w.Want(rebind.Rebound(), reason.InProgress)
+		w.Calls, w.Hold = nil, nil
+
+		others := []ident.Carrier{w.Carrier(q, "a", coretest.Both...), w.Carrier(q, "b", coretest.Both...)}
+		for _, other := range others {
+			w.Must(w.Rebind(other, w.Root(fmt.Sprint("other-", other.Ordinal, "-"), 0, coretest.Both...)))
+			for i, err := 0, error(nil); err == nil; i++ {
+				_, err = startSteps(w, other, fmt.Sprint(i)).Spawned()
+			}
+		}
+		w.Want(w.Rebind(c, q), reason.InProgress)
+		want := certificate.Rejected
+		if triesAnother {
+			w.Must(w.Rebind(c, w.Root("third", 0, coretest.Both...)))
+			want = certificate.Rebound
+		}
+		w.Acknowledge(r)
+		w.Certified(r, step, want, 0)
+	}
+}

@@ -24,3 +24,4 @@ Afterwards it goes on at Temporal's next attempt of the task. As after any faile
 **Tests.** The scenarios `outage` and `revoked in an outage` in test/integration/temporal, for both languages. They used to require that a live parent closes during the outage.
 They now require that it stays open, and then closes in the one task that has its last signal.
 The fix also showed a fault in the second scenario. Its "live" parent had never been rebound, since a prefix of its name matched its child, and only the old guess had let it close.
+A second reader gave the tests' Go worker the panic policy `FailWorkflow`, and both scenarios still pass.

@@ -34,6 +34,8 @@ func main() {
 		Interceptors: []interceptor.WorkerInterceptor{&wrapping{}},
 		// The SDK's default of four fifths of the heartbeat timeout leaves a busy machine no slack.
 		MaxHeartbeatThrottleInterval: time.Second,
+		// The interceptor must not count on a panic to retry a task.
+		WorkflowPanicPolicy: worker.FailWorkflow,
 	})
 	w.RegisterWorkflow(agent)
 	w.RegisterActivityWithOptions(tickets{c}.act, activity.RegisterOptions{Name: "act"})
