@@ -30,6 +30,14 @@ func TestTaskIDs(t *testing.T) {
 	forEach(t, cluster, "a short one goes to a later task with no date", stdioSetups, undatedTasksWithOneID)
 	forEach(t, cluster, "a short one is never changed", allSetups, shortIDIsNeverChanged)
 	forEach(t, cluster, "a short one brings no question of a later task", []setup{httpSessions}, questionOfALaterTask)
+	forEach(t, cluster, "a long one with another date is not changed", []setup{httpStateless}, longIDWithAnotherDate)
+}
+
+func longIDWithAnotherDate(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	task := a.startRandomTask()
+	r.setTask(t, randomID+`,"createdAt":"later","status":"working"`)
+	a.expectOutOfReach(task, reason.NotFound)
 }
 
 func questionOfALaterTask(t *testing.T, r *rig) {
@@ -73,10 +81,10 @@ func shortIDIsNeverChanged(t *testing.T, r *rig) {
 	}
 }
 
-// startRandomTask is startTask for a task that works, and has a random id.
+// startRandomTask is startTask("first") for a task that works, and has a random id.
 func (a *agent) startRandomTask() string {
 	a.rig.setTask(a.t, randomID+`,"status":"working"`)
-	result := a.call("", strings.Replace(a.rig.taskOrders(), `"taskId":"t1"`, randomID, 1), "").result()
+	result := a.call("first", strings.Replace(a.rig.taskOrders(), `"taskId":"t1"`, randomID, 1), "").result()
 	return fmt.Sprintf(`{"taskId":%q}`, result.AnnouncedTask().Text("taskId"))
 }
 
