@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/rootfence/rootfence/ident"
@@ -12,8 +14,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
-// maxPackedCarriers is as many as MaxSize would hold if they were spelled out. It bounds a verifier's memory.
-const maxPackedCarriers = MaxSize / 128
+// maxPackedTallies bounds the services of all carriers together, and so a verifier's memory.
+// The authority counts over 64 bytes for each against limits.Evidence.
+const maxPackedTallies = limits.Evidence / 64
 
 // ManifestRecord is a manifest as the packed format spells it. A verifier derives each carrier's finding.
 type ManifestRecord struct {
@@ -72,14 +75,17 @@ func (r *ManifestRecord) entries(root ident.Root, services []string) ([]Entry, e
 
 // unpackBorn undoes AppendBorn.
 func unpackBorn(born []byte, root ident.Root, services []string) (entries []Entry, _ error) {
-	scopes := map[uint64][]string{}
+	if slices.ContainsFunc(services, func(name string) bool { return len(name) > limits.ServiceName }) {
+		return nil, errors.New("a service's name is too long")
+	}
+	scopes, tallies := map[uint64][]string{}, 0
 	for in := (codec.Reader{Rest: born}); len(in.Rest) > 0; {
 		parent, birth, name, kind, scope := in.Uvarint(), in.Bytes(), in.Bytes(), in.Byte(), in.Uvarint()
 		if in.Failed || parent > math.MaxUint32 || int(kind) >= len(limits.Kinds) || !utf8.Valid(name) {
 			return nil, fmt.Errorf("entry %d of the manifest is malformed", len(entries))
 		}
-		if len(entries) == maxPackedCarriers {
-			return nil, fmt.Errorf("the manifest has over %d carriers", maxPackedCarriers)
+		if tallies += max(bits.OnesCount64(scope), 1); tallies > maxPackedTallies {
+			return nil, errors.New("its carriers and their services are more than any root can have")
 		}
 		if scopes[scope] == nil {
 			for i, service := range services[:min(len(services), maxRootServices)] {

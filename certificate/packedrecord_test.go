@@ -2,12 +2,15 @@ package certificate
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -81,5 +84,26 @@ func TestAPayloadHasItsCarriersInOneForm(t *testing.T) {
 		payload := bytes.Replace(payloadOf(h.issue(t)), []byte(`"releases"`), []byte(field+`"releases"`), 1)
 		_, err := Verify(signPayload(signers[Authority], statementPayloadType, payload), trust)
 		wantError(t, err, "manifest")
+	}
+}
+
+// A few packed bytes stand for a carrier with all of its services' names.
+func TestAPackedManifestThatNoRootCouldHaveIsRefusedBeforeItIsSpelledOut(t *testing.T) {
+	for want, size := range map[string]struct{ carriers, name int }{
+		"more than any root can": {13_000, limits.ServiceName},
+		"name is too long":       {1, limits.ServiceName + 1},
+	} {
+		forged := forge(t, pending().packed(), func(s *statement) {
+			c := &s.Predicate
+			c.Services, c.Manifest = nil, &ManifestRecord{}
+			for i := range maxRootServices {
+				c.Services = append(c.Services, fmt.Sprintf("%0*d", size.name, i))
+			}
+			for range size.carriers {
+				c.Manifest.Born = AppendBorn(c.Manifest.Born, runRoot, ident.Carrier{}, "", "task", math.MaxUint64)
+			}
+		})
+		_, err := ReadUnverified(forged)
+		wantError(t, err, want)
 	}
 }
