@@ -11,8 +11,8 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 )
 
-// claims is the documented part of a certificate. The checker reads it for
-// itself, as any outside auditor would.
+// claims is the documented part of a certificate. The checker reads it as any
+// outside auditor would: from the payload, or from the verifier if the manifest is packed.
 type claims struct {
 	Root     string    `json:"root"`
 	Epoch    uint32    `json:"epoch"`

@@ -15,7 +15,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -30,8 +29,6 @@ const (
 	betweenCalls  = 20 * time.Millisecond
 	// A fetch is repeated for up to fetchPatience, with fetchTimeout for each attempt.
 	fetchTimeout, fetchPatience = 10 * time.Second, 90 * time.Second
-	// checkedOneIn of the orders have their first certificate fetched a second time.
-	checkedOneIn = 16
 )
 
 // Order is one call's worth of roots to revoke.
@@ -147,8 +144,8 @@ func (t *task) ask(ctx context.Context, roots []int, wait time.Duration) (heard 
 		if root, ours := t.positions[name]; ours && epoch == record.Epoch {
 			heard[root] = kind
 			t.tell(kind, root, text)
-			if kind == Acknowledged && root == 0 && ident.SlotOf(name)%checkedOneIn == 0 {
-				t.fetches.Go(func() { t.checkFinal(ctx, root) })
+			if kind == Acknowledged && len(heard) == 1 {
+				t.fetch(ctx, t.checkFinal, []int{root})
 			}
 		}
 	}
@@ -170,12 +167,12 @@ func (t *task) ask(ctx context.Context, roots []int, wait time.Duration) (heard 
 
 // checkFinal asks for the certificate of a root that has just been acknowledged. A stream waits for the final one,
 // so only such a call could show one that is wrongly provisional.
-func (t *task) checkFinal(ctx context.Context, root int) {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
-	if response, err := t.client.GetCertificate(ctx, t.epochs([]int{root})[0]); err == nil && !response.Final {
-		t.tell(FetchFailed, 0, fmt.Sprintf("%s is acknowledged, and its certificate is provisional", t.Roots[root]))
+func (t *task) checkFinal(ctx context.Context, roots []int) error {
+	response, err := t.getCertificate(ctx, roots[0])
+	if err == nil && !response.Final {
+		return fmt.Errorf("%s is acknowledged, and its certificate is provisional", t.Roots[roots[0]])
 	}
+	return err
 }
 
 // fetchProvisional gets a certificate of a revoke that is held up, for the checker to hold against the final one.
@@ -193,31 +190,37 @@ func (t *task) fetchProvisional(ctx context.Context, root int) (fetched bool) {
 // certify fetches the certificates of acknowledged roots. It asks for the first by itself,
 // since only such a call could show a certificate that is wrongly provisional.
 func (t *task) certify(ctx context.Context, roots []int) {
-	fetch := func(call func(context.Context, []int) error, roots []int) {
-		t.fetches.Go(func() {
-			if err := call(ctx, roots); err != nil && ctx.Err() == nil {
-				t.tell(FetchFailed, 0, err.Error())
-			}
-		})
-	}
 	if len(roots) > 0 {
-		fetch(t.fetchOne, roots[:1])
+		t.fetch(ctx, t.fetchOne, roots[:1])
 	}
 	if len(roots) > 1 {
-		fetch(t.fetchStream, roots[1:])
+		t.fetch(ctx, t.fetchStream, roots[1:])
 	}
 }
 
+func (t *task) fetch(ctx context.Context, call func(context.Context, []int) error, roots []int) {
+	t.fetches.Go(func() {
+		if err := call(ctx, roots); err != nil && ctx.Err() == nil {
+			t.tell(FetchFailed, 0, err.Error())
+		}
+	})
+}
+
 func (t *task) fetchOne(ctx context.Context, roots []int) error {
+	response, err := t.getCertificate(ctx, roots[0])
+	if err == nil {
+		t.tell(Final, roots[0], response.Envelope)
+	}
+	return err
+}
+
+func (t *task) getCertificate(ctx context.Context, root int) (*apiv1.GetCertificateResponse, error) {
 	for giveUp := t.now() + fetchPatience; ; pause.For(ctx, betweenCalls) {
 		attempt, cancel := context.WithTimeout(ctx, fetchTimeout)
-		response, err := t.client.GetCertificate(attempt, t.epochs(roots)[0])
+		response, err := t.client.GetCertificate(attempt, t.epochs([]int{root})[0])
 		cancel()
-		if err == nil {
-			t.tell(Final, roots[0], response.Envelope)
-		}
 		if err == nil || !worthRepeating(err) || t.now() > giveUp || ctx.Err() != nil {
-			return err
+			return response, err
 		}
 	}
 }
