@@ -198,7 +198,7 @@ func appendList(b []byte, texts []string) []byte {
 	return b
 }
 
-var kinds = []string{"task", "job", "callback", "reservation", "call"}
+var kinds = []string{"task", "job", "callback", "reservation", "call", "step"}
 
 // appendBorn appends the first carriers, as long as they are the epoch's own in order, and returns the others.
 func appendBorn(b []byte, s *statement) (_ []byte, rest []entry) {
