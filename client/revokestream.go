@@ -46,6 +46,9 @@ func (c *Client) RevokeAndCertify(
 	}
 
 	// The single calls find another node, and every release serves them.
+	// They get some time even if the stream has used it all, since it may have reached nobody.
+	request = clone(request)
+	request.WaitMs = new(uint32(max(time.Until(until), min(wait, streamSilence)).Milliseconds()))
 	response, outcome := c.Revoke(ctx, request)
 	switch why := reason.Of(outcome); {
 	case outcome == nil || why == reason.Pending || why == reason.Forced:
@@ -66,6 +69,9 @@ func (c *Client) RevokeAndCertify(
 	unfetched := c.Certificates(ctx, events.uncertified(states), func(got *apiv1.StreamedCertificate) error {
 		return events.pass(&apiv1.RevokeEvent{Certificate: got})
 	})
+	if unfetched == nil && outcome != nil && len(request.Roots) == 0 && !slices.ContainsFunc(states, showsWholeList) {
+		unfetched = errors.New("the stream broke, and the epochs are too many for one answer; repeat this call")
+	}
 	switch {
 	case events.err != nil:
 		return events.err
@@ -77,6 +83,9 @@ func (c *Client) RevokeAndCertify(
 	pending.Revocations = states
 	return pending
 }
+
+// showsWholeList reports a state that an error would not have if it had left out epochs for its size.
+func showsWholeList(state *apiv1.Revocation) bool { return state.Acknowledged || state.RevokedAt != "" }
 
 // revokeEvents passes on what is new.
 type revokeEvents struct {

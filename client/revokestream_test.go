@@ -1,11 +1,16 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -85,4 +90,105 @@ func TestOneCallCertifiesEachRootWithoutWaitingForTheSlowest(t *testing.T) {
 	if !errors.Is(err, full) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// heldFleet has the root "held", whose permit is open, beside run. It returns the permit, and a revoke of both.
+func heldFleet(t *testing.T) (*fleet, string, *apiv1.RevokeRequest) {
+	t.Helper()
+	f := startFleet(t, local.Spec{
+		Shards: 1, Colocate: true, Services: []local.Service{{Name: "custom", External: true}},
+	}, "tickets")
+	admitted := must.Get(f.Sink("custom", client.Options{}).Admit(f.ctx, &apiv1.AdmitRequest{
+		Token: localtest.Carrier(t, f.Client, "held", "custom"), Key: "k", Holder: "h", PayloadDigest: make([]byte, 32),
+	}))
+	roots := []*apiv1.RootEpoch{{Root: "held", Epoch: 1}, run}
+	return f, admitted.Permit, &apiv1.RevokeRequest{Roots: roots, WaitMs: new(uint32(100_000))}
+}
+
+func TestAStreamedRevokeIsPendingAndThenForced(t *testing.T) {
+	t.Parallel()
+	f, permit, request := heldFleet(t)
+	localtest.Eventually(t, func() error {
+		short := &apiv1.RevokeRequest{Roots: request.Roots, WaitMs: new(uint32(100))}
+		err := f.RevokeAndCertify(f.ctx, short, func(e *apiv1.RevokeEvent) error {
+			if e.Certificate.GetRoot() == "held" || slices.ContainsFunc(e.Revocations, isHeld) {
+				t.Errorf("%v came while the permit is open", e)
+			}
+			return nil
+		})
+		states := reason.ToProto(err).GetRevocations()
+		if !errors.Is(err, reason.Pending) || len(states) != 2 {
+			t.Fatalf("got %v, with %v", err, states)
+		}
+		if states[0].OpenPermits != 1 || !states[1].Acknowledged {
+			return fmt.Errorf("the states are %v", states)
+		}
+		return nil
+	})
+
+	events, trust := map[string][]string{}, must.Get(certificate.ReadTrust(f.cluster.File.TrustFile))
+	err := f.RevokeAndCertify(f.ctx, request, func(e *apiv1.RevokeEvent) (err error) {
+		for _, state := range e.Revocations {
+			events[state.Root] = append(events[state.Root], state.State)
+		}
+		if c := e.Certificate; c != nil {
+			verified := must.Get(certificate.Verify(c.Envelope, trust))
+			events[c.Root] = append(events[c.Root], fmt.Sprint(verified.Verdict, " ", verified.Final))
+		}
+		if e.Certificate.GetRoot() == run.Root {
+			_, err = f.AbandonPermits(f.ctx, &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: "lost"})
+		}
+		return err
+	})
+	want := map[string][]string{"held": {"forced", "indeterminate true"}, run.Root: {"acknowledged", "quiescent true"}}
+	if !errors.Is(err, reason.Forced) || !maps.EqualFunc(events, want, slices.Equal) {
+		t.Errorf("got %v after %v", err, events)
+	}
+}
+
+func isHeld(state *apiv1.Revocation) bool { return state.Root == "held" }
+
+// The roots are cut, so the error must not be one that says that nothing has changed.
+func TestAStreamWhoseKeyIsRevokedEndsWithAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	f, permit, request := heldFleet(t)
+	admin, file := f.Cluster(client.Options{}), *f.cluster.File
+	key := &apiv1.CreateKeyRequest{Name: "on-call", Roles: []string{"revoker"}}
+	file.OperatorKey = must.Get(admin.CreateKey(f.ctx, key)).Secret
+	revoked := false
+	err := localtest.Connect(t, &file).RevokeAndCertify(f.ctx, request, func(e *apiv1.RevokeEvent) error {
+		if revoked {
+			t.Errorf("%.100v came after the key was revoked", e)
+		}
+		if e.Certificate == nil {
+			return nil
+		}
+		localtest.Eventually(t, func() error {
+			change, err := admin.RevokeKey(f.ctx, &apiv1.RevokeKeyRequest{Name: key.Name})
+			if len(change.GetUnconfirmed()) > 0 {
+				return fmt.Errorf("%v may not know yet", change.Unconfirmed)
+			}
+			return err
+		})
+		revoked = true
+		_, err := f.AbandonPermits(f.ctx, &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: "lost"})
+		return err
+	})
+	if !errors.Is(err, reason.OutcomeUnknown) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// A node keeps back some of the caller's time for its answer, which a crowded machine may still miss.
+func TestARevokeWhoseDeadlineComesBeforeItsWaitIsPending(t *testing.T) {
+	t.Parallel()
+	f, _, request := heldFleet(t)
+	localtest.Eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(f.ctx, 300*time.Millisecond)
+		defer cancel()
+		if _, err := f.Revoke(ctx, request); !errors.Is(err, reason.Pending) {
+			return fmt.Errorf("got %w", err)
+		}
+		return nil
+	})
 }

@@ -199,6 +199,9 @@ func (l *link) encode() {
 		}
 		if first.unary != nil {
 			head := framing.CallHead{Method: first.method, Service: first.group.service}
+			if deadline, ok := first.ctx.Deadline(); ok { // A node ends its wait in time to say PENDING.
+				head.Timeout = max(time.Until(deadline), time.Millisecond)
+			}
 			l.frames, rest = framing.AppendCall(l.frames, first.id, head, first.body), rest[1:]
 			continue
 		}
