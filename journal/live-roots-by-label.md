@@ -29,3 +29,8 @@ Searches are therefore slow for a few seconds after a restarted replica first le
 | 36,000 | in memory | 16, 12, 11, 9, 9, 11, 11, 9, 10, 12 |
 
 An identity provider's signal still reads every live root. It may ignore case, and it needs the newest root of the whole shard.
+
+## Attempts to make it miss a root
+
+On real processes with 4,800 roots, a revoke by label found all of its 400 under 0.5.0, after each step of a rolling upgrade, after their reauthorization, and at once after every node had restarted.
+A restore was checked only by reading: its nodes start with every root unfiled, as after a restart.

@@ -40,3 +40,13 @@ The second table is of 12,000 roots at once, with 100 carriers and 12 services e
 
 A stream's node makes all of its certificates. One call for 36,000 roots with a label was acknowledged in 1.4 s and certified in 7.0.
 The earlier code took 1.4 and 6.2 s with its larger certificates, since `Certificates` asks each shard's leader. So the command line uses the stream only for small sets.
+
+## What a second reading found
+
+- **The new Go client never sent its deadline in a frame.** A stream with one second's deadline ended as `OUTCOME_UNKNOWN`, and so did a plain `Revoke`, which 0.5.0 answered with `PENDING` and its states. The frame had the field, and only the server used it.
+- After a broken stream, the client began the whole wait again: a wait of 3 s took 5.7. It now waits for the rest, or for up to a second if less is left.
+- An error that would list over 50,000 epochs leaves out the acknowledged ones. So after a broken stream, such a revoke by label could end as `FORCED` with their certificates missing. It now ends as `PENDING`.
+- The drill had become easier. It looked for a provisional certificate after an acknowledgement in one order of 16, and ignored a fetch that failed. It again checks the first root of every call, and reports failures.
+  The figures above are from before that, so each of their orders made one certificate fewer. A certificate's time is still taken when its bytes have arrived.
+
+These found nothing: a forced revoke, a key that is revoked midway, a closed client, a cluster that is killed midway, and a leader that is killed or paused after the first of 400 acknowledgements.

@@ -32,3 +32,10 @@ A script that decoded the payload and read `carriers` must now use `rootfence ve
 | Derive the findings in the console's JavaScript | That is a second copy of the bucket rule and of the leaves' decoder. The console verifies nothing, so it can ask its node |
 
 The drill's checker now takes a packed certificate's findings from package `certificate`, and holds them against its own record as before. `test/independent` derives them with code of its own.
+That is as strict as before: the same package wrote the findings into the old payload, and a wrong one still differs from the record.
+
+## A reader's memory
+
+The first bound was two million carriers, as many as the old format had room for. But 14 packed bytes stand for a carrier with 64 services, whose names its finding repeats.
+A forged certificate of 360 kB with long names made its reader allocate 1.4 GB, and one of 1.2 MB with short names 390 MB. `Verify` gets that far only with the authority's signature, and `ReadUnverified` without any.
+The reader now applies the authority's own limits on a root's evidence and on a service's name, and refuses those two within 1 and 39 MB. Fuzzing the packed bytes, 37,000 times, found no panic and no second spelling.
