@@ -66,3 +66,18 @@ func (f *Fleet) Certified(
 	}
 	return c
 }
+
+// StopCarrier stops the carrier with this id, waits for the acknowledgement, and returns the id of its first stop.
+func (f *Fleet) StopCarrier(id string) (stop string) {
+	f.Helper()
+	f.Until("the stop of "+id+" is acknowledged", func() bool {
+		reply, err := f.Client.RevokeCarrier(f.Ctx, &apiv1.RevokeCarrierRequest{Carrier: id, Reason: "test"})
+		if reason.Of(err) == reason.Pending || Passing(err) {
+			return false
+		}
+		f.Must(err)
+		stop = reply.Revocations[0].Root
+		return true
+	})
+	return stop
+}

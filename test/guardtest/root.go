@@ -2,6 +2,7 @@
 package guardtest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/token"
 )
 
 // Root is a live root with one carrier.
@@ -24,6 +27,8 @@ type Root struct {
 	t        testing.TB
 	cluster  *local.Cluster
 	operator *client.Client
+	// carrier is the id of the carrier that a branch stops, and stop the id of that stop once it is made.
+	carrier, stop string
 }
 
 // NewRoot creates a root that reaches the service.
@@ -48,16 +53,40 @@ func (r *Root) Child(name, service string, allow ...string) string {
 	return spawned.Carriers[0].Token
 }
 
-func (r *Root) epoch() *apiv1.RootEpoch { return &apiv1.RootEpoch{Root: r.Name, Epoch: 1} }
+// Branch returns a new child as a Root whose revoke stops only that child, and whose certificate is the stop's.
+func (r *Root) Branch(name, service string) *Root {
+	r.t.Helper()
+	branch := *r
+	branch.Token = r.Child(name, service)
+	branch.carrier = must.Get(token.Parse(branch.Token)).Carrier.String()
+	return &branch
+}
+
+func (r *Root) epoch() *apiv1.RootEpoch {
+	return &apiv1.RootEpoch{Root: cmp.Or(r.stop, r.Name), Epoch: 1}
+}
+
+func (r *Root) revokeOnce() error {
+	wait := new(uint32(300))
+	if r.carrier == "" {
+		_, err := r.operator.Revoke(r.t.Context(),
+			&apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{r.epoch()}, Reason: "test", WaitMs: wait})
+		return err
+	}
+	reply, err := r.operator.RevokeCarrier(r.t.Context(),
+		&apiv1.RevokeCarrierRequest{Carrier: r.carrier, Reason: "test", WaitMs: wait})
+	if err == nil {
+		r.stop = reply.Revocations[0].Root
+	}
+	return err
+}
 
 // revokeUntil revokes until the answer has the reason, which is "" for an acknowledgement.
 // Another final answer fails the test.
 func (r *Root) revokeUntil(want reason.Reason, also func(*reason.Error) bool) {
 	r.t.Helper()
 	localtest.Eventually(r.t, func() error {
-		_, err := r.operator.Revoke(r.t.Context(), &apiv1.RevokeRequest{
-			Roots: []*apiv1.RootEpoch{r.epoch()}, Reason: "test", WaitMs: new(uint32(300)),
-		})
+		err := r.revokeOnce()
 		detail, _ := errors.AsType[*reason.Error](err)
 		switch got := reason.Of(err); {
 		case got == want && also(detail):
