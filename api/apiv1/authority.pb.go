@@ -1932,9 +1932,11 @@ type Root struct {
 	TtlMs     uint32 `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	ExpiresAt string `protobuf:"bytes,101,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// Only from GetRoot: the incident that cut it.
-	IncidentId    string `protobuf:"bytes,260,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncidentId string `protobuf:"bytes,260,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
+	// Only from GetRoot, while the epoch is live: the ids of the carriers that it has stopped.
+	StoppedCarriers []string `protobuf:"bytes,400,rep,name=stopped_carriers,json=stoppedCarriers,proto3" json:"stopped_carriers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -2035,6 +2037,13 @@ func (x *Root) GetIncidentId() string {
 		return x.IncidentId
 	}
 	return ""
+}
+
+func (x *Root) GetStoppedCarriers() []string {
+	if x != nil {
+		return x.StoppedCarriers
+	}
+	return nil
 }
 
 type ListRootsRequest struct {
@@ -2531,7 +2540,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\x12 \n" +
 	"\vknown_until\x18\xc9\x01 \x01(\tR\n" +
 	"knownUntil\x12\x19\n" +
-	"\aamended\x18\x84\x02 \x03(\tR\aamended\"\x88\x03\n" +
+	"\aamended\x18\x84\x02 \x03(\tR\aamended\"\xb4\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2547,7 +2556,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18e \x01(\tR\texpiresAt\x12 \n" +
 	"\vincident_id\x18\x84\x02 \x01(\tR\n" +
-	"incidentId\x1a9\n" +
+	"incidentId\x12*\n" +
+	"\x10stopped_carriers\x18\x90\x03 \x03(\tR\x0fstoppedCarriers\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x03\n" +

@@ -27,7 +27,7 @@ const (
 // CancelRevoked cancels the running workflows of a namespace whose carriers have ended, until ctx ends. It logs
 // failures and goes on. The rootfence client needs a key with the auditor role. No promise of a revoke depends on it.
 func (f *Fence) CancelRevoked(ctx context.Context, temporal temporalclient.Client) {
-	s := sweeper{fence: f, temporal: temporal, roots: questions{ask: f.isCut}}
+	s := sweeper{fence: f, temporal: temporal, roots: questions{ask: f.withdrawnBy}}
 	for {
 		began := time.Now()
 		if err := s.sweep(ctx); err != nil && ctx.Err() == nil {
@@ -81,7 +81,7 @@ func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err 
 	}
 	if err == nil {
 		if tokens[r] = text; text != "" {
-			err = s.fence.checkHeld(ctx, text, s.roots.isCut)
+			err = s.fence.checkHeld(ctx, text, s.roots.withdrawnBy)
 		}
 	}
 	if errors.Is(err, reason.Revoked) || errors.Is(err, errTokenEnded) {
@@ -114,30 +114,36 @@ func (s *sweeper) tokenOf(ctx context.Context, r run) (string, error) {
 	return s.fence.workflowToken(ctx, l.at(r.workflowID))
 }
 
-// checkHeld returns REVOKED if the carrier has ended. A revoked root does not prove that, since the carrier may have
-// been rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
+// checkHeld returns REVOKED if the carrier has ended. A revoke or a stop does not prove that, since the carrier may
+// have been rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
 func (f *Fence) checkHeld(
-	ctx context.Context, carrier string, isCut func(context.Context, ident.Root) (bool, error),
+	ctx context.Context, carrier string, withdrawnBy func(context.Context, ident.Root) (withdrawn, error),
 ) error {
-	for latest := carrier; ; {
-		parsed, err := token.Parse(latest)
-		if err != nil {
+	own, err := token.Parse(carrier)
+	for latest := own; err == nil; {
+		root := latest.Carrier.Birth
+		if gone, err := withdrawnBy(ctx, root); !gone.has(own.Carrier) {
 			return err
 		}
-		root := parsed.Carrier.Birth
-		if cut, err := isCut(ctx, root); !cut {
-			return err
-		}
-		latest, err = f.spawn(ctx, carrier, fmt.Sprintf("outlived %s/%d", root.Name(), root.Epoch()), probeKind)
-		if err != nil {
-			return err
+		var probe string
+		probe, err = f.spawn(ctx, carrier, fmt.Sprintf("outlived %s/%d", root.Name(), root.Epoch()), probeKind)
+		if err == nil {
+			latest, err = token.Parse(probe)
 		}
 	}
+	return err
 }
 
-func (f *Fence) isCut(ctx context.Context, root ident.Root) (bool, error) {
+func (f *Fence) withdrawnBy(ctx context.Context, root ident.Root) (withdrawn, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	found, err := f.client.GetRoot(ctx, &apiv1.RootEpoch{Root: root.Name(), Epoch: root.Epoch()})
-	return err == nil && found.GetRevocation().GetState() != "live", err
+	if err != nil {
+		return withdrawn{}, err
+	}
+	gone := withdrawn{all: found.GetRevocation().GetState() != "live", stopped: map[string]bool{}}
+	for _, id := range found.StoppedCarriers {
+		gone.stopped[id] = true
+	}
+	return gone, nil
 }

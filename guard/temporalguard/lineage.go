@@ -131,7 +131,7 @@ func (f *Fence) spawn(ctx context.Context, parent, name, kind string, services .
 	})
 	if errors.Is(err, reason.Unauthenticated) {
 		// A worker with a bad key, or at another cluster, cannot read the root.
-		if _, unread := f.isCut(ctx, parsed.Carrier.Birth); unread == nil {
+		if _, unread := f.withdrawnBy(ctx, parsed.Carrier.Birth); unread == nil {
 			return "", fmt.Errorf("%w: %w", errTokenEnded, err)
 		}
 	}

@@ -13,17 +13,17 @@ import (
 func TestSilentRootsDoNotHoldUpASweep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		delays := map[string]time.Duration{"quick": 0, "distant": time.Second}
-		q := questions{ask: func(_ context.Context, root ident.Root) (bool, error) {
+		q := questions{ask: func(_ context.Context, root ident.Root) (withdrawn, error) {
 			delay, answers := delays[root.Name()]
 			if !answers {
 				delay = callTimeout
 			}
 			time.Sleep(delay)
-			return answers, nil
+			return withdrawn{all: answers}, nil
 		}}
 		isCut := func(name string) bool {
-			cut, _ := q.isCut(t.Context(), ident.NewRoot(name, 1))
-			return cut
+			cut, _ := q.withdrawnBy(t.Context(), ident.NewRoot(name, 1))
+			return cut.all
 		}
 		began := time.Now()
 		for sweep := range 3 {

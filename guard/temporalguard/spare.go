@@ -116,7 +116,7 @@ func saysRevoked(err error) bool {
 func (f *Fence) rootfenceIsRevoked(ctx context.Context, l lineage) (bool, error) {
 	text, err := f.workflowToken(ctx, l)
 	if err == nil {
-		err = f.checkHeld(ctx, text, f.isCut)
+		err = f.checkHeld(ctx, text, f.withdrawnBy)
 	}
 	if r := reason.Of(err); r != reason.Suspended && (r.Temporary() || r.Uncertain()) {
 		return false, err

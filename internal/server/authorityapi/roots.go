@@ -108,6 +108,11 @@ func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, 
 		return nil, err
 	}
 	root.IncidentId = incidentOf(root.Revocation)
+	if detail.Cut == nil {
+		for carrier := range detail.Stopped.All() {
+			root.StoppedCarriers = append(root.StoppedCarriers, carrier.String())
+		}
+	}
 	return root, nil
 }
 

@@ -2,7 +2,7 @@
 import { createHash } from "node:crypto";
 import { type CarrierSpec, type Client, parseToken, RootfenceError } from "rootfence";
 import type { Lineage } from "./lineage.js";
-import type { Questions } from "./questions.js";
+import type { Questions, Withdrawn } from "./questions.js";
 import { Seals } from "./seal.js";
 
 const maxDepth = 64;
@@ -42,15 +42,17 @@ export class Carriers {
   }
 
   /**
-   * Throws REVOKED if the carrier has ended. A revoked root does not prove that, since the carrier may have been
+   * Throws REVOKED if the carrier has ended. A revoke or a stop does not prove that, since the carrier may have been
    * rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
    */
   async checkHeld(carrier: string, questions?: Questions): Promise<void> {
+    const own = parseToken(carrier).carrier;
     for (let latest = carrier; ; ) {
       const { root, epoch } = parseToken(latest);
       const id = `${root}/${epoch}`;
-      const ask = () => this.#isCut(latest);
-      if (!(await (questions?.isCut(id, ask) ?? ask()))) return;
+      const ask = () => this.#withdrawnBy(latest);
+      const gone = await (questions?.withdrawnBy(id, ask) ?? ask());
+      if (gone !== "all" && !gone.has(own)) return;
       latest = await this.spawn(carrier, `outlived ${id}`, "call");
     }
   }
@@ -89,16 +91,17 @@ export class Carriers {
     } catch (error) {
       if (!reasonAmong(error, "UNAUTHENTICATED")) throw error;
       // A worker with a bad key, or at another cluster, cannot read the root.
-      throw await this.#isCut(parent).then(
+      throw await this.#withdrawnBy(parent).then(
         () => new EndedToken(error),
         () => error,
       );
     }
   }
 
-  async #isCut(carrier: string): Promise<boolean> {
+  async #withdrawnBy(carrier: string): Promise<Withdrawn> {
     const { root, epoch } = parseToken(carrier);
-    return (await this.#client.getRevocation({ root, epoch })).state !== "live";
+    const { revocation, stoppedCarriers } = await this.#client.getRoot({ root, epoch });
+    return revocation.state === "live" ? new Set(stoppedCarriers) : "all";
   }
 }
 

@@ -2,11 +2,14 @@
 // so that the roots of a silent shard do not hold up the cancellation of all the others.
 import { setTimeout as sleep } from "node:timers/promises";
 
-/** How long a sweep waits to hear whether one root is cut. */
+/** How long a sweep waits to hear what one root has withdrawn. */
 const patienceMs = 100;
 
+/** The carriers that a root no longer holds: all if it is cut, and else the ids of those that it has stopped. */
+export type Withdrawn = "all" | ReadonlySet<string>;
+
 interface Question {
-  answer?: { cut: boolean } | { error: unknown };
+  answer?: { withdrawn: Withdrawn } | { error: unknown };
   /** Whether a sweep has had the answer, and whether this sweep has come to the root. */
   used?: boolean;
   wanted?: boolean;
@@ -19,28 +22,29 @@ export class Questions {
   beginSweep(): void {
     for (const [root, question] of this.#byRoot) {
       const { answer, used, wanted } = question;
-      if (!wanted || (used && !(answer && "cut" in answer && answer.cut))) this.#byRoot.delete(root);
+      const isCut = answer && "withdrawn" in answer && answer.withdrawn === "all";
+      if (!wanted || (used && !isCut)) this.#byRoot.delete(root);
       question.wanted = false;
     }
   }
 
-  /** Returns false while the answer is outstanding. */
-  async isCut(root: string, ask: () => Promise<boolean>): Promise<boolean> {
+  /** Returns nobody while the answer is outstanding. */
+  async withdrawnBy(root: string, ask: () => Promise<Withdrawn>): Promise<Withdrawn> {
     const question = this.#byRoot.get(root) ?? {};
     if (!this.#byRoot.has(root)) {
       this.#byRoot.set(root, question);
       const note = (answer: Question["answer"]) => Object.assign(question, { answer });
       const answered = ask().then(
-        (cut) => note({ cut }),
+        (withdrawn) => note({ withdrawn }),
         (error) => note({ error }),
       );
       await Promise.race([answered, sleep(patienceMs)]);
     }
     const { answer } = question;
     question.wanted = true;
-    if (!answer) return false;
+    if (!answer) return new Set();
     question.used = true;
     if ("error" in answer) throw answer.error;
-    return answer.cut;
+    return answer.withdrawn;
   }
 }

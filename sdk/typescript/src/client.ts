@@ -18,7 +18,7 @@ import {
 import { type Effect, type Json, payloadOf, type Receipt, readReceipt, unreadable } from "./messages.js";
 import type { Activity, IncidentDetail, IncidentFilter, IncidentList } from "./oversight.js";
 import { readActivity, readBundle, readIncidentDetail, readIncidents } from "./oversight.js";
-import type { Certificate, Revocation, RevokeRequest, RootEpoch, RootGrant } from "./roots.js";
+import type { Certificate, Revocation, RevokeRequest, RootEpoch, RootGrant, RootState } from "./roots.js";
 import {
   epochRequest,
   NotAcknowledged,
@@ -28,6 +28,7 @@ import {
   readRebound,
   readRevocation,
   readRevocations,
+  readRootState,
 } from "./roots.js";
 import { authority, narrow, parseToken } from "./token.js";
 
@@ -223,6 +224,11 @@ export class Client {
   /** Says how far a revoke has come. The client's key needs the auditor or the revoker role. */
   async getRevocation(root: string | RootEpoch, options: CallOptions = {}): Promise<Revocation> {
     return this.#read("GetRevocation", epochRequest(root), readRevocation, options);
+  }
+
+  /** Says also which carriers a live root has stopped. The client's key needs the auditor or the revoker role. */
+  async getRoot(root: string | RootEpoch, options: CallOptions = {}): Promise<RootState> {
+    return this.#read("GetRoot", epochRequest(root), readRootState, options);
   }
 
   /** Fetches a revoked epoch's certificate. The client's key needs the auditor or the revoker role. */

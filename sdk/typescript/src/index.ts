@@ -22,6 +22,16 @@ export type {
 } from "./oversight.js";
 export { protectedFetch } from "./protected.js";
 export type { Resolve } from "./resolver.js";
-export type { Certificate, Revocation, RevokeRequest, RootEpoch, RootGrant, Stop, Survivor, Wait } from "./roots.js";
+export type {
+  Certificate,
+  Revocation,
+  RevokeRequest,
+  RootEpoch,
+  RootGrant,
+  RootState,
+  Stop,
+  Survivor,
+  Wait,
+} from "./roots.js";
 export { NotAcknowledged, PartlyRebound } from "./roots.js";
 export { narrow, parseToken, protectedHeaders, type Token } from "./token.js";

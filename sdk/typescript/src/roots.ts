@@ -72,6 +72,13 @@ export interface Revocation extends RootEpoch {
   stop?: Stop;
 }
 
+/** What an epoch has withdrawn its authority from. */
+export interface RootState {
+  revocation: Revocation;
+  /** While the epoch is live: the ids of the carriers that it has stopped. */
+  stoppedCarriers: string[];
+}
+
 /** What a stop is about. It withdraws one epoch's authority from a carrier and its descendants. */
 export interface Stop extends RootEpoch {
   carrier: string;
@@ -154,6 +161,10 @@ export function readRevocation(reply: Json): Revocation {
     unconfirmed: reply.unconfirmed === true,
     ...(reply.stop ? { stop: readStop(reply.stop as Json) } : {}),
   };
+}
+
+export function readRootState({ revocation, stoppedCarriers }: Json): RootState {
+  return { revocation: readRevocation((revocation ?? {}) as Json), stoppedCarriers: list(stoppedCarriers).map(text) };
 }
 
 function readStop({ root, epoch, carrier, name }: Json): Stop {

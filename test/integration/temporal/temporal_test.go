@@ -52,6 +52,7 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 		"continuing parent": continuingParent, "ended token": endedToken, "long suspension": longSuspension,
 		"untied activity": untiedActivity, "deferred cancel": deferredCancel,
 		"rebound while suspended": reboundWhileSuspended,
+		"stopped workflow":        stoppedWorkflow, "stopped parent": stoppedParent,
 	} {
 		running.Go(func() { r.runScenario(name, scenario) })
 	}
