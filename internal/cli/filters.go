@@ -86,7 +86,11 @@ func checkRootName(ctx context.Context, cluster *clusterFlags, root string) erro
 	if root == "" {
 		return nil
 	}
-	_, err := call(ctx, cluster, (*client.Client).GetRevocation, &apiv1.RootEpoch{Root: root})
+	state, err := call(ctx, cluster, (*client.Client).GetRevocation, &apiv1.RootEpoch{Root: root})
+	if stop := state.GetStop(); stop != nil {
+		return fmt.Errorf("%s is the stop of a carrier, whose permits are under the root %q; name that, with --due",
+			root, stop.Root)
+	}
 	if errors.Is(err, reason.NotFound) {
 		return err
 	}

@@ -66,6 +66,10 @@ func reauthorizeAll(
 	set = set.Where(func(r *apiv1.Revocation) bool {
 		return named.List != nil || !incident.IsLive(r) && r.RevokedBy != revocation.ByItself
 	})
+	// An incident has stops beside its roots. If only stops are named, the cluster says why they are refused.
+	if roots := set.Where(func(r *apiv1.Revocation) bool { return r.Stop == nil }); len(roots) > 0 {
+		set = roots
+	}
 	if len(set) == 0 {
 		return errors.New("every root that matches is live or has finished, so nothing was reauthorized")
 	}

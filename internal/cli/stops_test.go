@@ -3,6 +3,8 @@ package cli_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"regexp"
 	"strings"
 	"testing"
@@ -17,7 +19,7 @@ import (
 func TestStoppingAndFinishingCarriers(t *testing.T) {
 	t.Parallel()
 	onShift(t, local.Spec{Shards: 2, Colocate: true, ManifestLimit: 10},
-		aStop, aStopOfASharedCarrier, aStopThatWaits, aLimitedStop, aRootNearItsLimit)
+		aStop, aStopOfASharedCarrier, aStopThatWaits, aLimitedStop, aStopInItsRootsIncident, aRootNearItsLimit)
 }
 
 var stopID = regexp.MustCompile(`stop-[0-9a-f]{12}`)
@@ -100,6 +102,7 @@ func aStopThatWaits(s *shift) {
 	id := stopID.FindString(s.stop("calling/1/1", "--wait", "0s").ends(3, "not acknowledged"))
 	s.run("root", "list", "--state", "cut,fenced").ends(0, id)
 	s.persist(0, own.AttemptId, "permit", "list", "--due")
+	s.run("permit", "list", "--root", id).ends(1, `under the root "calling"`)
 	due, err := s.api.ListPermits(s.Context(), &apiv1.ListPermitsRequest{Root: "calling"})
 	if s.must(err); len(due.Permits) != 2 || !due.Permits[0].Fenced || due.Permits[1].Fenced {
 		s.Fatalf("the permits are %v, and %s should be live", due.Permits, siblings.AttemptId)
@@ -123,6 +126,35 @@ func aLimitedStop(s *shift) {
 	s.stop("own/1/1", "--key", revoker, "--out", "limited").ends(0, "1 final certificate")
 }
 
+func aStopInItsRootsIncident(s *shift) {
+	root := s.labelled("both", "a=h")
+	child := s.child(root, "child")
+	s.pay(child, "k")
+	s.pay(s.child(root, "sibling"), "k")
+	s.pay(s.child(child, "grandchild"), "k")
+	s.run("permit", "settle", s.admit(child, "lost").Permit,
+		"--outcome", "unknown", "--upstream-finished", "--note", "it timed out").ends(0)
+	export := []string{"ledger", "export"}
+	for _, carrier := range []string{"both/1/3", "both/1/1"} {
+		said := s.run("revoke", "--carrier", carrier, "--reason", "it spreads", "--yes").ends(0)
+		export = append(export, stopID.FindString(said))
+	}
+	if rows := s.run(export...).ends(0); strings.Count(rows, `"id"`) != 3 {
+		s.Errorf("three effects were exported as:\n%s", rows)
+	}
+	s.run("revoke", "both", "--reason", "it spreads", "--yes").ends(0)
+	incident := "--incident-id=" + s.incidentID("it spreads")
+	if said := s.amend("committed", incident, "--json", "--yes").ends(0); strings.Count(said, `"lost"`) != 1 {
+		s.Errorf("one effect was amended as:\n%s", said)
+	}
+	s.run("bundle", incident, "--out", "bundle.zip").ends(0)
+	s.write("rows", s.run("ledger", "export", incident).ends(0))
+	s.verify("bundle.zip", "--ledger", "rows").ends(0, "3 of 3 quiescent")
+	s.run("root", "reauthorize", incident, "--yes").ends(0, "both +2")
+}
+
+var oneNearlyFull = regexp.MustCompile(`\nrootfence_nearly_full_roots\S* 1\n`)
+
 func aRootNearItsLimit(s *shift) {
 	root := s.labelled("crowded", "a=g")
 	for i := range 8 {
@@ -132,7 +164,15 @@ func aRootNearItsLimit(s *shift) {
 		if status := s.run("status").ends(0); !strings.Contains(status, "limit of carriers, such as crowded/1") {
 			return errors.New(status)
 		}
-		return nil
+		for _, node := range s.cluster.File.Nodes {
+			reply, err := http.Get(node.URL + "/metrics")
+			s.must(err)
+			metrics, err := io.ReadAll(reply.Body)
+			if s.must(errors.Join(err, reply.Body.Close())); oneNearlyFull.Match(metrics) {
+				return nil
+			}
+		}
+		return errors.New("no node's metrics count the root")
 	})
 }
 

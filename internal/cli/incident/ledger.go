@@ -81,6 +81,10 @@ func FindLacks(ctx context.Context, c *client.Client, set Epochs) (lacks []Lack,
 // ExportLedger writes the acceptances of each epoch in turn, and returns what a restore has lost of them.
 // After an error, what it has written is incomplete.
 func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format LedgerFormat, w io.Writer) ([]Lack, error) {
+	set, err := set.withoutOverlaps(ctx, c)
+	if err != nil {
+		return nil, err
+	}
 	if format.header != nil {
 		sheet := NewSheet(w)
 		sheet.Row(format.header...)
@@ -89,7 +93,7 @@ func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format Ledg
 		}
 	}
 	lacks := make([]Lack, len(set))
-	err := inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]byte]) error) (err error) {
+	err = inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]byte]) error) (err error) {
 		lacks[i], err = emitLedger(ctx, c, set[i], ofRows(format.encode), emit)
 		return err
 	}, func(_, _ int, rows []byte) error {

@@ -101,6 +101,9 @@ func UnknownEffects(
 	if rows == nil {
 		set = set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || r.Indeterminate > 0 })
 	}
+	if set, err = set.withoutOverlaps(ctx, c); err != nil {
+		return nil, err
+	}
 	wanted := rows.byReading()
 	found := map[int][]*apiv1.Receipt{}
 	// A row stays "unknown" in the ledger.
