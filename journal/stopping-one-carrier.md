@@ -76,8 +76,36 @@ These numbers are from 8 cores of a shared machine. Eight callers took turns to 
 | a root | 4.8 ms | 8.5 ms | 53 ms |
 | a stop | 5.0 ms | 8.4 ms | 32 ms |
 
-The p99s rest on ten calls each, so they show only that a stop is not much slower. Each root had one row. A stop's leaf reads its root's rows up to the set's last, so a root with millions will be slower; that was not measured.
+The p99s rest on ten calls each, so they show only that a stop is not much slower. Each root had one row. A stop's leaf reads its root's rows up to the set's last, so a root with millions is slower, as measured below.
 For roots without stops, the benchmarks of effects, leaves, spawns and mass revokes make as many allocations as before. Their times varied by a fifth from run to run, so a smaller change would not have shown.
+
+## What a second reading found
+
+Each trap above was traced through the code, and none was open. The bugs were in callers that knew only of roots.
+
+**Temporal did not see stops.** The sweeper, and a workflow that is about to cancel a child, asked only whether the root was cut. So a stopped workflow slept on, and one that ended cancelled its rebound child.
+
+| option | verdict |
+|---|---|
+| spawn a probe for each workflow after each stop | Each probe under a live parent takes a place in the manifest for good |
+| read the manifest in each sweep | It is up to 10,000 entries for each root every 2 s, also where nothing was ever stopped |
+| have `GetRoot` list the stopped carriers | Chosen. A sweep still asks once for each root, and the list is usually empty |
+
+**A stop and its root have rows in common,** and so do two nested stops. One incident can hold them all. `ledger export` then repeated rows, so `verify` rejected a true export, and `permit amend` listed an effect twice.
+Both now pass over a stop that another member covers. `root reauthorize` failed on such an incident's stops, and `permit list --root` showed nothing for the id of a stop that was waiting for a permit.
+
+These found nothing:
+
+- stops at a node's proxy, an embedded one and an edge's, with a sibling's call under way, and with the edge paused;
+- stops at the MCP gateway, in a PostgreSQL transaction and among River's jobs;
+- a crash of every node during a stop, followed by an amendment, with both webhooks;
+- a restore with stops that were final, pending and shared, under live and cut roots;
+- an upgrade from 0.5.0, which refused stops and finishes at each step, and then stopped a carrier whose rows were older.
+
+One limit was confirmed. A stopped carrier's helper process at a stdio server runs, and its stop stays pending, until a sibling's task there has ended. To kill the server sooner would lose that task's outcome.
+
+Under a root with 2,000,000 rows, three stops of carriers whose rows came last were acknowledged in 8, 10 and 14 ms, and certified in 315, 284 and 234 ms. With its one row first, a carrier was certified in 10 ms.
+The export of a late stop's one row took 1.4 s. This was one run on a crowded machine, with no cores set aside.
 
 ## What the models leave out
 
