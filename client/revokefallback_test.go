@@ -15,20 +15,61 @@ func (*fakeNode) RevokeAndCertify(_ *apiv1.RevokeRequest, s apiv1.Authority_Revo
 	return s.Context().Err()
 }
 
-func TestABrokenStreamDoesNotBeginTheWaitAgain(t *testing.T) {
-	const wait = time.Minute
-	_, c := newFakeCluster(t, func(n *fakeNode) {
-		n.onRevoke = func(_ context.Context, r *apiv1.RevokeRequest) error {
-			if left := time.Duration(r.GetWaitMs()) * time.Millisecond; left == 0 || left > wait-revokeSilence {
-				t.Errorf("the second call waits for %v", left)
+// holdOne acknowledges "quick" at once, and "held" when released is closed.
+func holdOne(released <-chan struct{}, note func(wait time.Duration)) func(*fakeNode) {
+	return func(n *fakeNode) {
+		n.onRevoke = func(ctx context.Context, r *apiv1.RevokeRequest) error {
+			wait := time.Duration(r.GetWaitMs()) * time.Millisecond
+			note(wait)
+			select {
+			case <-released:
+				return nil
+			case <-ctx.Done():
+			case <-time.After(wait):
 			}
-			return nil
+			pending := reason.Pending.Errorf("a permit is open")
+			pending.Revocations = []*apiv1.Revocation{
+				{Root: "held", Epoch: 1}, {Root: "quick", Epoch: 1, Acknowledged: true},
+			}
+			return pending
 		}
-	})
-	request := &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: "run"}}, WaitMs: new(uint32(wait.Milliseconds()))}
+	}
+}
+
+func revokeOfTwo(wait time.Duration) *apiv1.RevokeRequest {
+	return &apiv1.RevokeRequest{
+		Roots: []*apiv1.RootEpoch{{Root: "held"}, {Root: "quick"}}, WaitMs: new(uint32(wait.Milliseconds())),
+	}
+}
+
+func TestABrokenStreamDoesNotBeginTheWaitAgain(t *testing.T) {
+	t.Parallel()
+	const wait = 2 * time.Second
+	_, c := newFakeCluster(t, holdOne(nil, func(again time.Duration) {
+		if again == 0 || again > wait-revokeSilence {
+			t.Errorf("a later call waits for %v", again)
+		}
+	}))
+	request, began := revokeOfTwo(wait), time.Now()
 	err := c.RevokeAndCertify(t.Context(), request, func(*apiv1.RevokeEvent) error { return nil })
-	if err != nil || int64(request.GetWaitMs()) != wait.Milliseconds() {
-		t.Errorf("got %v, and the request is now %v", err, request)
+	took := time.Since(began)
+	if reason.Of(err) != reason.Pending || took < wait-time.Millisecond || *request.WaitMs != 2000 {
+		t.Errorf("got %v after %v, and the request is now %v", err, took, request)
+	}
+}
+
+func TestAfterABrokenStreamNoEpochWaitsForTheSlowest(t *testing.T) {
+	t.Parallel()
+	certified := make(chan struct{})
+	_, c := newFakeCluster(t, holdOne(certified, func(time.Duration) {}))
+	err := c.RevokeAndCertify(t.Context(), revokeOfTwo(30*time.Second), func(e *apiv1.RevokeEvent) error {
+		if e.Certificate != nil {
+			close(certified)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -40,31 +41,49 @@ func (c *Client) RevokeAndCertify(
 		return err
 	}
 	// A node that stops answers PENDING before the wait is over.
-	waited := time.Until(until) < time.Millisecond
-	if ended == nil || errors.Is(ended, reason.Forced) || errors.Is(ended, reason.Pending) && waited {
+	waited := func() bool { return time.Until(until) < time.Millisecond }
+	if ended == nil || errors.Is(ended, reason.Forced) || errors.Is(ended, reason.Pending) && waited() {
 		return ended
 	}
 
-	// The single calls find another node, and every release serves them.
-	// They get some time even if the stream has used it all, since it may have reached nobody.
+	// A single call answers for all epochs at once, so each waits only briefly. The first gets its time even if the
+	// stream has used it all, since that may have reached nobody.
 	request = clone(request)
-	request.WaitMs = new(uint32(max(time.Until(until), min(wait, streamSilence)).Milliseconds()))
+	for ; ; wait = max(time.Until(until), time.Millisecond) {
+		request.WaitMs = new(uint32(min(wait, streamSilence).Milliseconds()))
+		var held bool
+		held, ended = c.revokeThenFetch(ctx, request, events, until, ended)
+		if !held || waited() || !backoff.Wait(ctx, 1) {
+			return ended
+		}
+	}
+}
+
+// revokeThenFetch goes on from an attempt that has ended with an error. Its single calls find another node, and
+// every release serves them. It reports whether some epoch's revoke is still under way.
+func (c *Client) revokeThenFetch(
+	ctx context.Context, request *apiv1.RevokeRequest, events *revokeEvents, until time.Time, ended error,
+) (held bool, _ error) {
 	response, outcome := c.Revoke(ctx, request)
 	switch why := reason.Of(outcome); {
 	case outcome == nil || why == reason.Pending || why == reason.Forced:
 	case errors.Is(ended, reason.Pending):
-		return stillPending(ended, outcome)
+		return false, stillPending(ended, outcome)
 	case !why.Uncertain() && reason.Of(ended).Uncertain():
-		return reason.OutcomeUnknown.Errorf(
+		return false, reason.OutcomeUnknown.Errorf(
 			"an earlier attempt may have taken effect, and the last one got %v", outcome)
 	default:
-		return outcome
+		return false, outcome
 	}
 	states := slices.Concat(response.GetRevocations(), reason.ToProto(outcome).GetRevocations())
 	if err := events.pass(&apiv1.RevokeEvent{Revocations: slices.Clone(states)}); err != nil {
-		return err
+		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(time.Until(until), streamSilence))
+	patience := streamSilence
+	if held = errors.Is(outcome, reason.Pending); !held {
+		patience = max(patience, time.Until(until))
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	unfetched := c.Certificates(ctx, events.uncertified(states), func(got *apiv1.StreamedCertificate) error {
 		return events.pass(&apiv1.RevokeEvent{Certificate: got})
@@ -74,14 +93,14 @@ func (c *Client) RevokeAndCertify(
 	}
 	switch {
 	case events.err != nil:
-		return events.err
-	case unfetched == nil || errors.Is(outcome, reason.Pending):
-		return outcome
+		return false, events.err
+	case unfetched == nil || held:
+		return held, outcome
 	}
 	pending := reason.Pending.Errorf(
 		"every epoch's revoke has ended, but some certificates have not come: %v", unfetched)
 	pending.Revocations = states
-	return pending
+	return false, pending
 }
 
 // showsWholeList reports a state that an error would not have if it had left out epochs for its size.

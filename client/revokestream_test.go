@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,7 +150,7 @@ func TestAStreamedRevokeIsPendingAndThenForced(t *testing.T) {
 func isHeld(state *apiv1.Revocation) bool { return state.Root == "held" }
 
 // The roots are cut, so the error must not be one that says that nothing has changed.
-func TestAStreamWhoseKeyIsRevokedEndsWithAnUnknownOutcome(t *testing.T) {
+func TestAStreamWhoseKeyIsRevokedEndsAndDoesNotDenyItsCut(t *testing.T) {
 	t.Parallel()
 	f, permit, request := heldFleet(t)
 	admin, file := f.Cluster(client.Options{}), *f.cluster.File
@@ -174,7 +175,9 @@ func TestAStreamWhoseKeyIsRevokedEndsWithAnUnknownOutcome(t *testing.T) {
 		_, err := f.AbandonPermits(f.ctx, &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: "lost"})
 		return err
 	})
-	if !errors.Is(err, reason.OutcomeUnknown) {
+	// On a crowded machine the stream may break first, and the client then knows that the revoke is pending.
+	if !errors.Is(err, reason.OutcomeUnknown) && !errors.Is(err, reason.Pending) ||
+		!strings.Contains(err.Error(), "was revoked") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -32,5 +32,5 @@ An identity provider's signal still reads every live root. It may ignore case, a
 
 ## Attempts to make it miss a root
 
-On real processes with 4,800 roots, a revoke by label found all of its 400 under 0.5.0, after each step of a rolling upgrade, after their reauthorization, and at once after every node had restarted.
+On real processes with 4,800 roots, a revoke by label found all of its 400 under 0.5.0, after each step of a rolling upgrade, after their reauthorization, at once after every node had restarted, and after each node in turn had lost its disk.
 A restore was checked only by reading: its nodes start with every root unfiled, as after a restart.

@@ -44,7 +44,7 @@ The earlier code took 1.4 and 6.2 s with its larger certificates, since `Certifi
 ## What a second reading found
 
 - **The new Go client never sent its deadline in a frame.** A stream with one second's deadline ended as `OUTCOME_UNKNOWN`, and so did a plain `Revoke`, which 0.5.0 answered with `PENDING` and its states. The frame had the field, and only the server used it.
-- After a broken stream, the client began the whole wait again: a wait of 3 s took 5.7. It now waits for the rest, or for up to a second if less is left.
+- After a broken stream, the client began the whole wait again: a wait of 3 s took 5.7. Every epoch also waited for the slowest, up to that whole wait. The client now asks for a second at a time, until the first wait is over.
 - An error that would list over 50,000 epochs leaves out the acknowledged ones. So after a broken stream, such a revoke by label could end as `FORCED` with their certificates missing. It now ends as `PENDING`.
 - The drill had become easier. It looked for a provisional certificate after an acknowledgement in one order of 16, and ignored a fetch that failed. It again checks the first root of every call, and reports failures.
   The figures above are from before that, so each of their orders made one certificate fewer. A certificate's time is still taken when its bytes have arrived.
