@@ -22,6 +22,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -222,28 +223,64 @@ func (w *grpcWire) stream(ctx context.Context, id uint32, c *grpcCall, method st
 }
 
 func (w *grpcWire) writeBatch(f framing.Frame) {
-	use, ids := streamUse{f.Kind, w.key}, idsIn(f)
+	body, ids := w.sift(f)
+	if len(ids) == 0 {
+		return
+	}
+	use := streamUse{f.Kind, w.key}
 	s := w.streams[use]
 	if s == nil || !s.expect(ids) {
 		if s = w.openStream(use, ids); s == nil {
 			return
 		}
 	}
-	_ = s.SendMsg(raw(f.Body)) // A failure ends the stream, and its receiver hears why.
+	_ = s.SendMsg(raw(body)) // A failure ends the stream, and its receiver hears why.
 }
 
-func idsIn(batch framing.Frame) map[uint64]bool {
-	ids, calls := map[uint64]bool{}, rpc.FieldSinkCalls
+// sift refuses the calls that cannot be decoded, and returns a batch of the others. An edge passes requests on
+// unread, and for one such request a node of release 0.5.0 would end the stream, with every caller's open calls.
+func (w *grpcWire) sift(batch framing.Frame) (body []byte, ids map[uint64]bool) {
+	calls := rpc.FieldSinkCalls
 	if batch.Kind == framing.SpawnBatch {
 		calls = rpc.FieldSpawnCalls
 	}
+	body, ids = make([]byte, 0, len(batch.Body)), map[uint64]bool{}
 	for rest := batch.Body; len(rest) > 0; {
-		var f framing.Field
-		if f, rest, _ = framing.CutField(rest); f.Number == calls {
-			ids[framing.Peek(f.Bytes, rpc.FieldID).Value] = true
+		f, after, _ := framing.CutField(rest) // The client wrote it.
+		whole := rest[:len(rest)-len(after)]
+		if rest = after; f.Number == calls {
+			id := framing.Peek(f.Bytes, rpc.FieldID).Value
+			if err := checkCall(batch.Kind, f.Bytes); err != nil {
+				w.failAll(batch.Kind, map[uint64]bool{id: true}, err)
+				continue
+			}
+			ids[id] = true
 		}
+		body = append(body, whole...)
 	}
-	return ids
+	return body, ids
+}
+
+func checkCall(batch framing.Kind, call []byte) error {
+	unmarshal := new(apiv1.SinkCall).UnmarshalVTUnsafe
+	if batch == framing.SpawnBatch {
+		carriers := 0
+		for rest := framing.Peek(call, rpc.FieldSpawn).Bytes; len(rest) > 0; {
+			var f framing.Field
+			if f, rest, _ = framing.CutField(rest); f.Number == rpc.FieldCarriers {
+				carriers++
+			}
+		}
+		// They are counted first, since two bytes of each can become a hundred in memory.
+		if err := limits.Count("carriers", carriers, limits.CarriersPerSpawn); err != nil {
+			return err
+		}
+		unmarshal = new(apiv1.SpawnCall).UnmarshalVTUnsafe
+	}
+	if unmarshal(call) != nil {
+		return framing.ErrMalformed
+	}
+	return nil
 }
 
 // expect reports whether the stream is still open.
