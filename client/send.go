@@ -43,6 +43,8 @@ type sender struct {
 	sending senderState
 	// queue has the ids of the unsent attempts. Some may have ended.
 	queue []uint32
+	// ahead is at least the number of those at its front that are no new work.
+	ahead int
 	// control has other frames to send.
 	control  []byte
 	nextBeat instant
@@ -61,6 +63,16 @@ type sender struct {
 type numbered struct {
 	id uint32
 	*call
+}
+
+// enqueue lets revokes and settlements pass the new work that a slow connection has not yet taken.
+func (s *sender) enqueue(id uint32, c *call) {
+	at := len(s.queue)
+	if c.weight() == 0 {
+		at = min(s.ahead, at)
+		s.ahead = at + 1
+	}
+	s.queue = slices.Insert(s.queue, at, id)
 }
 
 // sendAndUnlock sees that whatever is queued gets written. It never waits for the network.
@@ -156,7 +168,7 @@ func (l *link) write(now instant) (more bool) {
 			c.sentAt, c.offset, l.batch = now, l.written, append(l.batch, numbered{l.queue[taken], c})
 		}
 	}
-	l.queue = slices.Delete(l.queue, 0, taken)
+	l.queue, l.ahead = slices.Delete(l.queue, 0, taken), max(l.ahead-taken, 0)
 	if len(l.batch) > 0 || now >= l.nextBeat {
 		l.nextBeat = l.beatAfter(now)
 	}
