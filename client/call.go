@@ -107,6 +107,9 @@ func (g *group) submit(c *call) error {
 		return c.unanswered("the call's context ended")
 	}
 	if name := c.options.Node; name != "" {
+		if g.client.edge.Load() != nil {
+			return reason.Invalid.Errorf("node %.60q cannot be chosen through an edge; connect to the nodes", name)
+		}
 		if r := g.client.routes.Load(); c.unary != nil && c.unary.anyPort {
 			c.pinned = r.named(name)
 		} else {
@@ -183,6 +186,9 @@ func (c *call) conclude(answer []byte, err error) {
 	case reason.Unavailable, reason.StaleView, reason.OutcomeUnknown:
 		if c.pinned == nil {
 			g.doubt()
+		}
+		if c.pinned == nil && r != reason.StaleView {
+			g.doubtEdge(c, now)
 		}
 	default:
 		if c.needsLeader() {

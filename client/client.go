@@ -29,7 +29,7 @@ import (
 // Config says where a cluster is and who calls it.
 type Config struct {
 	// URLs names edges, of which the client uses one at a time, or else nodes, from which it learns the rest.
-	// Plain http is for loopback only.
+	// Do not mix the two. Plain http is for loopback only.
 	URLs []string
 	// OperatorURLs has nodes' operator ports, by the nodes' URLs. With a Key, every call but a Sink's and a spawn
 	// goes there, or to the node's URL while that port cannot be reached.
@@ -53,6 +53,7 @@ type Options struct {
 	// Timeout ends the call as a deadline on its context would, and costs no timer.
 	Timeout time.Duration
 	// Node names the node to ask, whether it leads or not, and however long it is silent.
+	// A client of edges refuses it.
 	Node string
 }
 
@@ -62,6 +63,8 @@ type Client struct {
 	tls   *tls.Config
 	dial  DialFunc
 	seeds []*node
+	// turns has the seeds in an order of this client's own, so that the clients of a failed edge spread over the rest.
+	turns []*node
 	// operatorURLs is empty without a key.
 	operatorURLs map[string]string
 	began        time.Time

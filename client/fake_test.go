@@ -43,6 +43,7 @@ type fakeNode struct {
 	apiv1.UnimplementedClusterServer
 	cluster *fakeCluster
 	id      uint64
+	url     string
 	server  *rpcserver.GRPCServer
 	// leader is who it believes to lead every group.
 	leader atomic.Uint64
@@ -92,6 +93,7 @@ func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client)
 			t.Fatal(err)
 		}
 		n := &fakeNode{cluster: f, id: id, server: rpcserver.NewGRPCServer(func(string, error) {}, rpcserver.Callers{})}
+		n.url = "http://" + listener.Addr().String()
 		n.leader.Store(1)
 		if setUp != nil {
 			setUp(n)
@@ -102,9 +104,7 @@ func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client)
 		var serving sync.WaitGroup
 		serving.Go(func() { _ = n.server.Serve(listener) })
 		t.Cleanup(func() { n.server.Stop(); serving.Wait() })
-		f.nodes, m.Nodes = append(f.nodes, n), append(m.Nodes, &apiv1.Node{
-			Id: id, Name: n.name(), Url: "http://" + listener.Addr().String(),
-		})
+		f.nodes, m.Nodes = append(f.nodes, n), append(m.Nodes, &apiv1.Node{Id: id, Name: n.name(), Url: n.url})
 	}
 	f.current.Store(m)
 	c, err := New(t.Context(), Config{URLs: []string{m.Nodes[0].Url}, Key: "secret"})
@@ -163,7 +163,11 @@ func (n *fakeNode) GetMap(ctx context.Context, _ *apiv1.GetMapRequest) (*apiv1.G
 		<-ctx.Done()
 	}
 	if n.edge.Load() {
-		return &apiv1.GetMapResponse{Map: n.cluster.current.Load(), Edge: n.name()}, ctx.Err()
+		m := proto.CloneOf(n.cluster.current.Load())
+		for _, listed := range m.Nodes {
+			listed.Url = n.url
+		}
+		return &apiv1.GetMapResponse{Map: m, Edge: n.name()}, ctx.Err()
 	}
 	return &apiv1.GetMapResponse{Map: n.cluster.current.Load(), Leaders: n.leaders(), Node: n.id}, ctx.Err()
 }

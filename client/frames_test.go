@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -199,5 +200,26 @@ func TestALargeFrameOnASlowNetworkIsNoSilence(t *testing.T) {
 		if l.port.failed.Load() != test.fails {
 			t.Errorf("while %s, failed should be %t", name, test.fails)
 		}
+	}
+}
+
+func TestALateProceedReachesNoOtherCall(t *testing.T) {
+	t.Parallel()
+	n, c := newFramesNode(t)
+	proceeds := make(chan bool, 3)
+	check := func(ctx context.Context) arrival {
+		request := &apiv1.SinkCall{Check: &apiv1.CheckPermitRequest{Token: tokenFor("pay")}}
+		c.Sink("pay", Options{}).Start(ctx, request, func(a *apiv1.SinkAnswer, _ error) { proceeds <- a.GetProceed() })
+		return <-n.arrived
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	abandoned := check(ctx)
+	cancel()
+	first := <-proceeds
+	next, proceed := check(patient(t)), must.Get(proto.Marshal(&apiv1.SinkAnswer{Proceed: true}))
+	abandoned.send(framing.SinkAnswers, 0, framing.AppendAnswer(nil, abandoned.Id, proceed))
+	next.send(framing.SinkAnswers, 0, framing.AppendAnswer(nil, next.Id, nil))
+	if first || <-proceeds {
+		t.Error("the answer to an abandoned check was delivered")
 	}
 }

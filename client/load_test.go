@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 // commitAll makes that many calls at once, and counts those that end for that reason.
@@ -79,4 +81,24 @@ func TestAnIdleClientHasNoTimer(t *testing.T) {
 		defer c.watcher.running.Unlock()
 		return !c.watcher.armed.Load() && !c.retries.armed.Load()
 	})
+}
+
+func TestARevokeHasRoomInAGroupThatSpawnsHaveFilled(t *testing.T) {
+	t.Parallel()
+	_, c := newFakeCluster(t, nil)
+	c.routes.Load().shard(0).heldCalls.Add(maxCalls)
+	_, err := apiv1.NewAuthorityClient(c.Relay("", "key", "")).Revoke(patient(t), &apiv1.RevokeRequest{})
+	must.Do(t, err)
+}
+
+func TestCallsThatEndWorkPassTheUnsentOnes(t *testing.T) {
+	c := newClient(Config{})
+	defer c.Close()
+	l := &link{port: &port{client: c}, calls: map[uint32]*call{}}
+	for _, next := range []*call{{op: framing.Commit}, {op: framing.Settle}, {op: framing.Spawn}, {unary: &unary{}}} {
+		l.add(next)
+	}
+	if !slices.Equal(l.queue, []uint32{2, 4, 1, 3}) {
+		t.Errorf("the calls would leave in the order %v", l.queue)
+	}
 }

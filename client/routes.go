@@ -106,7 +106,9 @@ func (c *Client) connect(ctx context.Context, urls []string) error {
 		if err := cmp.Or(n.main.unusable, cmp.Or(n.operator, n.main).unusable); err != nil {
 			return err
 		}
-		c.seeds = append(c.seeds, n)
+		if !slices.Contains(c.seeds, n) {
+			c.seeds, c.turns = append(c.seeds, n), slices.Insert(c.turns, rand.N(len(c.turns)+1), n)
+		}
 	}
 	if err := c.fetchMap(ctx, c.seeds); err != nil {
 		return err
@@ -117,11 +119,11 @@ func (c *Client) connect(ctx context.Context, urls []string) error {
 
 // spreadOverEdges draws the client's edge, since a whole fleet may have been given the same list.
 func (c *Client) spreadOverEdges(ctx context.Context) {
-	first, given := c.edge.Load(), c.routes.Load().unlisted
+	first, given := c.edge.Load(), c.seeds
 	if first == nil || len(given) < 2 {
 		return
 	}
-	if drawn := given[rand.N(len(given))]; drawn != first {
+	if drawn := c.turns[0]; drawn != first {
 		ctx, cancel := context.WithTimeout(ctx, failTicks*watchTick)
 		defer cancel()
 		if c.askMap(ctx, drawn) == nil && drawn.id.Load() == 0 {
@@ -218,6 +220,9 @@ func (c *Client) adopt(from *node, answer *apiv1.GetMapResponse) (*routes, error
 			p.GetClusterId(), old.Proto.ClusterId)
 	case p.Version <= old.Proto.Version:
 		return old, nil
+	case answer.Edge != "" && c.edge.Load() == nil:
+		// An edge's map has the edge's own URL for every node.
+		return nil, reason.Invalid.Errorf("it is an edge's, and this client calls the nodes")
 	}
 	m, err := topology.New(p)
 	if err != nil {
@@ -276,7 +281,7 @@ func (c *Client) refresh(ctx context.Context, nodes []*node) error {
 	}
 	if c.refreshed.askedAt < calledAt {
 		if edge := c.edge.Load(); edge != nil {
-			nodes = slices.Concat([]*node{edge}, c.routes.Load().unlisted)
+			nodes = slices.Concat([]*node{edge}, c.seeds)
 		}
 		askedAt := c.now()
 		err := c.fetchMap(ctx, nodes)

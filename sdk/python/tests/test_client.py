@@ -191,6 +191,13 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.commit(), "committed")
         self.assertEqual([len(n.requests) for n in (node, used, other)], [0, 4, 1])
 
+    def test_an_edge_whose_map_names_itself_serves_while_the_other_is_dead(self) -> None:
+        edge, dead = self.start(), self.enterContext(socket.socket())
+        dead.bind(("127.0.0.1", 0))
+        edge.edge = "edge"
+        self.client = self.enterContext(Client([edge.url, f"http://127.0.0.1:{dead.getsockname()[1]}"]))
+        self.assertEqual(self.commit(5), "committed")
+
     def test_the_given_url_serves_if_the_maps_were_never_reached(self) -> None:
         balancer, dead = self.start(), self.enterContext(socket.socket())
         dead.bind(("127.0.0.1", 0))

@@ -180,11 +180,7 @@ export class Cluster {
       const service = group.service || authority;
       members.set(service, new Set([...(members.get(service) ?? []), ...group.members]));
     }
-    if (edge && !this.#map) {
-      this.#edges = [...this.#given.keys()]
-        .map(({ url }) => url)
-        .filter((url) => !map.nodes.some((n) => n.url === url));
-    }
+    if (edge && !this.#map) this.#edges = [...this.#given.keys()].map(({ url }) => url);
     const nodes = shuffled(map.nodes);
     const urlsOf = (ids: Set<string>) =>
       this.#edges.length > 0 ? this.#edges : nodes.filter(({ id }) => ids.has(id)).map(({ url }) => url);

@@ -205,6 +205,12 @@ test("every call goes to one of the given edges until it dies", async (t) => {
   assert.deepEqual([node.requests.length, ...edges.map(({ requests }) => requests.length).sort()], [0, 1, 4]);
 });
 
+test("an edge whose map names itself serves while the other is dead", async (t) => {
+  const [edge, dead] = [await scriptedNode(t), await scriptedNode(t)];
+  edge.edge = "edge";
+  assert.equal(await commit(new Client([edge.url, dead.url.replace("http:", "https:")]), 5000), "committed");
+});
+
 test("the given URL serves if the map's were never reached", async (t) => {
   const [balancer, dead] = [await scriptedNode(t), await scriptedNode(t)];
   // The dead node keeps its port, and fails each handshake.

@@ -179,7 +179,7 @@ class Cluster:
             if group["kind"] in ("sink", AUTHORITY):
                 members.setdefault(group.get("service") or AUTHORITY, set()).update(group["members"])
         if answer.get("edge") and not self._routes:
-            self._edges = [node.url for node in self._given if node.url not in urls.values()]
+            self._edges = [node.url for node in self._given]
         # Each client has its own order, which spreads a fleet over the nodes or the edges.
         self._routes = {
             service: self._edges or random.sample([urls[m] for m in ids], len(ids)) for service, ids in members.items()
