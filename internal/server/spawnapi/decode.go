@@ -1,6 +1,7 @@
 package spawnapi
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -34,8 +35,10 @@ func (d *spawnDecoder) request(encoded []byte, request *apiv1.SpawnRequest) erro
 		if err == nil && (f.Number != rpc.FieldCarriers || f.Type != protowire.BytesType) {
 			err = request.UnmarshalVTUnsafe(encoded[:len(encoded)-len(rest)])
 		} else if children++; err == nil && children <= limits.CarriersPerSpawn {
-			d.fields += fieldsPerChild + countFields(f.Bytes)
-			if err := limits.Count("fields of carriers in one batch", d.fields, maxFields); err != nil {
+			fields, malformed := framing.CountFields(f.Bytes)
+			d.fields += fieldsPerChild + fields
+			tooMany := limits.Count("fields of carriers in one batch", d.fields, maxFields)
+			if err := cmp.Or(malformed, tooMany); err != nil {
 				return err
 			}
 			err = d.child(f.Bytes, request)
@@ -45,13 +48,6 @@ func (d *spawnDecoder) request(encoded []byte, request *apiv1.SpawnRequest) erro
 		}
 	}
 	return limits.Count("carriers", children, limits.CarriersPerSpawn)
-}
-
-func countFields(message []byte) (fields int) {
-	for ; len(message) > 0; fields++ {
-		_, message, _ = framing.CutField(message)
-	}
-	return fields
 }
 
 func (d *spawnDecoder) child(encoded []byte, request *apiv1.SpawnRequest) error {

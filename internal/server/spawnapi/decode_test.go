@@ -46,3 +46,12 @@ func TestABatchOfEmptyChildrenIsNotDecodedWhole(t *testing.T) {
 		t.Errorf("%d children were decoded", decoded)
 	}
 }
+
+func TestAChildCannotHideFieldsFromThoseWhoWalkThem(t *testing.T) {
+	// The generated code alone reads this number, which is 2^32 + 3, as that of the services.
+	child := "\x9a\x80\x80\x80\x80\x01\x05vault"
+	var request apiv1.SpawnRequest
+	if err := new(spawnDecoder).request([]byte("\x12\x0c"+child), &request); reason.Of(err) != reason.Invalid {
+		t.Errorf("got %v (%v)", &request, err)
+	}
+}

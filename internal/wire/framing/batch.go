@@ -61,6 +61,15 @@ func CutField(message []byte) (f Field, rest []byte, err error) {
 	return f, rest[size:], nil
 }
 
+// CountFields fails unless the whole message is valid fields. The generated decoders also take numbers and lengths
+// that overflow, so only after this check do they find the same fields as Peek and CutField.
+func CountFields(message []byte) (fields int, err error) {
+	for ; len(message) > 0; fields++ {
+		_, message, err = CutField(message)
+	}
+	return fields, err
+}
+
 // Peek returns the last field with that number, which is the one that a decoder keeps, or the zero value.
 func Peek(message []byte, number protowire.Number) (found Field) {
 	for len(message) > 0 {

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
@@ -89,18 +88,23 @@ type Door struct {
 }
 
 // NewDoor returns a door to the backend.
-func NewDoor(backend Backend) *Door {
-	return &Door{backend: backend, crowding: crowding{began: time.Now()}}
-}
+func NewDoor(backend Backend) *Door { return &Door{backend: backend} }
 
 // Take sees that each call is answered once. It waits only if the batch is InOrder.
 // It may change the batch, and keeps no part of it.
 func (d *Door) Take(batch *Batch) {
-	for i := range batch.Calls {
-		batch.Calls[i].place = d.placeFor(batch, &batch.Calls[i])
-	}
-	d.admit(batch.Calls)
 	var refusals Answers
+	readable := batch.Calls[:0]
+	for _, call := range batch.Calls {
+		if _, err := framing.CountFields(call.Request); err != nil {
+			refusals.Refuse(&call.Ticket, err)
+		} else {
+			call.place = d.placeFor(batch, &call)
+			readable = append(readable, call)
+		}
+	}
+	batch.Calls = readable
+	d.admit(batch.Calls)
 	admitted, weight := batch.Calls[:0], 0
 	for i := range batch.Calls {
 		if call := &batch.Calls[i]; call.place.standing == outside {
@@ -120,19 +124,23 @@ var keySeed = maphash.MakeSeed()
 
 func (d *Door) placeFor(batch *Batch, call *Call) place {
 	const fieldGiveUp = 6
-	p := place{door: d, conn: batch.Conn, weight: int32(framing.Weigh(len(call.Request))), standing: rooted}
+	// Each call may have come with a key and a service of its own, which the backend keeps.
+	weight := framing.Weigh(len(call.Request)) + (len(batch.Key)+len(batch.Service))>>10
+	p := place{door: d, conn: batch.Conn, weight: int32(weight), standing: rooted}
 	text, permit := call.Credential()
 	if permit == nil {
 		parsed, _ := token.Parse(codec.View(text)) // The backend refuses a malformed one.
 		p.root = parsed.Carrier.Birth
 	}
-	switch {
-	case !batch.Conn.Proven():
+	settles := call.Op == framing.Settle ||
+		call.Op == framing.Admit && framing.Peek(call.Request, fieldGiveUp).Value != 0
+	switch proven := batch.Conn.Proven(); {
+	case settles && (proven || batch.KeyIsValid):
+		p.standing = settling
+	case !proven:
 		if p.standing = unproven; call.Op != framing.Commit && call.Op != framing.Spawn {
 			p.key = maphash.String(keySeed, batch.Key) | 1
 		}
-	case call.Op == framing.Settle || call.Op == framing.Admit && framing.Peek(call.Request, fieldGiveUp).Value != 0:
-		p.standing = settling
 	case permit != nil:
 		p.standing = checking
 	}

@@ -25,6 +25,7 @@ type rig struct {
 	held []Ticket
 	// overloaded counts those answers.
 	overloaded int
+	last       reason.Reason
 }
 
 func newRig() *rig {
@@ -44,6 +45,7 @@ func (r *rig) Answer(_ framing.Op, _ uint64, encoded []byte) {
 	if proto.Unmarshal(encoded, &answer) == nil && answer.Error.GetReason() == string(reason.Overloaded) {
 		r.overloaded++
 	}
+	r.last = reason.Reason(answer.Error.GetReason())
 }
 
 func (*rig) Leader(framing.Op, uint32, uint64) {}
@@ -146,7 +148,9 @@ func TestACrowdedProcessTakesOnlyCalmRootsAndSettlements(t *testing.T) {
 		if r.offer(conn, framing.Commit, "busy", 2) != 2 {
 			t.Error("calls that merely wait made the door refuse others")
 		}
-		r.door.crowding.until.Store(int64(time.Minute))
+		r.door.crowding.mu.Lock()
+		r.door.crowding.add(crowdedLag)
+		r.door.crowding.mu.Unlock()
 		if r.offer(conn, framing.Commit, "busy", 1) != 0 || r.offer(conn, framing.Commit, "calm", 2) != 1 ||
 			r.offer(conn, framing.Settle, "", 2) != 2 {
 			t.Error("the crowded door chose the wrong calls")
@@ -156,4 +160,96 @@ func TestACrowdedProcessTakesOnlyCalmRootsAndSettlements(t *testing.T) {
 			t.Error("the door refuses with few calls under way")
 		}
 	})
+}
+
+func TestACallCannotShowTheDoorOneTokenAndTheDecoderAnother(t *testing.T) {
+	// The generated decoder reads each of these as a later field 1, where protobuf allows none.
+	for _, hidden := range []string{
+		"\x8a\x80\x80\x80\x80\x01\x03own",
+		"\x0a\x83\x80\x80\x80\x80\x80\x80\x80\x80\x02own",
+	} {
+		r, request := newRig(), []byte("\x0a\x06victim"+hidden)
+		var decoded apiv1.CommitRequest
+		if err := decoded.UnmarshalVTUnsafe(request); err != nil || decoded.Token != "own" {
+			t.Fatalf("the decoder reads the token %q (%v)", decoded.Token, err)
+		}
+		r.door.Take(&Batch{Conn: r.proven(), Calls: []Call{{Ticket{Caller: r, Op: framing.Commit}, request}}})
+		if len(r.held) != 0 || r.last != reason.Invalid {
+			t.Errorf("%q reached the backend, or got %q", request, r.last)
+		}
+	}
+}
+
+func TestForgedCallsOnAnEdgesConnectionKeepOutNoSettlement(t *testing.T) {
+	r := newRig()
+	edge := r.proven()
+	r.offer(edge, framing.Commit, "forged", 50)
+	r.answerAll(reason.Unauthenticated.Errorf("forged"))
+	settlement := Call{Ticket: Ticket{Caller: r, Op: framing.Settle}}
+	r.door.Take(&Batch{Conn: edge, Calls: slices.Repeat([]Call{settlement}, connectionsWeight)})
+	before := r.overloaded
+	r.door.Take(&Batch{Conn: edge, KeyIsValid: true, Calls: []Call{settlement}})
+	if before == 0 || r.overloaded != before {
+		t.Errorf("%d calls without a key were refused, and %d with one", before, r.overloaded-before)
+	}
+}
+
+func TestALongKeyWeighsOnItsCalls(t *testing.T) {
+	r := newRig()
+	call := Call{Ticket: Ticket{Caller: r, Op: framing.Settle}}
+	r.door.Take(&Batch{Conn: r.connect(), Key: string(large[:16<<10]), Calls: []Call{call}})
+	if held := r.pool.Usage().AnonymousBytes; held < 16<<10 {
+		t.Errorf("only %d bytes count", held)
+	}
+}
+
+// stall makes the next probe wait that long for a processor, while a call of a busy root arrives.
+// It reports whether a call of that root gets in afterwards.
+func (r *rig) stall(conn *connlimit.Conn, wait time.Duration) bool {
+	commit := func() {
+		r.door.Take(&Batch{Conn: conn, Calls: []Call{{Ticket: Ticket{Caller: r, Op: framing.Commit}}}})
+	}
+	commit()
+	before := r.overloaded
+	r.door.crowding.began = r.door.crowding.began.Add(-wait)
+	commit()
+	time.Sleep(probeInterval)
+	synctest.Wait()
+	commit()
+	return r.overloaded == before
+}
+
+func TestOnlyALastingWantOfProcessorsIsACrowd(t *testing.T) {
+	const ms = time.Millisecond
+	waits := func(n int, each ...time.Duration) []time.Duration { return slices.Repeat(each, n) }
+	for name, c := range map[string]struct {
+		waits   []time.Duration
+		crowded bool
+	}{
+		"a pause":         {slices.Concat(waits(1, time.Minute), waits(3, 30*ms)), false},
+		"collections":     {slices.Repeat(slices.Concat(waits(10, 25*ms), waits(200, 0)), 5), false},
+		"a busy machine":  {slices.Repeat(append(waits(9, 0), 40*ms), 100), false},
+		"an overload":     {waits(50, 30*ms, 0), true},
+		"a deep overload": {waits(5, 300*ms), true},
+	} {
+		check := func(t *testing.T) {
+			r := newRig()
+			conn := r.proven()
+			// These wait for an election, or for a slow upstream.
+			for range 2 * manyBatches {
+				r.door.Take(&Batch{Conn: conn, Calls: []Call{{Ticket: Ticket{Caller: r, Op: framing.Settle}}}})
+			}
+			crowded := false
+			for _, wait := range c.waits {
+				crowded = !r.stall(conn, wait) || crowded
+			}
+			if crowded != c.crowded {
+				t.Errorf("%s: crowded is %v", name, crowded)
+			}
+			if time.Sleep(time.Second); !r.stall(conn, 20*ms) {
+				t.Errorf("%s: a second later, one short wait made the door refuse", name)
+			}
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, check) })
+	}
 }

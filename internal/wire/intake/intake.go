@@ -47,7 +47,9 @@ type Batch struct {
 	Conn *connlimit.Conn
 	// Service and Key are the service and the API key that the caller named, if any. The strings may be kept.
 	Service, Key string
-	Calls        []Call
+	// KeyIsValid may be set if the server knows the key. That gives it room at the door, and no right.
+	KeyIsValid bool
+	Calls      []Call
 	// InOrder lets a node's Take wait until it has passed the calls to their groups, so that the next batch
 	// follows them. It is for a gRPC stream, whose reader has nothing else to read.
 	InOrder bool

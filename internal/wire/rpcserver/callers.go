@@ -54,10 +54,14 @@ func (c Callers) identifyByToken(ctx context.Context, request any) {
 	}
 }
 
-// identifyByBatch is identifyByToken for a batch's first call.
+// knowsKey is for a connection that is short of room. An edge's carries strangers' calls along with operators'.
+func (c Callers) knowsKey(key string) bool { return key != "" && c.ByKey != nil && c.ByKey(key).IsKey }
+
+// identifyByBatch is identifyByToken for a batch's first call. It also sets KeyIsValid where the door needs that.
 func (c Callers) identifyByBatch(batch *intake.Batch) {
 	if len(batch.Calls) > 0 && batch.Conn.Anonymous() && c.ByToken != nil {
 		token, _ := batch.Calls[0].Credential()
 		batch.Conn.Identify(c.ByToken(string(token)))
 	}
+	batch.KeyIsValid = !batch.Conn.Proven() && c.knowsKey(batch.Key)
 }

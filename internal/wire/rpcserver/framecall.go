@@ -66,7 +66,7 @@ func (c *frameConn) startCall(id uint32, body []byte) error {
 		err, head.Method = errNoSuchCall(head.Method), unknownMethod
 	case len(request) > limits.Message:
 		err = errTooLarge
-	case len(c.calls) >= maxStreams:
+	case len(c.calls) >= maxStreams && !config.Callers.knowsKey(c.key):
 		err = errTooManyCalls
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -33,7 +35,11 @@ type frameRig struct {
 
 func newFrameRig(t *testing.T) *frameRig {
 	r := &frameRig{T: t, tickets: make(chan intake.Ticket, 100)}
-	r.server = New(Config{Life: t.Context(), Door: intake.NewDoor(r), Observe: func(string, error) {}})
+	keys := map[string]connlimit.Caller{"valid": {Name: "operator", IsKey: true}}
+	r.server = New(Config{
+		Life: t.Context(), Door: intake.NewDoor(r), Observe: func(string, error) {},
+		Callers: Callers{ByKey: func(key string) connlimit.Caller { return keys[key] }},
+	})
 	apiv1.RegisterSinkServer(r.server, r)
 	r.web = httptest.NewUnstartedServer(r.server)
 	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30})
@@ -182,4 +188,51 @@ func TestACallKeepsItsKeyAndEndsWhenCanceled(t *testing.T) {
 	}
 	must.Get(c.conn.Write(framing.AppendCall(nil, 0, framing.CallHead{Method: "/no/Such"}, nil)))
 	c.expectError(framing.Failure, reason.NotFound)
+}
+
+func TestCallsWithoutAValidKeyKeepOutNoneThatHasOne(t *testing.T) {
+	c := newFrameRig(t).dial()
+	head := framing.CallHead{Method: apiv1.Sink_ListPermits_FullMethodName}
+	// An edge's connection has had some valid key, and passes on any other.
+	c.send(framing.Key, 0, []byte("valid"))
+	c.send(framing.Key, 0, nil)
+	var calls []byte
+	for id := range uint32(maxStreams + 1) {
+		calls = framing.AppendCall(calls, id, head, nil)
+	}
+	must.Get(c.conn.Write(calls))
+	c.expectError(framing.Failure, reason.Overloaded)
+	c.send(framing.Key, 0, []byte("valid"))
+	must.Get(c.conn.Write(framing.AppendCall(nil, maxStreams, head, nil)))
+	c.send(framing.Cancel, maxStreams, nil)
+	c.expectError(framing.Failure, reason.Pending)
+}
+
+// sweepFor does what so much time would.
+func (r *frameRig) sweepFor(d time.Duration) {
+	for range d/sweepInterval + 1 {
+		r.server.eachConn(keptConn.sweep)
+	}
+}
+
+func TestAnIdleConnectionEndsAndOneThatAwaitsAnAnswerStays(t *testing.T) {
+	r := newFrameRig(t)
+	idle, waiting := r.dial(), r.dial()
+	idle.commit(0)
+	waiting.commit(1)
+	r.sweepFor(IdleTimeout)
+	idle.expectError(framing.GoingAway, reason.Unavailable)
+	r.answer(nil)
+	waiting.expect(framing.SinkAnswers)
+}
+
+func TestAFrameThatNeverEndsLosesItsConnection(t *testing.T) {
+	r := newFrameRig(t)
+	c := r.dial()
+	c.commit(1)
+	must.Get(c.conn.Write(framing.Append(nil, framing.Key, 0, []byte("key"))[:framing.HeaderSize+1]))
+	go pause.Every(t.Context(), time.Millisecond, func() { r.sweepFor(frameTimeout) })
+	if frame, err := c.frames.Next(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("got %v (%v)", frame, err)
+	}
 }
