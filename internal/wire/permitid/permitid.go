@@ -76,7 +76,7 @@ func decode(text string) (p ID) {
 // CheckService refuses the permit of another service.
 func (p ID) CheckService(service string) error {
 	if p.Service != service {
-		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %q; "+
+		return reason.Invalid.Errorf("the permit is for the service %.60q, and this call is for %.60q; "+
 			"send it to its own service", p.Service, service)
 	}
 	return nil
