@@ -31,6 +31,7 @@ batches. It decides nothing, and has no key that checks tokens or signs. See doc
 			if err := edge.GiveWay(); err != nil {
 				slog.Warn("running at the usual priority, so a busy edge may delay this machine's nodes", "error", err)
 			}
+			edge.ShareCores(command.Context(), c)
 			return edge.Run(command.Context(), c, slog.Default())
 		},
 	}

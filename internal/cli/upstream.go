@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +29,8 @@ dev, demo and drill start it for you. It is for tests: it has no keys and no TLS
 			if err != nil {
 				return err
 			}
+			// Many stand-ins share a machine with the product, and with more threads each spends its time waking them.
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
 			fmt.Fprintln(command.OutOrStdout(), "listening on", listener.Addr())
 			return standin.ServeUpstream(command.Context(), listener, dir)
 		},

@@ -13,13 +13,13 @@ import (
 
 // ratePerSender is what one goroutine sends with time to spare. The number of senders
 // follows from the workload alone, so a seed means the same due times on any machine.
-// A sender makes a thin caller's system call itself, and that can take 60 µs where it has to wake a core.
+// With many callers, a sender makes each one's system call itself, which can take 60 µs if it has to wake a core.
 const ratePerSender, thinRatePerSender = 25_000, 8_000
 
 // poisson starts goroutines that call send for each arrival between from and until.
 func (g *Generator) poisson(stream, n int, rate float64, from, until record.Time, send func(*lookahead, record.Time)) {
 	senders := int(math.Ceil(rate / ratePerSender))
-	if g.w.Connections > 0 && stream != streamOverloadEffects && stream != streamOverloadSpawns {
+	if g.w.UsesEdges() && stream != streamOverloadEffects && stream != streamOverloadSpawns {
 		senders = int(math.Ceil(rate / thinRatePerSender))
 	}
 	for index := range senders {
