@@ -32,7 +32,7 @@ A script that decoded the payload and read `carriers` must now use `rootfence ve
 | Derive the findings in the console's JavaScript | That is a second copy of the bucket rule and of the leaves' decoder. The console verifies nothing, so it can ask its node |
 
 The drill's checker now takes a packed certificate's findings from package `certificate`, and holds them against its own record as before. `test/independent` derives them with code of its own.
-That is as strict as before: the same package wrote the findings into the old payload, and a wrong one still differs from the record.
+That is as strict as before: the same package wrote the findings into the old payload, and a wrong one still differs from the record. A build that calls every accepted carrier rejected fails the toy drill 24 times.
 
 ## A reader's memory
 
