@@ -19,7 +19,9 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/drill/fault"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/internal/server/port"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -116,6 +118,31 @@ func TestEveryAnswerOfAFailingEdgeIsTrue(t *testing.T) {
 		case a.err != nil && row != "" && reason.Of(a.err) != reason.OutcomeUnknown:
 			t.Fatalf("%s took effect, and got %v", a.key, a.err)
 		}
+	}
+}
+
+func TestAStoppingEdgeAnswersItsSlowCommits(t *testing.T) {
+	t.Parallel()
+	s := start(t, local.Spec{Colocate: true, Services: []local.Service{local.StandIn("mail")}})
+	ctx, url, token := t.Context(), s.EdgeURLs("")[0], localtest.Carrier(t, s.operator, "run", "mail")
+	upstream := must(standin.DialUpstream(s.File.Upstreams[0].Address))
+	defer upstream.Close()
+	const delay = 2 * port.DrainTimeout
+	check(upstream.Set(ctx, standin.Behavior{Median: delay, P99: delay}))
+	body, status := fmt.Sprintf(`{"token":%q,"key":"slow"}`, token), make(chan int, 1)
+	go func() {
+		got, _, _ := s.send(http.MethodPost, url+apiv1.Sink_Commit_FullMethodName, body)
+		status <- got
+	}()
+	localtest.Eventually(t, func() error {
+		if must(upstream.Status(ctx)).Running == 0 && len(status) == 0 {
+			return errors.New("the commit has not reached the upstream")
+		}
+		return nil
+	})
+	check(s.Terminate("edge-0"))
+	if <-status == 0 {
+		t.Error("the edge closed the connection without an answer")
 	}
 }
 

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -26,8 +27,10 @@ func (e *edge) serve(ctx context.Context, p *port.Port) {
 	e.register(api)
 	p.Drain = port.EffectDrainTimeout
 	routes := e.routes(api, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect)))
+	stopped := make(chan time.Time, 1)
+	context.AfterFunc(ctx, func() { stopped <- time.Now() })
 	p.Serve(ctx, e.proxies.Handler(routes), api.GRPC)
-	api.Drain()
+	api.Drain(p.Drain - time.Since(<-stopped))
 }
 
 // batchesSingles is false while a node may be of version 5, which gives a whole receipt only to a unary call.

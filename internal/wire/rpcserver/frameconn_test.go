@@ -171,7 +171,7 @@ func TestAStoppingServerAnswersWhatItHasAndRefusesTheRest(t *testing.T) {
 	}
 	r.answer(nil)
 	c.expect(framing.SinkAnswers)
-	r.server.Drain()
+	r.server.Drain(closingTimeout)
 }
 
 func TestACallKeepsItsKeyAndEndsWhenCanceled(t *testing.T) {

@@ -2,7 +2,6 @@ package rpcserver_test
 
 import (
 	"bufio"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -29,7 +28,7 @@ import (
 // mirror is a port whose answers show all that its backend was given.
 type mirror struct {
 	address string
-	stop    func()
+	api     *rpcserver.Server
 	// viaWeb counts the requests that net/http has served. held, if set, gets each answer to send.
 	viaWeb atomic.Int64
 	held   chan func()
@@ -67,11 +66,11 @@ func serveMirror(t testing.TB, hot bool, held chan func()) *mirror {
 	if err != nil {
 		t.Fatal(err)
 	}
-	life, stop := context.WithCancel(t.Context())
-	m := &mirror{address: listener.Addr().String(), stop: stop, held: held}
+	life, m := t.Context(), &mirror{address: listener.Addr().String(), held: held}
 	api := rpcserver.New(rpcserver.Config{
 		Life: life, Door: intake.NewDoor(m), Observe: func(string, error) {}, Singles: func() bool { return true },
 	})
+	m.api = api
 	apiv1.RegisterSinkServer(api, apiv1.UnimplementedSinkServer{})
 	apiv1.RegisterAuthorityServer(api, apiv1.UnimplementedAuthorityServer{})
 	pool := connlimit.New(connlimit.Limits{Connections: 1000, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30})
@@ -90,7 +89,7 @@ func serveMirror(t testing.TB, hot bool, held chan func()) *mirror {
 			fmt.Fprintf(w, "proxied %s %v %q", r.RequestURI, r.Header, body)
 		}), api.GRPC)
 	}()
-	t.Cleanup(api.Drain)
+	t.Cleanup(func() { api.Drain(port.DrainTimeout) })
 	t.Cleanup(func() { <-stopped })
 	return m
 }
@@ -221,9 +220,10 @@ func TestAStopAnswersTheHotCallsUnderWay(t *testing.T) {
 	idle, busy := m.dial(t), m.dial(t)
 	fmt.Fprint(idle, hotCommit)
 	(<-m.held)()
-	fmt.Fprint(busy, hotCommit)
+	// A caller that reads "Connection: close" concludes that its later requests were not served.
+	fmt.Fprint(busy, hotCommit+strings.Replace(hotCommit, "fence\r", "proxy\r", 1))
 	answer := <-m.held
-	m.stop()
+	m.api.SendAway() // The port goes on, as a node's does while its last effects settle.
 	if got, err := io.ReadAll(idle); err != nil || !strings.HasPrefix(string(got), "HTTP/1.1 200") {
 		t.Errorf("the idle connection got %q, and ended with %v", got, err)
 	}

@@ -41,8 +41,8 @@ type hotConn struct {
 	answered sync.Cond
 	// open is the method of the call that has no answer yet, or nil.
 	open *single
-	// leaving says that no further call begins.
-	leaving bool
+	// leaving says that no further call begins here. After saidClose, none may begin in net/http either.
+	leaving, saidClose bool
 	// quiet counts the server's sweeps since a call ended.
 	quiet int
 	// partial counts them since a part of a request arrived, from 1. It is 0 between requests.
@@ -65,7 +65,9 @@ func (c *hotConn) run() {
 	for c.open != nil {
 		c.answered.Wait()
 	}
-	c.leaving = true
+	if c.leaving = true; c.saidClose {
+		c.unread = nil
+	}
 	c.mu.Unlock()
 	c.limited.BlockWrites()
 	c.memory.Release()
@@ -200,7 +202,7 @@ func (c *hotConn) Answer(_ framing.Op, _ uint64, answer []byte) {
 	defer c.mu.Unlock()
 	// The reader notices a broken connection.
 	_, _ = c.conn.Write(c.server.hotReply(room, c.open, answer, c.leaving))
-	c.open, c.quiet = nil, 0
+	c.open, c.quiet, c.saidClose = nil, 0, c.leaving
 	c.answered.Signal()
 }
 

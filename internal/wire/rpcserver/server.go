@@ -23,11 +23,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-const (
-	sweepInterval = 5 * time.Second
-	// drainTimeout is how long Drain waits for the calls under way.
-	drainTimeout = 2 * time.Second
-)
+const sweepInterval = 5 * time.Second
 
 var errStopping = reason.Unavailable.Errorf("this node is stopping; try another node")
 
@@ -190,10 +186,10 @@ func (s *Server) sendAway() {
 }
 
 // Drain ends the kept connections, which a port does not know of. It returns once their calls are answered,
-// or after a short time.
-func (s *Server) Drain() {
+// or after the timeout.
+func (s *Server) Drain(timeout time.Duration) {
 	s.sendAway()
-	cut := time.AfterFunc(drainTimeout, func() { s.eachConn(keptConn.cut) })
+	cut := time.AfterFunc(timeout, func() { s.eachConn(keptConn.cut) })
 	defer cut.Stop()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,4 @@
+package rpcserver
+
+// SendAway does what the end of the server's life does, and returns once every connection has been told.
+func (s *Server) SendAway() { s.sendAway() }
