@@ -87,14 +87,6 @@ func New(config Config) *Server {
 // Metrics returns the API's own metrics.
 func (a *Server) Metrics() prometheus.Collector { return a.spawns.Metrics() }
 
-// Spawn implements apiv1.AuthorityServer.
-func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
-	if !a.config.Authority {
-		return nil, errNoAuthority
-	}
-	return a.spawns.Spawn(ctx, r)
-}
-
 // Take implements intake.Backend, for spawns.
 func (a *Server) Take(batch *intake.Batch) {
 	if a.config.Authority {

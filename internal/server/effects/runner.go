@@ -53,16 +53,6 @@ func New(sink guard.BatchSink, upstream guard.Upstream, log *slog.Logger, lock *
 	return r
 }
 
-// Commit carries out one effect, and waits for it.
-func (r *Runner) Commit(carrier ident.Carrier, request *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
-	if err := r.places.Enter(carrier); err != nil {
-		return nil, err
-	}
-	defer r.places.Leave(carrier)
-	done, err := r.guard.Do(r.actContext(), copyEffect(request), r.upstream)
-	return done, cmp.Or(err, checkLasting(done))
-}
-
 var (
 	errNotProcessed = reason.Unavailable.Errorf("the upstream did not process the effect; try again with the same key")
 	errStillOpen    = reason.InProgress.Errorf("the upstream may still be at work on the effect; " +

@@ -242,18 +242,14 @@ func checkOutcome(outcome ident.Outcome, r *apiv1.SettleRequest) error {
 	return nil
 }
 
-// do carries out one call and waits for it.
+// do carries out one call that is no commit, and waits for it.
 func (h *hosted) do(call *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
 	var op sink.Op
 	partition, err := h.prepare(new(parser), h.server.config.Caller.Map(), call, &op)
 	if err != nil {
 		return nil, err
 	}
-	if op.Kind != sink.Commit || !partition.External {
-		return h.server.Send(partition, &op)
-	}
-	done, err := h.runner.Commit(op.Carrier, call.Commit)
-	return &apiv1.SinkAnswer{Receipt: done.GetReceipt(), Replayed: done.GetReplayed()}, err
+	return h.server.Send(partition, &op)
 }
 
 func (h *hosted) Admit(_ context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {

@@ -2,7 +2,6 @@ package sinkapi
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 
@@ -12,52 +11,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
-
-// Commit implements apiv1.SinkServer.
-func (s *Server) Commit(ctx context.Context, r *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
-	call := &apiv1.SinkCall{Commit: r}
-	h, err := s.serviceFor(ctx, call)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := h.do(call)
-	if err != nil {
-		return nil, err
-	}
-	return &apiv1.CommitResponse{Receipt: answer.Receipt, Replayed: answer.Replayed}, nil
-}
-
-// Admit implements apiv1.SinkServer.
-func (s *Server) Admit(ctx context.Context, r *apiv1.AdmitRequest) (*apiv1.AdmitResponse, error) {
-	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Admit: r})
-	if err != nil {
-		return nil, err
-	}
-	return h.Admit(ctx, r)
-}
-
-// CheckPermit implements apiv1.SinkServer.
-func (s *Server) CheckPermit(ctx context.Context, r *apiv1.CheckPermitRequest) (*apiv1.CheckPermitResponse, error) {
-	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Check: r})
-	if err != nil {
-		return nil, err
-	}
-	return h.CheckPermit(ctx, r)
-}
-
-// Settle implements apiv1.SinkServer.
-func (s *Server) Settle(ctx context.Context, r *apiv1.SettleRequest) (*apiv1.SettleResponse, error) {
-	h, err := s.serviceFor(ctx, &apiv1.SinkCall{Settle: r})
-	if err != nil {
-		return nil, err
-	}
-	return h.Settle(ctx, r)
-}
-
-func (s *Server) serviceFor(ctx context.Context, call *apiv1.SinkCall) (*hosted, error) {
-	g := s.gate(rpc.Key(ctx), rpc.Header(ctx, rpc.ServiceHeader))
-	return g.pass(call)
-}
 
 // usualServices is how many services a batch seldom exceeds.
 const usualServices = 16

@@ -37,22 +37,13 @@ type spawn struct {
 	answer  apiv1.SpawnAnswer
 }
 
-// spawnCaller is a batch, or a single call.
+// spawnCaller is one batch.
 type spawnCaller struct {
 	gone func() bool
 	out  *relay.Outbox[*apiv1.SpawnAnswer]
 }
 
 func (s *spawn) weight() int { return 1 + len(s.children) }
-
-// Spawn answers one call.
-func (a *Server) Spawn(ctx context.Context, r *apiv1.SpawnRequest) (*apiv1.SpawnResponse, error) {
-	var answer *apiv1.SpawnAnswer
-	relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
-		a.takeSpawns(&spawnCaller{func() bool { return ctx.Err() != nil }, out}, []*apiv1.SpawnCall{{Request: r}})
-	}, func(answers []*apiv1.SpawnAnswer) { answer = answers[0] })
-	return &apiv1.SpawnResponse{Carriers: answer.Carriers}, reason.FromProto(answer.Error)
-}
 
 // takeSpawns checks one MAC of each token, so that nobody can use up another root's share of the queue.
 func (a *Server) takeSpawns(caller *spawnCaller, batch []*apiv1.SpawnCall) {
