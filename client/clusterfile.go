@@ -43,6 +43,8 @@ type ClusterNode struct {
 	// OperatorURL is an authority node's port for the calls that need a key. Agents cannot use up its room.
 	OperatorURL string `json:"operatorUrl,omitempty"`
 	ProxyURL    string `json:"proxyUrl,omitempty"`
+	// OnlyAtEdges says that the service is a reverse proxy with no ProxyURL, which agents reach through the edges.
+	OnlyAtEdges bool   `json:"onlyAtEdges,omitempty"`
 	PID         int    `json:"pid,omitempty"`
 	DataDir     string `json:"dataDir,omitempty"`
 	// Config is the path of the node's configuration.

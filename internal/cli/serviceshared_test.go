@@ -42,6 +42,39 @@ func TestASharedServiceIsAddedWithoutARestartAndOutlivesLostDisks(t *testing.T) 
 	s.exports("early", 3, 2)
 }
 
+func TestAnEdgeServesASharedProxyFromItsAdditionUntilItsRemoval(t *testing.T) {
+	upstream := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(upstream.Close)
+	s := startSite(t, local.Spec{Services: fleet.StandIns("payments"), Edges: 1})
+	s.exits(0, "service add wiki --shared --handler http --upstream "+upstream.URL, "Added wiki")
+	carrier := s.Root("writer", 1, "wiki")[0]
+	write := func() reason.Reason {
+		request := must.Get(http.NewRequestWithContext(s.Ctx, http.MethodPost, s.Cluster.File.Edges[0].URL, nil))
+		request.Host = "wiki.localhost"
+		request.Header = http.Header{"Authorization": {"Bearer " + carrier.Token}, "Idempotency-Key": {"page"}}
+		answer := must.Get(http.DefaultClient.Do(request))
+		defer answer.Body.Close()
+		return reason.Reason(answer.Header.Get("Rootfence-Reason"))
+	}
+	var got reason.Reason
+	s.Until("the write has a lasting answer", func() bool { got = write(); return !got.Temporary() && !got.Uncertain() })
+	if got != "" {
+		t.Errorf("the first write got %s", got)
+	}
+	s.exits(0, "service set wiki --timeout 1m", "Set for wiki")
+	s.exits(0, "revoke writer --reason done --yes")
+	s.exports("writer", 0, 1)
+	s.exits(0, "service remove wiki", "is removed")
+	s.Until("the edge refuses for good", func() bool { return write() == reason.Invalid })
+}
+
+func TestASharedProxyNeedsAnEdge(t *testing.T) {
+	s := startSite(t, local.Spec{Services: fleet.StandIns("payments")})
+	s.exits(1, "service add wiki --shared --handler http --upstream http://127.0.0.1:0", "rootfence edge add")
+	s.exits(0, "service add wiki --shared --external", "Added wiki")
+	s.exits(1, "service set wiki --timeout 1m", "not a reverse proxy")
+}
+
 func TestAServiceIsRemovedOnceItsRootsAndReboundCarriersHaveEnded(t *testing.T) {
 	upstream := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(upstream.Close)

@@ -116,7 +116,8 @@ func (f *clusterFlags) checkHasProxy(service string) error {
 	hosts := slices.DeleteFunc(file.Nodes, func(n client.ClusterNode) bool {
 		return n.Service != service && !slices.Contains(n.Services, service)
 	})
-	if len(hosts) > 0 && !slices.ContainsFunc(hosts, func(n client.ClusterNode) bool { return n.ProxyURL != "" }) {
+	hasProxy := func(n client.ClusterNode) bool { return n.ProxyURL != "" || n.OnlyAtEdges }
+	if len(hosts) > 0 && !slices.ContainsFunc(hosts, hasProxy) {
 		return fmt.Errorf("%s is not a reverse proxy, so it has no such settings; check the name", service)
 	}
 	return nil

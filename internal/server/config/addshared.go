@@ -13,7 +13,7 @@ import (
 // AddSharedService plans a new service on the shared sink nodes, and returns those. It gets no port. An interrupted
 // command may plan the same service again.
 func (p *Plan) AddSharedService(s ServiceDescription, m *topology.Map) ([]*Placement, error) {
-	neighbor := p.Neighbor(m, s.Name)
+	neighbor, isShared := p.Neighbor(m, s.Name), func(e *EdgePlacement) bool { return e.Only == "" }
 	switch err := errors.Join(limits.NewService(s.Name), s.checkHandler(), s.hosted().checkSpelling()); {
 	case err != nil:
 		return nil, err
@@ -23,6 +23,9 @@ func (p *Plan) AddSharedService(s ServiceDescription, m *topology.Map) ([]*Place
 		return nil, errors.New("a service with code of its own needs nodes of its own; leave out --shared")
 	case neighbor == "":
 		return nil, errors.New("the cluster has no shared sink nodes; leave out --shared")
+	case s.hosted().isOnlyAtEdges() && !slices.ContainsFunc(p.Edges, isShared):
+		return nil, errors.New("agents reach a shared proxy through an edge, and the cluster has none; " +
+			"run `rootfence edge add` first, or leave out --shared")
 	}
 	services := &p.Description.Services
 	s.Partitions = p.service(neighbor).Partitions
@@ -52,6 +55,8 @@ func (p *Plan) AddSharedService(s ServiceDescription, m *topology.Map) ([]*Place
 	}
 	return nodes, nil
 }
+
+func (s Service) isOnlyAtEdges() bool { return s.Handler == "http" && s.Listen == "" }
 
 func (p *Plan) service(name string) *ServiceDescription {
 	services := p.Description.Services

@@ -248,6 +248,7 @@ func clusterEntries(dir string, node *Placement) (entries []client.ClusterNode) 
 		if s.Listen != "" {
 			sink.ProxyURL = node.url(s.Listen)
 		}
+		sink.OnlyAtEdges = s.isOnlyAtEdges()
 		entries, entry.ProxyURL = append(entries, sink), cmp.Or(entry.ProxyURL, sink.ProxyURL)
 	}
 	if node.Authority {

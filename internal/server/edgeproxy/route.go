@@ -1,8 +1,10 @@
 package edgeproxy
 
 import (
+	"context"
 	"crypto/x509"
 	"encoding/pem"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,7 +12,9 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 // apiPrefix begins the path of every call of rootfence's own. Those are never proxied, whatever their host.
@@ -23,7 +27,7 @@ func (p *Proxies) Handler(next http.Handler) http.Handler {
 		handler := p.find(service).handler
 		switch {
 		case handler != nil:
-		case service == "" || !p.isExternal(service):
+		case service == "" || !p.isExternal(service) && !p.mayBeNew(service, r):
 			handler = next
 		default:
 			handler = p.awaitOffer(service)
@@ -45,18 +49,45 @@ func (p *Proxies) labelOf(r *http.Request) string {
 	return label
 }
 
-func (p *Proxies) isExternal(service string) bool {
-	return slices.ContainsFunc(p.client.Map().Services, func(s *apiv1.Service) bool {
-		return s.Name == service && s.External
+// listed returns nil for a service that the edge's map lacks.
+func (p *Proxies) listed(service string) *apiv1.Service {
+	for _, s := range p.client.Map().Services {
+		if s.Name == service {
+			return s
+		}
+	}
+	return nil
+}
+
+func (p *Proxies) isExternal(service string) bool { return p.listed(service).GetExternal() }
+
+// mayBeNew asks for a newer map, since an agent would take the edge's 404 for its upstream's answer.
+// A request without a token, such as a balancer's probe, waits for no node.
+func (p *Proxies) mayBeNew(service string, r *http.Request) bool {
+	if !hasToken(r) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	return p.client.RefreshMap(ctx) != nil || p.isExternal(service)
+}
+
+func hasToken(r *http.Request) bool {
+	user, password, _ := r.BasicAuth()
+	texts := slices.Concat(slices.Collect(maps.Values(r.Header))...)
+	return slices.ContainsFunc(append(texts, user, password), func(text string) bool {
+		return strings.Contains(text, token.Prefix)
 	})
 }
 
 // awaitOffer returns the service's proxy if one is offered soon, and otherwise a handler that refuses.
 func (p *Proxies) awaitOffer(service string) (handler http.Handler) {
-	refusal := reason.Unavailable.Errorf("this edge has no proxy for %q; "+
+	var refusal error = reason.Unavailable.Errorf("this edge has no proxy for %q; "+
 		"if the service is one, try again, or see `rootfence edge status`", service)
 	if !p.config.Serves(service) {
 		refusal = reason.Forbidden.Errorf("this edge does not serve %q; use one of that service's edges", service)
+	} else if p.listed(service).GetRemoved() {
+		refusal = topology.ErrRemoved(service)
 	} else if p.await(func() bool {
 		handler = p.find(service).handler
 		return handler != nil
