@@ -42,6 +42,27 @@ func TestASharedServiceIsAddedWithoutARestartAndOutlivesLostDisks(t *testing.T) 
 	s.exports("early", 3, 2)
 }
 
+// Its log may have been cleared on disks that are older than the service.
+func TestAnAddedServiceWaitsUntilTheArchiveShowsThatItHasNoPast(t *testing.T) {
+	s := startSite(t, local.Spec{Services: fleet.StandIns("payments"), Partitions: 1})
+	s.awaitPoint()
+	batch := strings.Replace(s.objects("payments.0/stream")[0], "payments.0", "refunds.0", 1)
+	s.Must(os.MkdirAll(filepath.Dir(batch), 0o700))
+	s.Must(os.WriteFile(batch, []byte("history that cannot be read"), 0o600))
+	s.exits(0, "service add refunds --shared --handler payments")
+	effect := fleet.Effect(s.Root("refunded", 1, "refunds")[0], "key")
+	s.Until("the refusal names the archive", func() bool {
+		_, err := s.CommitAt(s.Nodes("payments")[0], "refunds", effect)
+		if err == nil {
+			t.Fatal("it committed an effect")
+		}
+		return strings.Contains(err.Error(), "waits for the archive")
+	})
+	s.pay("paid", "payments", 1)
+	s.Must(os.Remove(batch))
+	s.Commit("refunds", effect)
+}
+
 func TestAnEdgeServesASharedProxyFromItsAdditionUntilItsRemoval(t *testing.T) {
 	upstream := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	t.Cleanup(upstream.Close)

@@ -65,6 +65,8 @@ type Config struct {
 	KeyChanges []*pb.KeyChange
 	// Setups says how the node runs each hosted service.
 	Setups map[string]*pb.ServiceSetup
+	// Added has the services that joined their logs while those ran.
+	Added map[string]bool
 	// A sweep is due after SweepBytes of changes or SweepBatches batches at least, and a batch is full at BatchBytes.
 	// A piece of a recall is full at BatchBytes too, and an epoch stays if its children take more than ChildrenBytes.
 	// Zero is the default, which only tests shrink.

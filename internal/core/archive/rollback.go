@@ -24,11 +24,19 @@ const recheckAfter = 250 * time.Millisecond
 
 // Suspicion returns the error for all that must wait while the group is suspect, or nil.
 func (w *Worker) Suspicion() error {
-	if w.config == nil || !w.host.Leader.Suspect() {
+	if w.config == nil || !w.isInDoubt() {
 		return nil
+	}
+	if !w.host.Leader.Suspect() {
+		return reason.Unavailable.Errorf("%s is new, and waits for the archive to show that it has no earlier history; "+
+			"try again, or have an operator run `rootfence status`", w.host.Group.Name)
 	}
 	return reason.Unavailable.Errorf("most members of %s have restarted, so it waits for the archive to show that its "+
 		"disks are current; try again, or have an operator run `rootfence status`", w.host.Group.Name)
+}
+
+func (w *Worker) isInDoubt() bool {
+	return w.host.Leader.Suspect() || w.census.newcomer && !w.census.compared
 }
 
 // A group that lacks no batch is cleared, although the cluster's disks may all be old. Any batch that it then seals
@@ -39,6 +47,9 @@ func (w *Worker) Suspicion() error {
 type census struct {
 	// restarted says that this leader began as a suspect.
 	restarted bool
+	// newcomer says that the group seems to have just joined a shared log. That log may have been cleared without it,
+	// on disks from before it joined. So it asks the store itself.
+	newcomer bool
 	// cleared has the groups that have said that they are not suspect.
 	cleared []topology.GroupID
 	asking  bool

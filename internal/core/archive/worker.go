@@ -29,6 +29,8 @@ type Host struct {
 	Group  *topology.Group
 	State  store.Reader
 	Stream *Stream
+	// Unused says that the group is a partition with no row.
+	Unused bool
 	// Propose commits an entry, and then calls applied.
 	Propose func(entry *pb.ArchiveEntry, applied func())
 	// RootsPrefix is that of the table of roots, which a sweep lists along with the mirrored ones.
@@ -94,6 +96,7 @@ func NewWorker(config *Config, host Host) *Worker {
 	} else {
 		w.folder = Folder{Store: config.Store, Generation: host.Leader.Map().Proto.Generation, Group: host.Group.Name}
 		w.folder.trust, w.folder.signer = config.Trust, SignerOf(host.Group)
+		w.census.newcomer = config.Added[host.Group.Service] && host.Unused && !host.Stream.Started()
 	}
 	return w
 }
@@ -105,10 +108,10 @@ func (w *Worker) Step(now replica.Instant) replica.Instant {
 	}
 	w.finishJobs()
 	wake := w.expireReads(now)
-	if w.host.Leader.Suspect() || w.census.held && !w.census.compared {
+	if w.isInDoubt() || w.census.held && !w.census.compared {
 		wake = min(wake, w.run(&w.check, now, (*Worker).ruleOutRollback))
 	}
-	if !w.host.Leader.Suspect() {
+	if !w.isInDoubt() {
 		wake = min(wake, w.runTasks(now))
 	}
 	return min(wake, w.nextPoll(now))
@@ -268,7 +271,7 @@ func (w *Worker) Upload(pack *Pack, fill func(), done func(error)) {
 func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
 	if w.Suspicion() != nil {
 		g.Archive = &apiv1.ArchiveHealth{
-			Suspect: true, Failure: failureText(cmp.Or(w.check.failure, errSlow)),
+			Suspect: w.host.Leader.Suspect(), Failure: failureText(cmp.Or(w.check.failure, errSlow)),
 			// It has sealed nothing since it began to lead.
 			FailingMs: uint64((w.host.Leader.Now() - w.sealedAt).Milliseconds()),
 		}

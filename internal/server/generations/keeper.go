@@ -69,9 +69,9 @@ func (k *Keeper) GroupsOf(c *config.Node) *archive.Config {
 		signers, active := c.Keys.Signers(owner)
 		groups.Signers[owner] = signers[active]
 	}
-	groups.Setups = map[string]*pb.ServiceSetup{}
+	groups.Setups, groups.Added = map[string]*pb.ServiceSetup{}, map[string]bool{}
 	for _, s := range c.Services {
-		groups.Setups[s.Name] = s.Setup()
+		groups.Setups[s.Name], groups.Added[s.Name] = s.Setup(), s.Added
 	}
 	return &groups
 }
