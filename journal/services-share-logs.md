@@ -54,7 +54,7 @@ no shard needs an entry. Deleting the partitions would need that entry, and a ne
 
 | found on real processes | change |
 |---|---|
-| **One key was committed twice, although the archive had the first effect.** All sinks got disks from just before `service add --shared`, and started while the authority was paused. Their maps lacked the service, and its idle neighbors had lost no batch, so the log was cleared. The tenant then joined it empty, and took a retry before its first upload stopped the nodes. Two of two runs showed it. Four runs through an edge had not, since that road is slower | An added tenant with no row and no stream asks the store before it serves (`census.newcomer`). That goes by its state, so it holds under any leader. Passing the suspicion on within one leadership would not. Clearing a log only under a fresh map would miss a node whose files went back too. The price is that a service which is added while the store is down waits for it, and no vouch ends that |
+| **One key was committed twice, although the archive had the first effect.** All sinks got disks from just before `service add --shared`, and started while the authority was paused. Their maps lacked the service, and its idle neighbors had lost no batch, so the log was cleared. The tenant then joined it empty, and took a retry before its first upload stopped the nodes. Two of two runs showed it. Three runs through an edge had not, since that road is slower | An added tenant with no row and no stream asks the store before it serves (`census.newcomer`). That goes by its state, so it holds under any leader. Passing the suspicion on within one leadership would not. Clearing a log only under a fresh map would miss a node whose files went back too. The price is that a service which is added while the store is down waits for it, and no vouch ends that |
 | For up to 2 s after the addition, an edge answered 404 for the proxy, which an agent would take for its upstream's answer | An edge asks for a newer map before it gives up on a request with a token |
 | After the removal, an edge told callers to try again for ever | It says that the service was removed |
 | `service set` refused a proxy with no port, so a wrong credential file could not be corrected | `cluster.json` marks such a proxy `onlyAtEdges` |
@@ -67,7 +67,7 @@ These attempts found nothing:
   Its 438 roots' ledgers had each of 25,316 confirmed effects once, and nothing committed after an acknowledgement.
 - An addition went on after an interruption, with one sink wiped and another added meanwhile.
 - A proxy with no port masked a former secret and followed observe mode, and its resolver ended the permit of a killed edge.
-- An upgraded cluster of 0.5.0 refused both commands until its last node was upgraded. It then added services, lost a disk, and was restored with their ledgers.
+- A cluster of 0.5.0 refused both commands while its authority was still old. Afterwards it added services, lost a disk, and was restored with their ledgers.
 
 ## Measurements
 
