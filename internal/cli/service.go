@@ -19,7 +19,7 @@ import (
 )
 
 func newServiceCommand() *cobra.Command {
-	command := newParentCommand("service", "Add, change, grow or remove a protected service, or declare facts about one")
+	command := newParentCommand("service", "Add, change, grow or remove a service, or declare facts about one")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(
 		newServiceAddCommand(cluster, output), newServiceSetCommand(cluster, output),

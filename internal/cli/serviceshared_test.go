@@ -73,12 +73,13 @@ func TestAnEdgeServesASharedProxyFromItsAdditionUntilItsRemoval(t *testing.T) {
 		request := must.Get(http.NewRequestWithContext(s.Ctx, http.MethodPost, s.Cluster.File.Edges[0].URL, nil))
 		request.Host = "wiki.localhost"
 		request.Header = http.Header{"Authorization": {"Bearer " + carrier.Token}, "Idempotency-Key": {"page"}}
-		answer := must.Get(http.DefaultClient.Do(request))
+		answer, err := http.DefaultClient.Do(request)
+		s.Must(err)
 		defer answer.Body.Close()
 		return reason.Reason(answer.Header.Get("Rootfence-Reason"))
 	}
 	var got reason.Reason
-	s.Until("the write has a lasting answer", func() bool { got = write(); return !got.Temporary() && !got.Uncertain() })
+	s.Until("the answer is final", func() bool { got = write(); return !got.Temporary() && !got.Uncertain() })
 	if got != "" {
 		t.Errorf("the first write got %s", got)
 	}

@@ -28,7 +28,7 @@ func (w *Worker) Suspicion() error {
 		return nil
 	}
 	if !w.host.Leader.Suspect() {
-		return reason.Unavailable.Errorf("%s is new, and waits for the archive to show that it has no earlier history; "+
+		return reason.Unavailable.Errorf("%s is new, and waits for the archive to show that it has no history; "+
 			"try again, or have an operator run `rootfence status`", w.host.Group.Name)
 	}
 	return reason.Unavailable.Errorf("most members of %s have restarted, so it waits for the archive to show that its "+
