@@ -59,3 +59,20 @@ func TestAClientOfNodesTakesNoMapFromAnEdge(t *testing.T) {
 		t.Errorf("n1 is now taken to be at %s", got)
 	}
 }
+
+func TestAnEdgeDoesNotHoldItsCallersLongAtASilentNode(t *testing.T) {
+	c := newClient(Config{})
+	defer c.Close()
+	for _, relayed := range []bool{true, false} {
+		closed := false
+		l := &link{port: c.nodeAt("").main, calls: map[uint32]*call{}, hangUp: func(error) { closed = true }}
+		l.add(&call{relayed: relayed})
+		l.state, l.wire = serving, socketWire{}
+		for range relayCloseTicks {
+			l.listen(0)
+		}
+		if closed != relayed {
+			t.Errorf("relayed is %t, and closed is %t", relayed, closed)
+		}
+	}
+}

@@ -167,7 +167,7 @@ func (l *link) add(c *call) bool {
 	for l.lastID++; l.lastID == 0 || l.calls[l.lastID] != nil; {
 		l.lastID++
 	}
-	l.calls[l.lastID] = c
+	l.calls[l.lastID], l.relays = c, l.relays || c.relayed
 	l.enqueue(l.lastID, c)
 	haste := withNextBatch
 	if c.awaited || len(l.calls) == 1 || len(l.queue) == batchCalls {

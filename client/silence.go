@@ -18,6 +18,8 @@ const (
 	failTicks = 12
 	// After these the connection is closed. A balancer may then choose another edge, but a node has only itself.
 	balancedCloseTicks, closeTicks = 20, 300
+	// An edge that is cut off gives up sooner, since its callers may have another edge.
+	relayCloseTicks = 60
 	// On a slow network a ping waits behind a large call, which gets one more tick for each slowBytesPerTick.
 	slowBytesPerTick, maxDoublings = 16 << 10, 4
 	// A server whose pong was late may be silent for lateFactor times that long as well, for lateLapse.
@@ -31,6 +33,8 @@ var errSilent = errors.New("the server fell silent")
 // silence says for how long a link with open calls has heard nothing.
 type silence struct {
 	quiet int
+	// relays says that the link has carried another's call.
+	relays bool
 	// arrived says that a part of a frame has.
 	arrived atomic.Bool
 	// pingedAt is 0 unless a ping is unanswered.
@@ -73,7 +77,8 @@ func (l *link) listen(now instant) (silent bool) {
 	case quiet >= failTicks:
 		p.failed.Store(true)
 	}
-	if l.wire != nil && (quiet >= closeTicks || quiet >= balancedCloseTicks && p.client.edge.Load() == p.node) {
+	if l.wire != nil && (quiet >= closeTicks || quiet >= relayCloseTicks && l.relays ||
+		quiet >= balancedCloseTicks && p.client.edge.Load() == p.node) {
 		p.silentEnds.Add(1)
 		l.hangUp(errSilent)
 	}
