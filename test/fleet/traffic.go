@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -51,6 +52,23 @@ type confirmation struct {
 // Traffic starts the agents of that many roots, each of which rests between its effects. End it with Finish.
 func (f *Fleet) Traffic(roots int, rest time.Duration) *Traffic {
 	f.Helper()
+	return f.TrafficThrough(f.Client, roots, rest)
+}
+
+// EdgeClient returns a client that is given all the shared edges, and no key.
+func (f *Fleet) EdgeClient() *client.Client {
+	f.Helper()
+	access, err := f.Cluster.File.Config()
+	f.Must(err)
+	c, err := client.New(f.Ctx, client.Config{URLs: f.Cluster.EdgeURLs(""), TLS: access.TLS})
+	f.Must(err)
+	f.Cleanup(func() { c.Close() })
+	return c
+}
+
+// TrafficThrough is Traffic whose agents use that client.
+func (f *Fleet) TrafficThrough(via *client.Client, roots int, rest time.Duration) *Traffic {
+	f.Helper()
 	t := &Traffic{Fleet: f, rebound: map[string]bool{}, acknowledged: map[string]time.Time{}}
 	f.Cleanup(t.running.Wait)
 	f.Root(successor, 0, Services...)
@@ -61,7 +79,7 @@ func (f *Fleet) Traffic(roots int, rest time.Duration) *Traffic {
 			for _, service := range Services {
 				a := &agent{root: root, service: service, carrier: carrier}
 				t.agents = append(t.agents, a)
-				t.running.Go(func() { a.run(f, rest) })
+				t.running.Go(func() { a.run(f, via, rest) })
 			}
 		}
 	}
@@ -69,10 +87,10 @@ func (f *Fleet) Traffic(roots int, rest time.Duration) *Traffic {
 	return t
 }
 
-func (a *agent) run(f *Fleet, rest time.Duration) {
+func (a *agent) run(f *Fleet, via *client.Client, rest time.Duration) {
 	for n := 0; ; n++ {
 		request, sent := Effect(a.carrier, fmt.Sprint("k", n)), time.Now()
-		reply, err := f.Client.Commit(f.Ctx, a.service, request)
+		reply, err := via.Commit(f.Ctx, a.service, request)
 		if err != nil {
 			testEnded := errors.Is(f.Ctx.Err(), context.Canceled)
 			a.refused = request

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/test/fleet"
@@ -30,4 +31,20 @@ func TestAnEdgeServesTheFifthReleasesNodesAndCallers(t *testing.T) {
 	if !strings.Contains(receipt, "payments.") {
 		t.Errorf("the commit printed %q", receipt)
 	}
+}
+
+func TestNoEffectFailsThroughEdgesWhileTheNodesAreUpgraded(t *testing.T) {
+	f := fleet.Start(t, local.Spec{
+		Release: buildRelease(t, fifthRelease), Shards: 1, Edges: 2, Colocate: true,
+		Services: fleet.StandIns(fleet.Services...),
+	})
+	traffic := f.TrafficThrough(f.EdgeClient(), len(allNodes(f))+1, time.Millisecond)
+	for _, node := range allNodes(f) {
+		f.Must(f.Cluster.Upgrade(node))
+		traffic.Revoke(1)
+		f.Must(f.Cluster.WaitReady(f.Ctx))
+		traffic.Progress()
+	}
+	awaitNewVersion(f)
+	traffic.Finish()
 }
