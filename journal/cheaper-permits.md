@@ -45,3 +45,8 @@ The guess was that one form with cheaper indexes would get most of the prototype
 1. Compare both releases' nodes for a minute on a quiet machine, and find the loss if it is real.
 2. Put only the attempt in a logged settlement, and find permits by attempt. The leader must first compare the carrier and the key, since a permit's string is not signed. `TestASettlementNeedsItsPermitsCarrierKeyAndAttempt` checks that.
 3. Let the leader decide twins, so that followers need only the index of roots.
+
+## A second reading
+
+It found nothing. It covered removal across the array's end, every user of `byRoot.of` and `roots`, the life of a parser, and the fields that `rowAs` reads.
+No old checkpoint can have two unanswered twins, because exclusive admissions and their check came in one commit.

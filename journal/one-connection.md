@@ -70,3 +70,25 @@ Two mistakes of the first version:
 - The gRPC adapter answered a canceled call with a frame of its own making. The link took that for a sign of life, and went back to the paused node.
 - Only whole frames counted as life, and a ping waits behind a large request. On a slow network a call of 1 MiB would have been cut off every second, for ever.
   Now any bytes count, a large request earns time, and each connection that is closed for silence doubles the next one's patience.
+
+## A second reading
+
+**The fake edges were not like the real one.** A real edge gives its own URL for every node in its map, for the sake of older SDKs. The fakes gave the nodes' URLs.
+All three clients took a given URL that is in the map for a node's, so they struck the edge that had just answered from their list. Every test on real processes had given just one edge.
+Given a live edge and a dead one, Python and TypeScript called only the dead one. The Go client never returned to its first edge, and did not spread over two.
+Now every given URL counts as an edge. For the same reason any node answered for `Options.Node`, so the drill's probes of each node were no such thing. That option is now refused through an edge, and the drill sends those calls to the nodes.
+
+**An edge that is cut off from the nodes still answers pings,** so the Go client stayed with it for ever. It now moves on once a group's calls have only failed there for a second.
+We did not have it ask the edge whether it is ready: that would add probes, and miss an edge that has lost only one service. While a whole group is down, its callers therefore go round their edges.
+That alone left the open calls at the edge for 15.6 s. An edge now closes a silent connection after 3 s, and the slowest call took 4.3 s.
+
+Three smaller faults each got a test that failed first:
+
+- A revoke or a settlement waited behind all unsent effects, since they now share a connection. They now pass those, but not the bytes that are already in the socket.
+- A shard's spawns could fill the client's room for that group, and an edge then refused a revoke.
+- One request that cannot be decoded would end an edge's gRPC stream to a node of 0.5.0, with every caller's calls. The gRPC adapter now refuses it.
+
+Seven clients then made about 36,000 calls, twice, under the race detector. A third had one attempt, and a third a timeout of 100 ms. Each of two edges was cut off, killed, paused and stopped in turn, and nodes were killed, paused and stopped.
+Against the ledger, no callback ran twice, no error hid an effect, no single attempt was a replay, and no patient call failed. Apart from the cuts, the slowest call took 0.7 s.
+
+Of the removed tests, the one of a late answer had no successor, and `TestALateProceedReachesNoOtherCall` is now that. The tests of markers, lingers and probes went with their mechanisms.
