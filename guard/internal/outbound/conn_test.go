@@ -193,3 +193,33 @@ func TestAHeaderIsSentAsItIsOrNotAtAll(t *testing.T) {
 		t.Errorf("got %v, after %d connections", err, connections.Load())
 	}
 }
+
+func TestAnAnswerThatIsCutAnywhereIsNotWhole(t *testing.T) {
+	const chunked = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" +
+		"2\r\nok\r\n0\r\nA: b\r\n\r\n"
+	for _, secure := range []bool{false, true} {
+		parts := make(chan string, 1)
+		upstream, _ := scripted(t, secure, func(c net.Conn) {
+			_, _ = io.WriteString(c, <-parts)
+			c.Close()
+		})
+		read := func() error {
+			response, err := upstream.RoundTrip(must.Get(http.NewRequest(http.MethodGet, upstream.URL.String(), nil)))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			_, _ = io.ReadAll(response.Body) // A second reader must get the error too.
+			_, err = io.ReadAll(response.Body)
+			return err
+		}
+		for _, whole := range []string{answerWith("ok"), chunked} {
+			for length := range len(whole) {
+				parts <- whole[:length]
+				if err := read(); !errors.Is(err, ErrNoAnswer) {
+					t.Errorf("with TLS %v, %q ended with %v", secure, whole[:length], err)
+				}
+			}
+		}
+	}
+}
