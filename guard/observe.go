@@ -14,7 +14,8 @@ type ObservingSink interface {
 
 // PassUnfenced reports whether a request without a token may go on, with no permit, because an operator has put
 // the service in observe mode. Certificates then say that the service is not fully fenced, which holds only
-// if you ask for each request, after it has arrived. The sink counts the request, unless you are asking again.
+// if you ask for each request, after it has arrived, and send it within a second of asking.
+// The sink counts the request, unless you are asking again.
 func (g *Guard) PassUnfenced(ctx context.Context, again bool) (bool, error) {
 	answer, err := g.askUnfenced(ctx, &apiv1.PassUnfencedRequest{Again: again})
 	return answer.GetPass(), err

@@ -32,6 +32,7 @@ A poll that meets a proposed drop lists the edge again, and is answered only aft
 **The list is in the control state, and not in the map.** Agents fetch the map, and every start of an edge would have sent it to all of them again.
 
 **Observe mode does not wait for edges.** An edge asks a node about each request without a token, as an MCP gateway does. So the rule in `model/observe.pml` is unchanged, and a dead edge cannot keep a service "not fully fenced".
+A node's yes [expires after a second](bugs/proxy/request-outwaits-observe-mode.md), which the end of the mode waits out.
 The price is one more call for each such request. Allowed calls and declarations also come from the node that admits.
 
 **Offers and notes.** An edge keeps one poll open at each sink node. The answer has the node's proxies, and its questions: another proxy's secrets, or a credential file to try for `service set`.
@@ -39,8 +40,18 @@ An edge's own notes go to one node, which tells the other nodes and edges. An ed
 
 **Resolvers stay on the nodes.** They have the same configuration, and no revoke should depend on which edges are up.
 
+## A second reading
+
+An edge that was paused or cut off [showed new secrets](bugs/secrets/stalled-edge-shows-new-secret.md), and [sent a request after observe mode had ended](bugs/proxy/request-outwaits-observe-mode.md). These attempts found nothing:
+
+- Answers were cut after each of their bytes, with and without TLS, and none passed for whole. A connection still says "not sent" only before its first write.
+- 400 agents sent calls of up to 2.7 s through an edge, with a resolver that says `finished`, and one sink node was paused for 5 s. None of 5,108 calls was voided before the revoke.
+  The revoke voided the 217 that the API had not begun, and the certificate counted exactly the API's 5,292 orders.
+- The suites with Meilisearch, Gitea, SeaweedFS, Stripe's mock and the official MCP client passed on the new connections.
+
+`end-secrets` needs no wait for edges, since an edge that has missed it only masks more.
+
 ## What remains
 
 - With a dead edge listed, `service set` takes 10 s, for the first 20 s after its death.
-- An edge that was silent for over 10 s asks for the access tokens that it missed as soon as it is back, and does not hold its requests for that. Recorded secrets do hold them.
 - An upstream on loopback is the edge's own loopback.

@@ -93,6 +93,17 @@ func TestTheHostNameChoosesAnEdgesProxy(t *testing.T) {
 	}
 }
 
+func (r *rig) endObserving(t *testing.T) {
+	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
+	localtest.Eventually(t, func() error {
+		ended, err := cluster.Observe(t.Context(), &apiv1.ObserveRequest{Service: service, On: new(false)})
+		if err == nil && ended.State != "off" {
+			return fmt.Errorf("observe mode is %s", ended.State)
+		}
+		return err
+	})
+}
+
 func TestAnEdgeHasEachChangeWhenItReturns(t *testing.T) {
 	t.Parallel()
 	r := newRigOn(t, local.Spec{Edges: 1}, &quoter{}, false)
@@ -108,14 +119,7 @@ func TestAnEdgeHasEachChangeWhenItReturns(t *testing.T) {
 
 	r.observe(t)
 	request{line: "GET /a"}.send(t, r.edges[0], "")
-	cluster := localtest.Connect(t, r.File).Cluster(client.Options{})
-	localtest.Eventually(t, func() error {
-		ended, err := cluster.Observe(t.Context(), &apiv1.ObserveRequest{Service: service, On: new(false)})
-		if err == nil && ended.State != "off" {
-			return fmt.Errorf("observe mode is %s", ended.State)
-		}
-		return err
-	})
+	r.endObserving(t)
 	request{line: "GET /a"}.send(t, r.edges[0], reason.Unauthenticated)
 }
 
@@ -142,19 +146,24 @@ func TestAnEdgeThatMissedAChangeSendsNothingByTheOldSettings(t *testing.T) {
 	}
 }
 
-func TestEdgesAndNodesMaskEachOthersSecrets(t *testing.T) {
-	t.Parallel()
+// oauthFile returns a credential file whose provider gives tokens that have nothing in common.
+func oauthFile(t *testing.T) []byte {
 	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		fmt.Fprintf(w, `{"access_token": %q, "token_type": "bearer", "expires_in": 3600}`, rand.Text())
 	}))
 	t.Cleanup(provider.Close)
+	return []byte("oauth_token_url = " + provider.URL + "\noauth_client_id = shop\n" +
+		"oauth_client_secret = the-clients-password\n")
+}
+
+func TestEdgesAndNodesMaskEachOthersSecrets(t *testing.T) {
+	t.Parallel()
 	api := &quoter{}
 	r := newRigOn(t, local.Spec{Edges: 2}, api, false)
 	call, file := request{line: "POST /a", token: r.root(t).Token}, r.credentialFile+".oauth"
 	call.send(t, r.edges[0], "")
-	must.Do(t, os.WriteFile(file, []byte("oauth_token_url = "+provider.URL+"\noauth_client_id = shop\n"+
-		"oauth_client_secret = the-clients-password\n"), 0o600))
+	must.Do(t, os.WriteFile(file, oauthFile(t), 0o600))
 	r.set(t, &apiv1.ProxySettings{CredentialFile: file})
 
 	// The second edge comes back with an empty disk, and can learn the former secret only from the others.
@@ -162,16 +171,9 @@ func TestEdgesAndNodesMaskEachOthersSecrets(t *testing.T) {
 	must.Do(t, errors.Join(r.Kill(second.Name), os.Remove(r.credentialFile)))
 	must.Do(t, errors.Join(os.RemoveAll(must.Get(config.LoadEdge(second.Config)).DataDir), r.Restart(second.Name)))
 	for _, proxy := range slices.Concat(r.edges, r.proxies[:1], r.edges) {
-		if a := call.send(t, proxy, ""); strings.Contains(a.body, secret) {
-			t.Errorf("%s let the former secret through: %s", proxy, a.body)
+		if a := call.send(t, proxy, ""); api.isQuotedIn(a.body) {
+			t.Errorf("%s let a secret through: %s", proxy, a.body)
 		}
-		// A new access token waits only a moment for a proxy that is slow, and is then told to it again.
-		localtest.Eventually(t, func() error {
-			if a := call.send(t, proxy, ""); api.isQuotedIn(a.body) {
-				return fmt.Errorf("%s let an access token through: %s", proxy, a.body)
-			}
-			return nil
-		})
 	}
 	if api.count() < 4 {
 		t.Errorf("the API was sent only %d secrets", api.count())

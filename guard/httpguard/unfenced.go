@@ -28,7 +28,7 @@ import (
 // maxMaybeCut bounds an answer to a Range that does not say which bytes it has, and so is read whole.
 const maxMaybeCut = 1 << 20
 
-// unfenced is an http.RoundTripper for such requests. Like the proxy's own, it never sends one twice.
+// unfenced sends such requests. Like the proxy's own, none is sent twice.
 type unfenced struct {
 	// upstream has no credential.
 	upstream *outbound.Upstream
@@ -41,9 +41,17 @@ func newUnfenced(upstream *outbound.Upstream, config Config) (*unfenced, error) 
 	return &unfenced{upstream, config.Timeout, rate.Sometimes{Interval: 10 * time.Second}}, err
 }
 
+// passing is the http.RoundTripper of one such request.
+type passing struct {
+	*unfenced
+	passage *gate.Passage
+	// refusal is why the request was not sent after all, or nil.
+	refusal error
+}
+
 // RoundTrip bounds the time from the request's last byte until the answer begins.
 // The request's context must end with its handler.
-func (u *unfenced) RoundTrip(request *http.Request) (*http.Response, error) {
+func (u *passing) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	timeout := time.AfterFunc(u.timeout, func() { cancel(errTimeout) })
 	var answered atomic.Bool
@@ -57,7 +65,10 @@ func (u *unfenced) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 		}}
 	}
-	response, err := u.upstream.RoundTrip(request)
+	response, err := u.upstream.RoundTripIf(request, func() error {
+		u.refusal = u.passage.Confirm(ctx)
+		return u.refusal
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +84,8 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return errNoToken
 	}
-	operation := operationOf(r.Method, r.URL)
-	return h.effects.Pass(r.Context(), errNoToken, operation, 0, func(_ context.Context, limited bool) (failure error) {
+	op := operationOf(r.Method, r.URL)
+	return h.effects.Pass(r.Context(), errNoToken, op, 0, func(_ context.Context, pass *gate.Passage) (failure error) {
 		if err := h.checkInformed(); err != nil {
 			return err
 		}
@@ -103,7 +114,7 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 		}
 		renewAt := int64(spool.Small)
 		out.Body = &watchedBody{ReadCloser: r.Body, flowed: func(read int64) { renewDeadline(w, read, &renewAt) }}
-		if limited {
+		if pass.Limited {
 			body, err := h.readWithoutOverrides(w, r)
 			defer body.Forget()
 			if err != nil {
@@ -114,8 +125,9 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 		scan := &tokenScan{ReadCloser: out.Body}
 		out.Body = scan
 		var withheld error
+		transport := &passing{unfenced: h.unfenced, passage: pass}
 		proxy := &httputil.ReverseProxy{
-			Transport: h.unfenced, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
+			Transport: transport, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
 			Rewrite: func(p *httputil.ProxyRequest) {
 				p.Out.URL, p.Out.Host = target, host
 				// A tunnel would outlast observe mode, and an attempt's id must be the proxy's own.
@@ -133,7 +145,9 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 			},
 			ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
 				failure = reason.OutcomeUnknown.Errorf("the API gave no answer, and the request may have taken effect")
-				if scan.found.Load() {
+				if transport.refusal != nil {
+					failure = transport.refusal
+				} else if scan.found.Load() {
 					failure = errTokenInBody
 				} else if withheld != nil {
 					failure = reason.AnswerUnavailable.Errorf("the API has answered, and that cannot be given: %v", err)

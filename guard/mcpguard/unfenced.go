@@ -40,7 +40,7 @@ func (g *Gateway) checkOpen() error {
 func (g *Gateway) passUnfenced(q *request, effect guard.Effect, talk *conversation) response {
 	q.keyless = true
 	var given *answer
-	send := func(ctx context.Context, _ bool) error {
+	send := func(ctx context.Context, _ *gate.Passage) error {
 		if err := g.checkOpen(); err != nil {
 			return err
 		}

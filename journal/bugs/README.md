@@ -357,6 +357,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A replaced sink passed requests without a token after `observe off`](proxy/removed-proxy-still-observes.md) | fixed |
 | [A repeated 307 said `not_processed` of a key that had taken effect](proxy/repeated-307-says-not-processed.md) | fixed |
 | [A node that had just started answered replays with STALE_VIEW](proxy/replay-at-a-starting-node.md) | fixed |
+| [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed |
 | [A resolver's `committed` ended a job that was still running](proxy/resolver-202-ends-running-job.md) | fixed |
 | [An unchanged retry got 422 after two more changes of the settings](proxy/retry-422-after-settings.md) | fixed |
 | [A retry after a followed 307 got `KEY_REUSED`](proxy/retry-after-307-gets-422.md) | fixed |
@@ -492,6 +493,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The resolver did not get the user of the upstream's URL](secrets/resolver-lacks-url-credential.md) | fixed |
 | [A node could not start without a credential file that was replaced](secrets/restart-needs-replaced-credential-file.md) | fixed |
 | [A secret that was changed to another tenant's ended permits](secrets/rotated-secret-asks-wrong-tenant.md) | fixed |
+| [An edge that had stalled showed a new secret](secrets/stalled-edge-shows-new-secret.md) | fixed |
 | [The resolver was asked as another tenant](secrets/unmarked-key-asks-wrong-tenant.md) | fixed |
 | [An answer in UTF-16 showed the credential](secrets/utf16-answer-shows-credential.md) | fixed |
 | [A secret in XML's wrapped base64 leaked if the answer was split there](secrets/xml-wrapped-secret-split.md) | fixed |

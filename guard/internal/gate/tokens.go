@@ -1,37 +1,73 @@
 package gate
 
 import (
+	"cmp"
 	"context"
+	"time"
 
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // Unfenced stands in the place of an outcome, for a request that passed without a token.
 const Unfenced = "unfenced"
+
+var errSlowPass = reason.Unavailable.Errorf("the request has no token, and the sink is too slow to say whether such " +
+	"requests still pass; send the carrier's token, or try again")
 
 // Nobody stands for all callers without a token, so that together they get one root's share of each bound.
 // No root has an epoch 0.
 var Nobody = ident.Carrier{Birth: ident.NewRoot("nobody", 0), Ordinal: 1}
 
 // Pass runs a request without a token, within the bounds of effects, if the service is in observe mode.
-// Otherwise it returns refusal. run is told whether the service allows only some calls.
+// Otherwise it returns refusal. run must confirm its Passage if it waits before it sends.
 func (g *Gate) Pass(
-	ctx context.Context, refusal error, call string, size int, run func(ctx context.Context, limited bool) error,
+	ctx context.Context, refusal error, call string, size int, run func(ctx context.Context, p *Passage) error,
 ) error {
 	if err := g.enter(Nobody, int64(size)); err != nil {
 		return err
 	}
 	defer g.leave(Nobody, int64(size))
+	p := &Passage{guard: g.guard, refusal: refusal, askedAt: time.Now()}
 	pass, limited, err := g.guard.PassUnfencedCall(ctx, call)
-	if err != nil {
-		return err
-	} else if !pass {
-		return refusal
+	if err != nil || !pass {
+		return cmp.Or(err, refusal)
 	}
+	if err := p.Confirm(ctx); err != nil {
+		return err
+	}
+	p.Limited = limited
 	if g.timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), g.timeout)
 		defer cancel()
 	}
-	return run(ctx, limited)
+	return run(ctx, p)
+}
+
+// Passage is a node's word that one request without a token may pass.
+type Passage struct {
+	// Limited says that the service allows only some calls.
+	Limited bool
+
+	guard   *guard.Guard
+	refusal error
+	askedAt time.Time
+}
+
+// Confirm returns nil if the request may be sent at once. It asks again if observe mode could have ended meanwhile.
+func (p *Passage) Confirm(ctx context.Context) error {
+	const maxTries = 3
+	for tries := 0; time.Since(p.askedAt) >= limits.UnfencedPass; tries++ {
+		if tries == maxTries {
+			return errSlowPass
+		}
+		p.askedAt = time.Now()
+		if pass, err := p.guard.PassUnfenced(ctx, true); err != nil || !pass {
+			return cmp.Or(err, p.refusal)
+		}
+	}
+	return nil
 }

@@ -36,6 +36,8 @@ type Secrets struct {
 	former []entry
 	// doubt is why an answer could quote a secret that is not masked, or nil.
 	doubt error
+	// subscription is nil unless the keeper has one.
+	subscription *subscription
 	// next is the state that has replaced this one.
 	next atomic.Pointer[Secrets]
 }
@@ -194,7 +196,7 @@ func (k *Keeper) adopt(f file) {
 // publish replaces the current state.
 func (k *Keeper) publish(f file, token string) {
 	old := k.current
-	next := &Secrets{file: f, token: token, rejected: old.rejected}
+	next := &Secrets{file: f, token: token, rejected: old.rejected, subscription: old.subscription}
 	if token != old.token {
 		next.rejected = new(atomic.Bool)
 		if old.token != "" {

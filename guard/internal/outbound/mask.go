@@ -2,6 +2,7 @@ package outbound
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"regexp"
@@ -147,11 +148,12 @@ func (c *Credential) Mask(text []byte) []byte {
 // MaskSecrets is Mask for a caller that can refuse to pass the text on. An error says that the text
 // held a value that may be a secret or may be data, so that neither form of it is right to pass.
 func (c *Credential) MaskSecrets(text []byte) error {
+	behind := c.secrets.subscription.catchUp()
 	spans, err := c.latest().find(text)
 	for _, span := range spans {
 		overwrite(text[span[0]:span[1]])
 	}
-	return err
+	return cmp.Or(err, behind)
 }
 
 // endOfSafe returns where a secret that goes on after the text could begin.
@@ -200,6 +202,9 @@ func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) err
 	for held, owed := 0, 0; ; {
 		n, readErr := src.Read(buffer[held:])
 		text, end := buffer[:held+n], held+n
+		if err := c.secrets.subscription.catchUp(); err != nil {
+			return err
+		}
 		latest := c.latest()
 		spans, err := latest.find(text)
 		if err != nil {

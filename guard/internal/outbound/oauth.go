@@ -39,6 +39,8 @@ type grant struct {
 	fetching chan struct{}
 	// brief is closed then too, or after renewalPatience.
 	brief chan struct{}
+	// untold is a token of which no peer has heard. The next try takes it, or unused ones would push out the used.
+	untold *oauth2.Token
 }
 
 func bearer(token string) entry { return entry{"Authorization", "Bearer " + token, secret} }
@@ -60,7 +62,7 @@ func (k *Keeper) renew() <-chan struct{} {
 	usable := k.current.token != "" && (!k.current.rejected.Load() || len(g.expiries) >= maxFormerTokens)
 	if g.fetching == nil && (!usable || now.After(g.renewAt)) && now.Sub(g.tried) >= fetchEvery {
 		g.fetching, g.brief = make(chan struct{}), make(chan struct{})
-		go k.fetch(g, k.current, g.brief)
+		go k.fetch(g, k.current, g.brief, g.untold)
 	}
 	switch {
 	case usable || g.fetching == nil:
@@ -71,12 +73,15 @@ func (k *Keeper) renew() <-chan struct{} {
 	return g.fetching
 }
 
-func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}) {
+func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}, token *oauth2.Token) {
 	release := sync.OnceFunc(func() { close(brief) })
 	defer release()
 	defer time.AfterFunc(renewalPatience, release).Stop()
 	began := time.Now()
-	token, err := s.fetchToken()
+	var err error
+	if !token.Valid() {
+		token, err = s.fetchToken()
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	defer func() {
@@ -92,7 +97,11 @@ func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}) {
 		life = time.Until(token.Expiry)
 	}
 	k.live.add(token.AccessToken, life)
-	if k.tell(); g != k.grant {
+	if g.untold = nil; !k.announce() {
+		g.untold = token
+		return
+	}
+	if g != k.grant {
 		return // The file has changed meanwhile.
 	}
 	// The pause begins with the try, so that it cannot outlast a token that lives for a second.

@@ -151,6 +151,11 @@ func Address(u *url.URL) string {
 // An answer to HEAD has no body whose end would show that its handler has returned, and a handler may send its
 // headers first. So the server is asked to close the connection when it is done, and the empty Body ends only then.
 func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
+	return u.RoundTripIf(request, func() error { return nil })
+}
+
+// RoundTripIf is RoundTrip with a last check, once there is a connection. It returns the check's error as it is.
+func (u *Upstream) RoundTripIf(request *http.Request, check func() error) (*http.Response, error) {
 	if u.secrets.LacksToken() {
 		return nil, errNoToken
 	}
@@ -171,6 +176,10 @@ func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
 	c, err := u.connect(ctx)
 	if err != nil {
 		return nil, u.hide(ErrNotSent, err)
+	}
+	if err := check(); err != nil {
+		c.abort()
+		return nil, err
 	}
 	b := &body{upstream: u, ctx: ctx, conn: c, stopWatching: context.AfterFunc(ctx, c.abort), sent: make(chan struct{})}
 	request = request.WithContext(ctx)

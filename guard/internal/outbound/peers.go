@@ -97,10 +97,10 @@ func (k *Keeper) learnValues(values []value) (isNews bool) {
 	return isNews
 }
 
-// tell exchanges secrets with the other proxies. It gives up the lock meanwhile.
-func (k *Keeper) tell() {
+// tell exchanges secrets with the other proxies, and reports which answered. It gives up the lock meanwhile.
+func (k *Keeper) tell() (some, all bool) {
 	if k.peers == nil {
-		return
+		return false, true
 	}
 	note := k.note()
 	k.mu.Unlock()
@@ -119,6 +119,7 @@ func (k *Keeper) tell() {
 	if !all {
 		k.tellAt = time.Now().Add(tellAgain)
 	}
+	return len(answers) > 0, all
 }
 
 // Informed reports that no secret may be lacking. Until then it asks the peers and the cluster, and may wait for them.

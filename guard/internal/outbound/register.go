@@ -167,15 +167,7 @@ func (k *Keeper) compare() {
 		if k.uninformed {
 			k.uninformed, r.standing = false, unasked // The record will say what is lacking.
 		}
-		// A secret must outlast this process before any other needs it.
-		if k.hasUnrecorded(k.current.file) {
-			k.remember()
-			k.tell()
-		}
-		if missing := k.ask(); missing && k.peers != nil {
-			k.tell()
-			k.ask()
-		}
+		k.record()
 	}
 	if r.standing == lacking && before != lacking {
 		k.log.Error("agents' requests are refused", "err", errLacking)
@@ -184,6 +176,21 @@ func (k *Keeper) compare() {
 	if k.doubtWith(k.current.file) != k.current.doubt || !slices.Equal(r.pinned, pinnedBefore) {
 		k.publish(k.current.file, k.current.token)
 		k.remember()
+	}
+}
+
+// record has the secrets in use recorded, which lets them be sent. So the peers are told of them first.
+func (k *Keeper) record() {
+	if f := k.current.file; k.hasUnrecorded(f) {
+		// A secret must outlast this process before any other needs it.
+		k.remember()
+		if !k.announce() || !f.equal(k.current.file) {
+			return
+		}
+	}
+	if missing := k.ask(); missing && k.peers != nil {
+		k.tell()
+		k.ask()
 	}
 }
 

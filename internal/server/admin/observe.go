@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -10,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -66,9 +68,10 @@ func observedServices(state *pb.ControlState) (services []string) {
 func (s *Server) advanceObservations(ctx context.Context) {
 	pause.Every(ctx, upkeepInterval, func() {
 		state := s.config.Cache.State()
+		nonePasses := sync.OnceValue(func() bool { return s.awaitLastPasses(ctx, state) })
 		for _, o := range state.Observations {
 			if isWaiting(o) && s.config.Host.LeaderOf(topology.Control) == s.config.Self {
-				if err := s.advance(ctx, state, o); err != nil && ctx.Err() == nil {
+				if err := s.advance(ctx, o, nonePasses); err != nil && ctx.Err() == nil {
 					s.config.Log.Warn("observe mode has not changed yet", "service", o.Service, "error", err)
 				}
 			}
@@ -76,11 +79,18 @@ func (s *Server) advanceObservations(ctx context.Context) {
 	})
 }
 
-// advance ends the shards' marks only once no node can let a request pass, or a
+// awaitLastPasses reports that every node has the state, and that what they let pass before it has expired.
+// So nothing waits for an edge or a gateway that has stalled with a node's yes.
+func (s *Server) awaitLastPasses(ctx context.Context, state *pb.ControlState) bool {
+	const wait = limits.UnfencedPass + limits.UnfencedPass/4 // A clock may run slower, and a request is on its way.
+	return len(s.withJustRemoved(behind(state, s.survey(ctx, state)))) == 0 && pause.For(ctx, wait)
+}
+
+// advance ends the shards' marks only once no request can pass, or a
 // root that began afterwards could be called fully fenced.
-func (s *Server) advance(ctx context.Context, state *pb.ControlState, o *pb.Observation) error {
+func (s *Server) advance(ctx context.Context, o *pb.Observation, nonePasses func() bool) error {
 	ending := o.Phase == control.ObserveEnding
-	if ending && len(s.withJustRemoved(behind(state, s.survey(ctx, state)))) > 0 {
+	if ending && !nonePasses() {
 		return nil
 	}
 	shards, mark := s.config.Cache.Map().Shards, &pb.MarkObserved{Service: o.Service, Period: o.Period, Ended: ending}

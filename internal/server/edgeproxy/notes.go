@@ -5,14 +5,16 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/server/hosting"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-const maxCatchingUp = 32
+// nextNodeAfter is how long one node has to give news before another is asked too.
+const nextNodeAfter = 20 * time.Millisecond
 
 // answer takes a node's note or trial, if that is about one of the node's own services.
 func (p *Proxies) answer(n *sinkNode, question *pb.Probe) *pb.Probe {
@@ -31,15 +33,20 @@ func (p *Proxies) answer(n *sinkNode, question *pb.Probe) *pb.Probe {
 	return answer
 }
 
-// TellPeers implements hosting.Cluster. One node tells all the others, and the one that last answered is tried first.
-func (p *Proxies) TellPeers(ctx context.Context, service string, note []byte) (answers [][]byte, all bool) {
+// nodesOffering returns a service's nodes, and their names with the one that last answered first.
+func (p *Proxies) nodesOffering(service string) (names []string, nodes map[string]*sinkNode) {
 	p.mu.Lock()
-	nodes := maps.Clone(p.nodes)
+	defer p.mu.Unlock()
+	nodes = maps.Clone(p.nodes)
 	maps.DeleteFunc(nodes, func(_ string, n *sinkNode) bool { return n.offers[service] == nil })
-	names := slices.SortedFunc(maps.Keys(nodes), func(a, b string) int {
+	return slices.SortedFunc(maps.Keys(nodes), func(a, b string) int {
 		return nodes[b].heardAt.Compare(nodes[a].heardAt)
-	})
-	p.mu.Unlock()
+	}), nodes
+}
+
+// TellPeers implements hosting.Cluster. One node tells all the others.
+func (p *Proxies) TellPeers(ctx context.Context, service string, note []byte) (answers [][]byte, all bool) {
+	names, nodes := p.nodesOffering(service)
 	for _, name := range names {
 		told, err := p.tell(ctx, name, service, note)
 		if p.noteAnswer(nodes[name], err); err == nil || ctx.Err() != nil {
@@ -55,23 +62,28 @@ func (p *Proxies) tell(ctx context.Context, node, service string, note []byte) (
 	return p.at(node).Tell(ctx, &pb.EdgeNote{Edge: p.self, Note: &pb.ServiceNote{Service: service, Text: note}})
 }
 
-// catchUp learns the secrets that a node told while it did not know of this edge.
-func (p *Proxies) catchUp(ctx context.Context, name string, n *sinkNode) {
-	p.mu.Lock()
-	services := slices.Collect(maps.Keys(n.offers))
-	p.mu.Unlock()
-	var asking errgroup.Group
-	asking.SetLimit(maxCatchingUp)
-	for _, service := range services {
-		asking.Go(func() error {
-			told, err := p.tell(ctx, name, service, p.services.Hear(service, nil))
-			for _, note := range told.GetAnswers() {
-				p.services.Hear(service, note)
+// news returns the first note that any of a service's nodes gives.
+func (p *Proxies) news(ctx context.Context, service string) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	names, _ := p.nodesOffering(service)
+	notes := make(chan []byte, len(names))
+	for turn, name := range names {
+		go func() {
+			delay := time.Duration(turn) * nextNodeAfter
+			for failures := 1; pause.For(ctx, delay); failures++ {
+				if told, _ := p.tell(ctx, name, service, nil); len(told.GetAnswers()) > 0 {
+					notes <- told.Answers[0]
+					return
+				}
+				delay = backoff.Delay(failures)
 			}
-			return err
-		})
+		}()
 	}
-	if err := asking.Wait(); err != nil && ctx.Err() == nil {
-		p.log.Warn("the edge may have missed another proxy's access token", "node", name, "error", err)
+	select {
+	case note := <-notes:
+		return note, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }

@@ -97,7 +97,7 @@ func (p *Proxies) attendOnly(names []string) {
 
 // attend takes a node's offers, and answers its questions, until ctx ends.
 func (p *Proxies) attend(ctx context.Context, name string, n *sinkNode) {
-	poll, hasAttended := &pb.Attendance{Edge: p.self, Except: p.config.Except}, false
+	poll := &pb.Attendance{Edge: p.self, Except: p.config.Except}
 	for failures, last := 0, p.client.Map(); ctx.Err() == nil; {
 		if m := p.client.Map(); m != last {
 			last, poll.OffersDigest = m, nil // An offer may have come before its service was in the map.
@@ -113,10 +113,7 @@ func (p *Proxies) attend(ctx context.Context, name string, n *sinkNode) {
 		if !bytes.Equal(briefing.OffersDigest, poll.OffersDigest) {
 			p.takeOffers(name, n, briefing.Offers)
 		}
-		if briefing.First && hasAttended {
-			p.running.Go(func() { p.catchUp(ctx, name, n) })
-		}
-		hasAttended, failures, poll.OffersDigest, poll.Answers = true, 0, briefing.OffersDigest, nil
+		failures, poll.OffersDigest, poll.Answers = 0, briefing.OffersDigest, nil
 		for _, question := range briefing.Questions {
 			poll.Answers = append(poll.Answers, p.answer(n, question))
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,19 +43,23 @@ type reply struct {
 	answer *pb.Probe
 }
 
-func (all *attendees) forgetSilent() {
-	maps.DeleteFunc(all.byHolder, func(_ string, a *attendee) bool { return time.Since(a.seenAt) > control.KeyLease })
+// forgetSilent keeps the edges that the control group lists, since those may be serving through other nodes.
+func (all *attendees) forgetSilent(listed []*pb.EdgeHolder) {
+	maps.DeleteFunc(all.byHolder, func(holder string, a *attendee) bool {
+		return time.Since(a.seenAt) > control.KeyLease &&
+			!slices.ContainsFunc(listed, func(e *pb.EdgeHolder) bool { return e.Holder == holder })
+	})
 }
 
 // enter notes a poll, and delivers its answers.
-func (all *attendees) enter(poll *pb.Attendance, serves func(string) bool) (a *attendee, isFirst bool, _ error) {
+func (all *attendees) enter(poll *pb.Attendance, serves func(string) bool, listed []*pb.EdgeHolder) (*attendee, error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.forgetSilent()
-	a = all.byHolder[poll.Edge.GetHolder()]
-	if isFirst = a == nil; isFirst {
+	all.forgetSilent(listed)
+	a := all.byHolder[poll.Edge.GetHolder()]
+	if a == nil {
 		if len(all.byHolder) >= maxAttendees {
-			return nil, false, reason.Overloaded.Errorf("%d edges poll this node already; stop some", maxAttendees)
+			return nil, reason.Overloaded.Errorf("%d edges poll this node already; stop some", maxAttendees)
 		}
 		if all.byHolder == nil {
 			all.byHolder = map[string]*attendee{}
@@ -69,7 +74,7 @@ func (all *attendees) enter(poll *pb.Attendance, serves func(string) bool) (a *a
 			delete(a.questions, answer.Nonce)
 		}
 	}
-	return a, isFirst, nil
+	return a, nil
 }
 
 // await holds a poll until there is a question or other news.
@@ -94,14 +99,16 @@ func (all *attendees) unanswered(a *attendee) (probes []*pb.Probe) {
 }
 
 // ask puts a question to each edge of a service, except the one with the sender's holder.
-func (all *attendees) ask(ctx context.Context, service, sender string, probe *pb.Probe) []*reply {
+func (all *attendees) ask(
+	ctx context.Context, service, sender string, probe *pb.Probe, listed []*pb.EdgeHolder,
+) []*reply {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.forgetSilent()
+	all.forgetSilent(listed)
 	probe.Nonce = rand.Uint64()
 	var replies []*reply
 	for holder, a := range all.byHolder {

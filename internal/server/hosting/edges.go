@@ -124,7 +124,7 @@ func (e *Edges) Attend(ctx context.Context, poll *pb.Attendance) (*pb.Briefing, 
 		return nil, err
 	}
 	serves := func(service string) bool { return !slices.Contains(poll.Except, service) && e.mayProxy(key, service) }
-	a, isFirst, err := e.attendees.enter(poll, serves)
+	a, err := e.attendees.enter(poll, serves, e.Cache.State().Edges)
 	if err != nil {
 		return nil, err
 	}
@@ -134,12 +134,12 @@ func (e *Edges) Attend(ctx context.Context, poll *pb.Attendance) (*pb.Briefing, 
 	if err != nil {
 		return nil, err
 	}
-	briefing.OffersDigest, briefing.First = new(sha256.Sum256(encoded))[:], isFirst
+	briefing.OffersDigest = new(sha256.Sum256(encoded))[:]
 	if bytes.Equal(briefing.OffersDigest, poll.OffersDigest) {
 		briefing.Offers = nil
 		ctx, cancel := e.whileAlive(ctx)
 		defer cancel()
-		e.attendees.await(ctx, a, func() bool { return isFirst || e.Services.changes.Load() != changes })
+		e.attendees.await(ctx, a, func() bool { return e.Services.changes.Load() != changes })
 	}
 	briefing.Questions = e.attendees.unanswered(a)
 	return briefing, nil
@@ -156,6 +156,9 @@ func (e *Edges) Tell(ctx context.Context, r *pb.EdgeNote) (*pb.NoteAnswers, erro
 		return nil, reason.Unavailable.Errorf("this node has no proxy for %.60q; try another node", service)
 	}
 	own := h.Hear(note)
+	if len(note) == 0 {
+		return &pb.NoteAnswers{Answers: [][]byte{own}}, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	answers, all := e.tell(ctx, service, note, r.Edge.GetHolder())
@@ -170,7 +173,8 @@ func (e *Edges) TellPeers(ctx context.Context, service string, note []byte) (ans
 func (e *Edges) tell(ctx context.Context, service string, note []byte, sender string) (answers [][]byte, all bool) {
 	var telling sync.WaitGroup
 	telling.Go(func() { answers, all = e.TellNodes(ctx, service, note) })
-	replies := e.attendees.ask(ctx, service, sender, &pb.Probe{Note: &pb.ServiceNote{Service: service, Text: note}})
+	probe := &pb.Probe{Note: &pb.ServiceNote{Service: service, Text: note}}
+	replies := e.attendees.ask(ctx, service, sender, probe, e.Cache.State().Edges)
 	telling.Wait()
 	// Edges may all be new, so their word alone informs nobody.
 	isInformed := all || answers != nil
@@ -186,7 +190,7 @@ func (e *Edges) tell(ctx context.Context, service string, note []byte, sender st
 // Try returns why one of the edges that answer could not use a service's settings, or nil.
 func (e *Edges) Try(service string, settings *apiv1.ProxySettings) error {
 	trial := &pb.Probe{Trial: &pb.ServiceSettings{Service: service, Settings: settings}}
-	for _, r := range e.attendees.ask(context.Background(), service, "", trial) {
+	for _, r := range e.attendees.ask(context.Background(), service, "", trial, e.Cache.State().Edges) {
 		if why := r.answer.GetRefusal(); why != "" {
 			return fmt.Errorf("at the edge %s: %s", r.edge, why)
 		}

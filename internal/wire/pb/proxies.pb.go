@@ -97,9 +97,7 @@ type Briefing struct {
 	Offers       []*ServiceSettings `protobuf:"bytes,1,rep,name=offers,proto3" json:"offers,omitempty"`
 	OffersDigest []byte             `protobuf:"bytes,2,opt,name=offers_digest,json=offersDigest,proto3" json:"offers_digest,omitempty"`
 	// Each has a note or a trial.
-	Questions []*Probe `protobuf:"bytes,3,rep,name=questions,proto3" json:"questions,omitempty"`
-	// The node had not heard from the edge lately, so the edge may have missed notes.
-	First         bool `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Questions     []*Probe `protobuf:"bytes,3,rep,name=questions,proto3" json:"questions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,17 +153,11 @@ func (x *Briefing) GetQuestions() []*Probe {
 	return nil
 }
 
-func (x *Briefing) GetFirst() bool {
-	if x != nil {
-		return x.First
-	}
-	return false
-}
-
 type EdgeNote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edge          *EdgeHolder            `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Note          *ServiceNote           `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Edge  *EdgeHolder            `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	// One with no text asks only for this node's answer.
+	Note          *ServiceNote `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,12 +269,11 @@ const file_rootfence_internal_v1_proxies_proto_rawDesc = "" +
 	"\x04edge\x18\x01 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\x12\x16\n" +
 	"\x06except\x18\x02 \x03(\tR\x06except\x12#\n" +
 	"\roffers_digest\x18\x03 \x01(\fR\foffersDigest\x126\n" +
-	"\aanswers\x18\x04 \x03(\v2\x1c.rootfence.internal.v1.ProbeR\aanswers\"\xc1\x01\n" +
+	"\aanswers\x18\x04 \x03(\v2\x1c.rootfence.internal.v1.ProbeR\aanswers\"\xab\x01\n" +
 	"\bBriefing\x12>\n" +
 	"\x06offers\x18\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\x06offers\x12#\n" +
 	"\roffers_digest\x18\x02 \x01(\fR\foffersDigest\x12:\n" +
-	"\tquestions\x18\x03 \x03(\v2\x1c.rootfence.internal.v1.ProbeR\tquestions\x12\x14\n" +
-	"\x05first\x18\x04 \x01(\bR\x05first\"y\n" +
+	"\tquestions\x18\x03 \x03(\v2\x1c.rootfence.internal.v1.ProbeR\tquestions\"y\n" +
 	"\bEdgeNote\x125\n" +
 	"\x04edge\x18\x01 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\x126\n" +
 	"\x04note\x18\x02 \x01(\v2\".rootfence.internal.v1.ServiceNoteR\x04note\"9\n" +
