@@ -284,12 +284,22 @@ func TestThinCallersThroughALostHostAndAReconnection(t *testing.T) {
 	if n := report.Counts; n["certificates"] != n["revokes"]+n["finishes"] || len(report.Storms) != 2 {
 		t.Errorf("the counts are %v, with the storms %v", n, report.Storms)
 	}
-	if what := report.Faults[0].What; !regexp.MustCompile(`^kill: authority-\d, sink-\d$`).MatchString(what) {
+	wholeHost := regexp.MustCompile(`^kill: authority-\d, sink-\d, edge-\d$`)
+	if what := report.Faults[0].What; !wholeHost.MatchString(what) {
 		t.Errorf("the fault was %q", what)
 	}
 	if back := report.Measures["reconnect_ms"]; back <= 0 || back >= measure.Infinite {
 		t.Errorf("the callers were back after %v ms", back)
 	}
+}
+
+func TestThinCallersOfIsolatedServices(t *testing.T) {
+	w := parse(t, `"duration_s": 2, "connections": 12, "json_fraction": 0.25, "clients": 2, "one_shot_fraction": 0.5,
+		"proxy_services": [1]`)
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Partitions: 1, Isolate: true, Log: logTo(t),
+	})
+	requireClean(t, report, err, map[string]int64{"ledger_rows": 100, "timed_spawns_confirmed": 30})
 }
 
 func TestRootsWithSomeOfTheServicesAndNoResolver(t *testing.T) {

@@ -67,6 +67,10 @@ func (g *Generator) destinations() (direct, proxied []*destination) {
 			shared.share, shared.services = shared.share+d.share, append(shared.services, i)
 		}
 	}
+	if len(direct[0].urls) == 0 {
+		// Every service is isolated. No edge passes on a spawn that reaches two, so Go clients send all to the nodes.
+		direct = direct[1:]
+	}
 	return direct, proxied
 }
 
