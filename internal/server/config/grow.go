@@ -328,7 +328,8 @@ func (p *Plan) relist(dir string) error {
 		}
 	}
 	for i, e := range planned.Edges {
-		if at := slices.IndexFunc(file.Edges, func(old client.ClusterEdge) bool { return old.Name == e.Name }); at >= 0 {
+		isSame := func(old client.ClusterEdge) bool { return old.Name == e.Name }
+		if at := slices.IndexFunc(file.Edges, isSame); at >= 0 {
 			planned.Edges[i] = file.Edges[at]
 		}
 	}

@@ -103,7 +103,8 @@ func FuzzWritingEqualsProtojson(f *testing.F) {
 }
 
 func BenchmarkACommitAndItsReceipt(b *testing.B) {
-	request := &apiv1.CommitRequest{Token: string(bytes.Repeat([]byte("t"), 120)), Key: "k", Payload: make([]byte, 1024)}
+	token := string(bytes.Repeat([]byte("t"), 120))
+	request := &apiv1.CommitRequest{Token: token, Key: "k", Payload: make([]byte, 1024)}
 	text, _ := protojson.Marshal(request)
 	b.Run("protojson", func(b *testing.B) {
 		for b.Loop() {
