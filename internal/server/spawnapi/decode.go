@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	// So the children's fields are counted first, for a whole batch, with a child itself as fieldsPerChild.
 	maxFields, fieldsPerChild = 1 << 21, 8
 )
+
+// errFullBatch is not final, since an edge's batch has the spawns of many callers.
+var errFullBatch = reason.Overloaded.Errorf("the spawns that came with this one have too many carriers; try again")
 
 // spawnDecoder has the generated code decode into memory that a whole batch shares. By itself that makes eight
 // allocations for a spawn, which is most of what a refused one costs. It copies no text.
@@ -29,7 +33,7 @@ type spawnDecoder struct {
 }
 
 func (d *spawnDecoder) request(encoded []byte, request *apiv1.SpawnRequest) error {
-	children := 0
+	children, others := 0, d.fields
 	for len(encoded) > 0 {
 		f, rest, err := framing.CutField(encoded)
 		if err == nil && (f.Number != rpc.FieldCarriers || f.Type != protowire.BytesType) {
@@ -37,9 +41,10 @@ func (d *spawnDecoder) request(encoded []byte, request *apiv1.SpawnRequest) erro
 		} else if children++; err == nil && children <= limits.CarriersPerSpawn {
 			fields, malformed := framing.CountFields(f.Bytes)
 			d.fields += fieldsPerChild + fields
-			tooMany := limits.Count("fields of carriers in one batch", d.fields, maxFields)
-			if err := cmp.Or(malformed, tooMany); err != nil {
+			if err := cmp.Or(malformed, limits.Count("fields of carriers", d.fields-others, maxFields)); err != nil {
 				return err
+			} else if d.fields > maxFields {
+				return errFullBatch
 			}
 			err = d.child(f.Bytes, request)
 		}

@@ -55,3 +55,16 @@ func TestAChildCannotHideFieldsFromThoseWhoWalkThem(t *testing.T) {
 		t.Errorf("got %v (%v)", &request, err)
 	}
 }
+
+// An edge's batch mixes callers, and TOO_LARGE would be final.
+func TestASpawnBehindOthersOfManyFieldsMayBeTriedAgain(t *testing.T) {
+	decoder := spawnDecoder{fields: maxFields}
+	if err := decoder.request([]byte("\x12\x00"), new(apiv1.SpawnRequest)); reason.Of(err) != reason.Overloaded {
+		t.Errorf("a small spawn got %v", err)
+	}
+	huge := &apiv1.SpawnRequest{Carriers: []*apiv1.CarrierSpec{{Services: make([]string, maxFields)}}}
+	err := decoder.request(must.Get(proto.Marshal(huge)), new(apiv1.SpawnRequest))
+	if reason.Of(err) != reason.TooLarge {
+		t.Errorf("a huge spawn got %v", err)
+	}
+}
