@@ -13,40 +13,48 @@ const (
 	probeInterval, ordinaryWait = time.Millisecond, 5 * time.Millisecond
 	// No wait counts as more than longestWait, since the process may have been paused.
 	longestWait = 100 * time.Millisecond
-	// The process is crowded from when the lag reaches crowdedLag until it is gone. A collection causes less.
-	crowdedLag = 400 * time.Millisecond
+	// A late probe starts a crowd if the lag is crowdedLag, which is more than a collection causes, or if there are
+	// over tooManyBatches. Calls that queue for one goroutine, or for a node on the same cores, cause little lag.
+	crowdedLag, tooManyBatches = 400 * time.Millisecond, 8 * manyBatches
+	// A crowd ends when no probe has been late for crowdedFor.
+	crowdedFor = 250 * time.Millisecond
 )
 
 // crowding tells calls that pile up for want of processors from those that wait for an election or an upstream.
 // More calls of the first kind would only make every answer come after its caller has given up.
 type crowding struct {
-	mu               sync.Mutex
-	probing, crowded bool
-	// began is when the probe under way began, or else when the last one ended.
-	began time.Time
-	lag   time.Duration
+	mu      sync.Mutex
+	probing bool
+	// began is when the probe under way began, or else when the last one ended. until is when the crowd ends.
+	began, until time.Time
+	lag          time.Duration
 }
 
-func (c *crowding) isCrowded() bool {
+func (c *crowding) isCrowded(batches int) bool {
+	if batches <= manyBatches {
+		return false
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	now := time.Now()
 	if !c.probing {
-		c.add(-min(time.Since(c.began), crowdedLag))
-		c.probing, c.began = true, time.Now()
-		time.AfterFunc(probeInterval, c.probe)
+		c.lag -= min(now.Sub(c.began), c.lag)
+		c.probing, c.began = true, now
+		time.AfterFunc(probeInterval, func() { c.probe(batches) })
 	}
-	return c.crowded
+	// A very long queue must not grow while a late probe waits.
+	return c.began.Before(c.until) || batches > tooManyBatches && now.Sub(c.began) > probeInterval+ordinaryWait
 }
 
-func (c *crowding) probe() {
+func (c *crowding) probe(batches int) {
 	runtime.Gosched()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.add(min(time.Since(c.began)-probeInterval, longestWait) - ordinaryWait)
-	c.probing, c.began = false, time.Now()
-}
-
-func (c *crowding) add(lag time.Duration) {
-	c.lag = min(max(c.lag+lag, 0), crowdedLag)
-	c.crowded = c.lag == crowdedLag || c.crowded && c.lag > 0
+	now := time.Now()
+	late := min(now.Sub(c.began)-probeInterval, longestWait) - ordinaryWait
+	c.lag = min(max(c.lag+late, 0), crowdedLag)
+	if late > 0 && (c.lag == crowdedLag || batches > tooManyBatches || c.began.Before(c.until)) {
+		c.until = now.Add(crowdedFor)
+	}
+	c.probing, c.began = false, now
 }

@@ -151,7 +151,7 @@ func (d *Door) placeFor(batch *Batch, call *Call) place {
 func (d *Door) admit(calls []Call) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	crowded, before := d.batches > manyBatches && d.crowding.isCrowded(), d.batches
+	crowded, before := d.crowding.isCrowded(d.batches), d.batches
 	for i := range calls {
 		if p := &calls[i].place; !d.enter(p, crowded) {
 			*p = place{}

@@ -149,7 +149,7 @@ func TestACrowdedProcessTakesOnlyCalmRootsAndSettlements(t *testing.T) {
 			t.Error("calls that merely wait made the door refuse others")
 		}
 		r.door.crowding.mu.Lock()
-		r.door.crowding.add(crowdedLag)
+		r.door.crowding.until = time.Now().Add(time.Minute)
 		r.door.crowding.mu.Unlock()
 		if r.offer(conn, framing.Commit, "busy", 1) != 0 || r.offer(conn, framing.Commit, "calm", 2) != 1 ||
 			r.offer(conn, framing.Settle, "", 2) != 2 {
@@ -252,4 +252,17 @@ func TestOnlyALastingWantOfProcessorsIsACrowd(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) { synctest.Test(t, check) })
 	}
+}
+
+func TestAVeryLongQueueNeedsOnlyOneLateProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		conn := r.proven()
+		for range tooManyBatches {
+			r.door.Take(&Batch{Conn: conn, Calls: []Call{{Ticket: Ticket{Caller: r, Op: framing.Settle}}}})
+		}
+		if !r.stall(conn, 0) || r.stall(conn, 10*time.Millisecond) {
+			t.Error("the door refused with processors to spare, or took more without them")
+		}
+	})
 }
