@@ -56,10 +56,10 @@ def main():
     try:
         drill.wait(170)
         r = json.load(open(report))
-        silent = [x for x in r["refusals"] or [] if "the node fell silent" in x["why"]]
+        silent = [x for x in r["refusals"] or [] if "fell silent" in x["why"]]
         attempts, m = sum(sum(x["attempts"].values()) for x in silent), r["measures"]
         return int(attempts * 100 > r["counts"]["live_offered"]), (
-            f'{attempts} attempts ended with "the node fell silent", for {r["counts"]["live_offered"]} effects; '
+            f'{attempts} attempts ended with "fell silent", for {r["counts"]["live_offered"]} effects; '
             f"{r['counts']['live_failed']} effects failed; {m['leader_changes']} leader changes; "
             f"the generator was {m['generator_lateness_p99_ms']} ms late at p99"
         )
