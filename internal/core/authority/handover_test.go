@@ -175,3 +175,19 @@ func TestAStepThatFindsNoRoomHoldsUpItsRebindAndNoRevoke(t *testing.T) {
 		w.Certified(r, step, want, 0)
 	}
 }
+
+// A revoke lets a step go after its parent. In between, the step is no child that runs on.
+func TestASpawnOfAStepThatIsAboutToEndIsNotRefusedForGood(t *testing.T) {
+	w, r, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	w.Acknowledge(r)
+	step := stepOf(w, c, "step")
+	w.Send(w.Shard(q), &pb.Cut{Roots: [][]byte{[]byte(q)}, Actor: "operator"})
+	answer := holdAnswer[*pb.Releases](w)
+	_, err := startSteps(w, c, "step").Spawned()
+	w.Want(err, reason.Unavailable)
+	answer()
+	w.Acknowledge(q)
+	w.Check(stepOf(w, c, "step") == step, "the step's name gives another carrier")
+	w.Want(w.Do(coretest.Commit(step, "k")).Err(), reason.Revoked)
+}

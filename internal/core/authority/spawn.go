@@ -130,7 +130,7 @@ func (s *spawning) conclude(b born) {
 	if b.err != nil || !r.restsOnHolders(s.parent) {
 		s.answer(r.withholdSpared(s.parent, b).qualified(enrolled))
 	} else {
-		r.checkParent(s.parent, b, func(checked born) { s.answer(checked.qualified(enrolled)) })
+		r.checkParent(s.parent, s.children, b, func(checked born) { s.answer(checked.qualified(enrolled)) })
 	}
 }
 
@@ -173,7 +173,7 @@ func (m *machine) restsOnHolders(parent ident.Carrier) bool {
 // API mints tokens, unless that would give a revoked or suspended parent authority:
 // a child that it names again may have been rebound, and run on.
 // Children that have all ended are passed on, so that a late retry still learns what happened.
-func (r *spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
+func (r *spawner) checkParent(parent ident.Carrier, children []*apiv1.CarrierSpec, b born, done func(born)) {
 	birth := r.root(parent.Birth)
 	asked := asCarriers(holdingOf(birth, parent.Ordinal).GetHolders())
 	holders := len(asked)
@@ -197,10 +197,22 @@ func (r *spawner) checkParent(parent ident.Carrier, b born, done func(born)) {
 				"and its children may be in a manifest; try again with the same names")})
 		case slices.Contains(states, onlySuspended), isSuspended(birth) && !isCutFor(birth, parent):
 			done(born{err: reason.Suspended.Errorf("the parent's roots are suspended; try again later")})
+		case onlyStepsAreLeft(children, states[holders:]):
+			done(born{err: reason.Unavailable.Errorf("the parent's steps are being revoked with it; try again")})
 		default:
 			done(born{err: cannotSpawn(parent.Birth, birth, parent)})
 		}
 	})
+}
+
+// onlyStepsAreLeft reports that no child can run on without the parent. Steps end just after it.
+func onlyStepsAreLeft(children []*apiv1.CarrierSpec, states []liveness) bool {
+	for i, child := range children {
+		if states[i] != hasEnded && !isStepSpec(child) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *spawner) takeEnroll(e *pb.Enroll, reply replica.Answer[*pb.SpawnReplies]) {
