@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
 	"github.com/rootfence/rootfence/internal/dev/drill/thin"
@@ -73,8 +72,6 @@ func (g *Generator) destinations() (direct, proxied []*destination) {
 	}
 	return direct, proxied
 }
-
-func isShard(group *apiv1.Group) bool { return group.Kind == "authority" }
 
 // Connect opens the thin callers' connections. From then on they carry their share of the calls.
 func (g *Generator) Connect() error {
