@@ -16,8 +16,9 @@ const (
 	// A late probe starts a crowd if the lag is crowdedLag, which is more than a collection causes, or if there are
 	// over tooManyBatches. Calls that queue for one goroutine, or for a node on the same cores, cause little lag.
 	crowdedLag, tooManyBatches = 400 * time.Millisecond, 8 * manyBatches
-	// A crowd ends when no probe has been late for crowdedFor.
-	crowdedFor = 250 * time.Millisecond
+	// A crowd ends when no probe has been late for crowdedFor. The refused calls then come back, so for waryFor
+	// any late probe starts another.
+	crowdedFor, waryFor = 250 * time.Millisecond, 5 * time.Second
 )
 
 // crowding tells calls that pile up for want of processors from those that wait for an election or an upstream.
@@ -37,23 +38,24 @@ func (c *crowding) isCrowded(batches int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
+	wary := batches > tooManyBatches || now.Before(c.until.Add(waryFor))
 	if !c.probing {
 		c.lag -= min(now.Sub(c.began), c.lag)
 		c.probing, c.began = true, now
-		time.AfterFunc(probeInterval, func() { c.probe(batches) })
+		time.AfterFunc(probeInterval, func() { c.probe(wary) })
 	}
-	// A very long queue must not grow while a late probe waits.
-	return c.began.Before(c.until) || batches > tooManyBatches && now.Sub(c.began) > probeInterval+ordinaryWait
+	// The queue must not grow while a late probe waits.
+	return c.began.Before(c.until) || wary && now.Sub(c.began) > probeInterval+ordinaryWait
 }
 
-func (c *crowding) probe(batches int) {
+func (c *crowding) probe(wary bool) {
 	runtime.Gosched()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
 	late := min(now.Sub(c.began)-probeInterval, longestWait) - ordinaryWait
 	c.lag = min(max(c.lag+late, 0), crowdedLag)
-	if late > 0 && (c.lag == crowdedLag || batches > tooManyBatches || c.began.Before(c.until)) {
+	if late > 0 && (wary || c.lag == crowdedLag) {
 		c.until = now.Add(crowdedFor)
 	}
 	c.probing, c.began = false, now

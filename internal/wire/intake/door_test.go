@@ -246,8 +246,11 @@ func TestOnlyALastingWantOfProcessorsIsACrowd(t *testing.T) {
 			if crowded != c.crowded {
 				t.Errorf("%s: crowded is %v", name, crowded)
 			}
-			if time.Sleep(time.Second); !r.stall(conn, 20*ms) {
-				t.Errorf("%s: a second later, one short wait made the door refuse", name)
+			if time.Sleep(time.Second); r.stall(conn, 20*ms) == c.crowded {
+				t.Errorf("%s: a second later, after one short wait, crowded is %v", name, !c.crowded)
+			}
+			if time.Sleep(time.Minute); !r.stall(conn, 20*ms) {
+				t.Errorf("%s: a minute later, one short wait made the door refuse", name)
 			}
 		}
 		t.Run(name, func(t *testing.T) { synctest.Test(t, check) })
