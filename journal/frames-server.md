@@ -46,7 +46,7 @@ The door counts the weight under way for each root, by the rule of `base/share`.
 But a peak filled the door with calls whose callers had given up, and nothing was confirmed for nine seconds.
 
 A bound that follows the answers' delay would also shrink during an election, or behind a slow upstream. So the door times how long a goroutine waits for a processor (`crowding.go`).
-If that is over 5 ms while more than 2,048 batches are under way, it takes new work only from roots with nothing under way, and beyond 4,096 batches from none. These numbers were not tuned.
+In a crowd it takes new work only from roots with nothing under way, and beyond 4,096 batches from none. The first rule for a crowd was one wait of over 5 ms with more than 2,048 batches under way.
 
 Each row is one run on 8 cores of a shared machine, with four for the cluster. 1,000 Go clients offered 15,000 effects a second, and 60,000 for 5 s.
 The generator was 0.9 and 0.4 s late at p99, so the runs prove nothing about speed. The second build also had a few minutes of unrelated changes.
@@ -67,3 +67,42 @@ Proxied requests do not pass the door.
   `TestARunawayRootLeavesRoomAtTheUpstream` showed that a gRPC stream's batches then overtook each other. Streams keep their order, and frames have none.
 - That goroutine at first waited for the batch's answers. During an election, callers with one call in a batch would have held a stack for each. One now runs only while it has answers.
 - The empty call with which release 0.5.0's Go client ends a batch is still answered, but the answer no longer says that the node is crowded.
+
+## Tuning the crowd
+
+The first rule refused calls in each collection of an edge at full size. It also did so after any pause, if many calls were waiting for an election or an upstream. Its refusals could even cause an overload:
+four cores carried a peak of 70,000 effects a second with no refusal under the second rule, while the first refused 905,888 attempts and failed 50,594 effects (one run each).
+
+2. **A lag must build up to 400 ms.** At a peak of 160,000 this confirmed nothing for the run's last 14 s, while the first rule recovered. I take it that calls which queue for one goroutine cause little lag.
+3. **Or one probe is late with over 16,384 batches.** The cluster recovered, but many calls timed out.
+4. **A crowd lasts while any probe is late.** Many still timed out.
+5. **For 5 s after a crowd, one late probe starts another.** The guess was that the retries refilled the queue after each crowd. This rule is kept. It is the first one during an overload, and is only slower to begin.
+
+These runs had two cores for the cluster, 1,000 Go clients, 8,000 effects a second and a peak of 5 s. The machine's load average rose from 200 to 600, and the generator was up to 10 s late, so they are weak evidence.
+
+| rule | peak | attempts that timed out | effects that failed |
+|---|--:|--:|--:|
+| 1 | 80,000 | 0; 12,687 | 8,100; 146,194 |
+| 3 | 80,000 | 85,288 | 9,651 |
+| 4 | 80,000 | 174,272; 310,210; 22,812 | 13,020; 109,129; 273,599 |
+| 5 | 80,000 | 31,048; 44,838 | 21,624; 115,682 |
+| 1 | 130,000 | 4,025 | 4,520 |
+| 3 | 130,000 | 499,413 | 28,291 |
+| 4 | 130,000 | 291,128 | 33,418 |
+
+No rule serves 90% of the best rate in an overload. The next thing to try is for an edge to refuse a call that it has not sent within 250 ms, which needs no probe.
+
+## What a second reading found
+
+Each of these has a test that failed before its fix.
+
+- The generated decoders take a field number or a length that overflows, where the door's walk stopped. A call could thus count as another root's, and a spawn could hide an isolated service from an edge. Such calls are now `INVALID`.
+- An edge repeated a batch's whole service name in the refusal of each permit. One frame of 8 MiB, with no key, could ask for about 30 GiB of answers.
+- Strangers' calls on an edge's connection could use up a node's room for settlements, and its 4,096 places for calls such as revokes. A call with a valid key is now bounded only by memory there.
+- A long key did not count towards its calls' weight.
+- Other callers' spawns in an edge's batch could make a small spawn `TOO_LARGE`, which is final.
+
+These attempts found nothing: a call with no key after one with a key, a key that was revoked on an open connection, and a key of 1 MiB, at a real edge and a real node; and, in one process, a frame that never ends and an idle connection.
+Reading found no path that answers `OVERLOADED` or `UNAVAILABLE` after a call has been passed on.
+
+One risk is known only from reading. A node counts an edge's connection as its first caller's. If that is a root, about 1,400 open calls that are not batched make the node pace the whole connection.

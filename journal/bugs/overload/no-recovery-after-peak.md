@@ -1,6 +1,6 @@
 # A crowded cluster did not recover from a peak
 
-Status: open.
+Status: fixed.
 
 Found by a tester of overload. With 1,000 clients and nodes on 4 cores, almost nothing was confirmed after a peak of 5 s. It also collapsed in some runs with no peak.
 
@@ -41,3 +41,6 @@ Peaks of 10,000 and 35,000 a second failed 9 and 6,169 effects, in one run each,
 
 **With edges and [the door](../../frames-server.md#the-door).** On a very busy machine the script still showed the bug with the door's fixed bounds: none of 20,000 a second were confirmed from 26 s on.
 Once the door refused work when crowded, 9,268 were, but the script could not tell, since only 17,268 were confirmed before the peak. Each is one run. It has yet to run on an idle machine.
+
+At a load average of 20 to 70 on 32 cores, the script was right in three runs of three, with 19,938, 20,009 and 19,997 confirmed a second. In the first two, which had the door's first rule, 443,227 and 380,933 effects failed.
+The third had [the rule of lag](../../frames-server.md#tuning-the-crowd), and none failed. The one run of a later rule met a load average of 200 to 600, and could not tell.
