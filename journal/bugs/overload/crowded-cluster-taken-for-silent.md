@@ -1,6 +1,6 @@
 # Many clients took a crowded cluster for silent
 
-Status: fixed.
+Status: open.
 
 Found by a tester of overload. Over 96% of all effects failed, and about 100,000 attempts with "the node fell silent", where they should have been slow or `OVERLOADED`.
 
@@ -12,4 +12,5 @@ On a machine that had other work, 38% of the effects then failed, and 12,524 att
 **Test.** test/cases/overload/crowded-cluster-taken-for-silent.py needs an idle machine.
 
 **With edges and frames**, one run on a very busy machine had no attempt that ended in silence, though 64% of the effects failed. That was before [the door](../../frames-server.md#the-door) refused work when crowded.
-With the door's first rule, at a load average near 45, again none did, though 82% failed. The script now also counts connections that a client closes as silent. It has yet to give a verdict in that form, or on an idle machine.
+With the door's first rule, at a load average near 45, again none did, though 82% failed. The script now also counts connections that a client closes as silent.
+In that form it showed the bug in its one run, with 10,676 such attempts for 1,049,980 effects. The load average was over 450 and the generator was 66 s late, so it must still run on an idle machine.
