@@ -291,7 +291,8 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	oneOf(p, key+"kind", f.Kind, Pause, Kill, PowerLoss, Wipe, Rollback, Partition, SlowDisk, ClockStep)
 	oneOf(p, key+"target", f.Target, Sink, Authority, Ledger, Edge, Host, Machine, Product, Workers)
 	if f.Target == Edge {
-		p.require(w.UsesEdges(), "%starget is edge, and an only client calls the nodes; add clients or connections", key)
+		p.require(w.UsesEdges(),
+			"%starget is edge, and an only client calls the nodes; add clients or connections", key)
 		oneOf(p, key+"kind of an edge's fault", f.Kind, Pause, Kill, Partition)
 	}
 	within(p, key+"redeliver_s", f.Redeliver, 0, maxSeconds)
