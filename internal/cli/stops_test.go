@@ -109,6 +109,7 @@ func aStopThatWaits(s *shift) {
 	}
 	s.run("permit", "abandon", own.Permit, "--note", "nobody knows", "--yes").ends(0)
 	s.stop("calling/1/1").ends(3, "1 forced")
+	s.run("permit", "settle", siblings.Permit, "--outcome", "failed", "--as-holder").ends(0)
 }
 
 func aLimitedStop(s *shift) {
