@@ -172,6 +172,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [One table for all adapters](one-table-for-all-adapters.md)
 - [The independent check, and what it found](independent-check.md)
 - [A drill of a real fleet](a-drill-of-a-real-fleet.md)
+- [The real fleet through edges](the-real-fleet-through-edges.md)
 - [Frames, their server, and the door](frames-server.md)
 
 ## Bugs

@@ -22,7 +22,7 @@ One p99 over all revokes also let 5,000 idle roots hide 50 busy ones, and roots 
 HTTP/1.1 callers also have a ceiling of their own: connections divided by the wait. 10,000 of them cannot offer 150,000 calls a second once a call takes 67 ms.
 That may be why an earlier prototype's JSON callers kept up in only one run of three, at medians of 49, 159 and 587 ms. It is arithmetic, and was not tested on that prototype.
 
-The fault target `edge` is not there, because there is no edge yet. Thin callers take a list of addresses, so edges need only be put in it.
+There were no edges yet. [The callers have since moved to them](the-real-fleet-through-edges.md), and to frames.
 
 ## Two ways in which the first generator was late
 
