@@ -77,3 +77,5 @@ The rebind then gets `IN_PROGRESS`, which names the step and says to use a new r
 A repeat of the rebind then succeeds, since it passes over steps that have ended. By our reading, the bounds on evidence and on a root's rebinds act alike.
 A revoke that waited for room could wait for ever, and a rebind that failed for an ended step could never move that parent again. So this is now among the known limits.
 `TestAStepThatFindsNoRoomHoldsUpItsRebindAndNoRevoke` shows it, and that a rebind to another root saves the step.
+[A script](../test/cases/authority/rebind-succeeds-without-its-step.py) shows the silent success on real processes, by using up the rebinds of the step's birth root.
+The fix would be a list of ended steps in the rebind's answer, which the batch call and each client must then pass on.

@@ -47,7 +47,7 @@ A request about a short id costs one more `tasks/get`, and a `tasks/result` two.
 **What is left.**
 
 - Two tasks with the same id and date, where this gateway never sees the second call's answer. The reply to a poll is byte for byte that of a correct server, and the promises have always excluded it.
-- A `tasks/result` whose id passes on after the first look, if the later task is also forgotten before the second.
+- A `tasks/result` whose id passes on after the first look, if the later task is also forgotten before the second. [That is now closed](#no-result-without-a-last-look).
 
 ## No change under a short id
 
@@ -69,3 +69,17 @@ The gateway's own answers to a fenced agent's questions are changes too, so it n
 A second reader found the same window in `tasks/result`, on whose stream a server sends the task's questions. If the id passed on after the first look, the agent was shown a later task's question, and could answer it.
 The gateway now looks again after each question has come. A date never comes back, so the question is the task's own if the id still is. Otherwise the server gets an error.
 A notification cannot wait for a look, so those of such a request are dropped. The case "a short one brings no question of a later task" of `TestTaskIDs` failed before.
+
+## No result without a last look
+
+If the second look found no task, the gateway went by the first, for the sake of servers that forget a task on giving its result. But such a server gives the same replies when a later task has had the id in between.
+A task whose session or process had gone got no second look at all, and its questions were not checked.
+
+| option | verdict |
+|---|---|
+| Withhold the result only if another call overlapped the request | Sound only for a stdio process, which gets all its calls from one gateway. At a URL, the later call may pass another gateway, or none |
+| Refuse every `tasks/result` under a short id | It would also cost a server that keeps its tasks, whose date proves the result |
+| **Require the task's date at the second look, unless the gateway can vouch for its own process** | Chosen. Both routes now share the function that does so |
+
+**The cost** falls on a server at a URL that both counts and forgets: its results are lost, and its permits wait for a person. The refusal names the remedy. A second look that merely fails gives `UNAVAILABLE`.
+The two cases of `TestTaskIDs` about a forgotten task failed before.

@@ -309,6 +309,8 @@ func (g *Gateway) poll(q *request, _ guard.Effect, talk *conversation) response 
 		return working.response(q, talk.noteDropped(mcpwire.Fields{}))
 	case anothers != nil:
 		err = anothers
+	case errors.Is(err, toolserver.ErrResultUnproven):
+		err = errResultUnproven
 	case errors.Is(err, toolserver.ErrTaskLost):
 		err = errTaskLost
 	case err != nil:

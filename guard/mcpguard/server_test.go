@@ -180,6 +180,8 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 			state = state.Only("taskId", "status", "createdAt")
 		}
 		return mcpwire.Success(state)
+	case method == "tasks/get" && s.has("forgotten"):
+		return mcpwire.Failure(mcpwire.CodeInvalidParams, "no such task", nil)
 	case method == "tasks/list":
 		// It does not keep its clients' tasks apart.
 		return raw(`{"tasks":[` + string(task) + `]}`)
@@ -189,6 +191,9 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 		}
 		return s.ask("elicitation/create", say)
 	case method == "tasks/result":
+		if mcpwire.AsObject(task).True("forgets") {
+			_ = os.Rename(filepath.Join(s.dir, "task"), filepath.Join(s.dir, "forgotten"))
+		}
 		if mcpwire.AsObject(task).Text("status") == "working" {
 			<-s.signal(method)
 		}

@@ -30,6 +30,9 @@ var errShortID = reason.Forbidden.Errorf("this task's id is so short that the to
 	"another task, so the gateway neither cancels nor updates it; have the server give its tasks random ids, " +
 	"such as UUIDs")
 
+var errResultUnproven = reason.NotFound.Errorf(
+	"%v; have the server give its tasks random ids, such as UUIDs", toolserver.ErrResultUnproven)
+
 // taskStarts has the calls that may have begun a task which the gateway does not know.
 type taskStarts struct {
 	// shared means that all roots' tasks have their ids from one process.

@@ -31,6 +31,34 @@ func TestTaskIDs(t *testing.T) {
 	forEach(t, cluster, "a short one is never changed", allSetups, shortIDIsNeverChanged)
 	forEach(t, cluster, "a short one brings no question of a later task", []setup{httpSessions}, questionOfALaterTask)
 	forEach(t, cluster, "a long one with another date is not changed", []setup{httpStateless}, longIDWithAnotherDate)
+	forEach(t, cluster, "a short one is forgotten with its result", allSetups, resultOfAForgottenTask)
+	forEach(t, cluster, "a short one is forgotten by a later process", stdioSetups, forgottenTaskOfAnotherRun)
+}
+
+// forgetful is a task that is gone once its result is given. Its status keeps the resolver from asking for that.
+const forgetful = `"status":"input_required","forgets":true,"result":{"of":"whoever had the id last"}`
+
+// At a URL, a call at another gateway may have had the id in between, and the replies would be the same.
+func resultOfAForgottenTask(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, forgetful)
+	if got := a.ask("tasks/result", a.startTask("")); r.stdio {
+		got.says(t, "whoever had the id last")
+	} else {
+		got.expect(t, reason.NotFound).says(t, "random ids")
+	}
+	a.RevokeAndBeHeldUp()
+	a.Force()
+}
+
+func forgottenTaskOfAnotherRun(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	r.setTask(t, forgetful)
+	task := a.startTask("")
+	r.restart(t, a)
+	a.ask("tasks/result", task).expect(t, reason.NotFound).says(t, "random ids")
+	a.RevokeAndBeHeldUp()
+	a.Force()
 }
 
 func longIDWithAnotherDate(t *testing.T, r *rig) {

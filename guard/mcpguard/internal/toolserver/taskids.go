@@ -2,6 +2,7 @@ package toolserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -11,6 +12,11 @@ import (
 // A server may give a task's id to a later call, unless the id is as long as a random one. That call may be another
 // gateway's, or its answer may be lost. So a short id is the task's only while the server gives it the task's date.
 // Only a process, whose calls all pass this gateway, may do without: there the Request's Vouch decides.
+
+// ErrResultUnproven is the ErrTaskLost of a result that has come, and is withheld.
+var ErrResultUnproven = fmt.Errorf("%w, so the result under its short id could be another task's", ErrTaskLost)
+
+var errNoLastLook = errors.New("the tool server did not say whether this id is still the task's")
 
 // randomBits is a little less than a UUID has.
 const randomBits = 120
@@ -38,53 +44,71 @@ func (t Task) callOn(ctx context.Context, c *conn, request Request) (Reply, erro
 	if !t.HasShortID() && (t.Run != "" || t.Session != "" || t.CreatedAt == "") {
 		return c.call(ctx, request)
 	}
-	look := t.Request("tasks/get", nil)
-	var state mcpwire.Object
 	if request.Method != "tasks/get" {
-		found, err := c.call(ctx, look)
+		found, err := c.call(ctx, t.Request("tasks/get", nil))
 		if c.lostSession(ctx, found) {
 			return found, nil
 		}
-		isUnknownID := found.Response.Object("error").Int("code") == mcpwire.CodeInvalidParams
-		if state = found.Result(); err != nil || state == nil && !isUnknownID {
+		if err != nil || found.Result() == nil && !isUnknownID(found) {
 			return Reply{}, fmt.Errorf("%w: it did not say which task has this id", ErrNotSent)
 		}
-		if err := t.checkOwn(ctx, request, state); err != nil {
+		if err := t.checkOwn(ctx, request, found.Result()); err != nil {
 			return Reply{}, err
 		}
 	}
-	reply, err := c.call(ctx, t.withOwnMessages(c, request))
-	switch {
-	case err != nil:
-		return reply, err
-	case request.Method == "tasks/get" && reply.Result() != nil:
-		state = reply.Result()
-	case request.Method == "tasks/result" && t.HasShortID():
-		// The id may have passed on since the first look. Some servers forget a task once they have given its result.
-		if found, _ := c.call(ctx, look); found.Result() != nil {
-			state = found.Result()
-		}
-	default:
-		return reply, nil
+	if t.needsLastLook(request) {
+		return t.ownResult(ctx, c.call, request)
 	}
-	if err := t.checkOwn(ctx, request, state); err != nil {
+	reply, err := c.call(ctx, request)
+	if err != nil || request.Method != "tasks/get" || reply.Result() == nil {
+		return reply, err
+	}
+	if err := t.checkOwn(ctx, request, reply.Result()); err != nil {
 		reply.Text.Release()
 		return Reply{}, err
 	}
 	return reply, nil
 }
 
+// needsLastLook reports a request whose answer has no date, although the id may pass on while it is under way.
+func (t Task) needsLastLook(request Request) bool {
+	return request.Method == "tasks/result" && t.HasShortID()
+}
+
+type taskCall func(context.Context, Request) (Reply, error)
+
+// ownResult follows a look that found the task. It gives the result only if the id is still the task's afterwards.
+func (t Task) ownResult(ctx context.Context, call taskCall, request Request) (Reply, error) {
+	reply, err := call(ctx, t.withOwnMessages(call, request))
+	if err != nil || reply.SessionLost {
+		return reply, err
+	}
+	found, _ := call(ctx, t.Request("tasks/get", nil))
+	if err = t.checkOwn(ctx, request, found.Result()); err == nil {
+		return reply, nil
+	}
+	reply.Text.Release()
+	switch {
+	case !errors.Is(err, ErrTaskLost) || found.Result() != nil:
+		return Reply{}, err
+	case isUnknownID(found):
+		return Reply{}, ErrResultUnproven
+	}
+	return Reply{}, errNoLastLook
+}
+
+func isUnknownID(found Reply) bool {
+	return found.Response.Object("error").Int("code") == mcpwire.CodeInvalidParams
+}
+
 // withOwnMessages keeps what the server says about a later task from the agent. A question waits for another look.
 // A notification cannot, since it would hold up the answer to that look.
-func (t Task) withOwnMessages(c *conn, request Request) Request {
-	if request.Method != "tasks/result" || !t.HasShortID() {
-		return request
-	}
+func (t Task) withOwnMessages(call taskCall, request Request) Request {
 	sent := request
 	sent.Notify = nil
 	if request.Ask != nil {
 		sent.Ask = func(ctx context.Context, question mcpwire.Object) mcpwire.Object {
-			if found, _ := c.call(ctx, t.Request("tasks/get", nil)); t.checkOwn(ctx, request, found.Result()) != nil {
+			if found, _ := call(ctx, t.Request("tasks/get", nil)); t.checkOwn(ctx, request, found.Result()) != nil {
 				return mcpwire.Failure(mcpwire.CodeInvalidRequest, "the gateway cannot tell whose task this is", nil)
 			}
 			return request.Ask(ctx, question)

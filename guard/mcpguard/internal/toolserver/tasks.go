@@ -99,7 +99,15 @@ func (s *Server) askAboutTask(ctx context.Context, client Client, task Task, req
 	case !task.HasDateOf(found.Result()):
 		return Reply{}, ErrTaskLost
 	}
-	reply, _, err := s.Call(ctx, client, request)
+	call := func(ctx context.Context, request Request) (Reply, error) {
+		reply, _, err := s.Call(ctx, client, request)
+		return reply, err
+	}
+	if task.needsLastLook(request) {
+		request.Vouch = func(context.Context) error { return ErrTaskLost }
+		return task.ownResult(ctx, call, request)
+	}
+	reply, err := call(ctx, request)
 	if request.Method == "tasks/get" && reply.Result() != nil && !task.HasDateOf(reply.Result()) {
 		reply.Text.Release()
 		return Reply{}, ErrTaskLost
