@@ -161,6 +161,9 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	case method == "server/discover" && s.version == stateless:
 		return raw(`{"supportedVersions":["2026-07-28"],"capabilities":` + offered + `}`)
 	case method == "initialize" && s.version == sessions:
+		if s.has("slow-sessions") {
+			awaitFile(filepath.Join(s.dir, "go-on"))
+		}
 		return raw(`{"protocolVersion":"2025-11-25","capabilities":` + offered + `}`)
 	case method == "server/discover" || method == "initialize":
 		return mcpwire.Failure(mcpwire.CodeMethodNotFound, "another version", nil)

@@ -40,13 +40,21 @@ func (g *Gateway) checkOpen() error {
 func (g *Gateway) passUnfenced(q *request, effect guard.Effect, talk *conversation) response {
 	q.keyless = true
 	var given *answer
-	send := func(ctx context.Context, _ *gate.Passage) error {
+	send := func(ctx context.Context, passage *gate.Passage) error {
 		if err := g.checkOpen(); err != nil {
 			return err
 		}
 		attempt := guard.Attempt{Carrier: gate.Nobody}
-		reply, route, err := g.send(ctx, q, talk.attach(q.forServer(""), attempt.Fenced))
+		sent := talk.attach(q.forServer(""), attempt.Fenced)
+		var refused error
+		sent.Confirm = func(ctx context.Context) error {
+			refused = passage.Confirm(ctx)
+			return refused
+		}
+		reply, route, err := g.send(ctx, q, sent)
 		switch {
+		case refused != nil:
+			return refused
 		case errors.Is(err, toolserver.ErrTaskLost):
 			return errTaskLost
 		case errors.Is(err, toolserver.ErrNotSent):

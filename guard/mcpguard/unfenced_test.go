@@ -4,6 +4,8 @@ import (
 	"encoding/base64"
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -103,6 +105,21 @@ func TestObserveMode(t *testing.T) {
 			strings.Contains(sent, basic) {
 			t.Errorf("the server got %s", sent)
 		}
+	})
+	forEach(t, cluster, "a call does not outwait it", []setup{httpSessions}, func(t *testing.T, r *rig) {
+		observe(t, true, "on")
+		old, answered := r.agent(t, stateless), make(chan reply, 1)
+		old.authority = http.Header{"Authorization": {"Bearer its own"}}
+		touch := func(name string) { must.Do(t, os.WriteFile(filepath.Join(r.server.dir, name), nil, 0o600)) }
+		touch("slow-sessions")
+		defer touch("go-on")
+		before := len(r.received("initialize"))
+		go func() { answered <- old.ask("tools/call", toolCall("", "{}")) }()
+		r.awaitReceived(t, "initialize", before+1)
+		observe(t, false, "off")
+		touch("go-on")
+		(<-answered).expect(t, reason.Unauthenticated)
+		r.expectCalls(t, 0)
 	})
 	forEach(t, cluster, "only allowed calls pass", []setup{httpStateless}, func(t *testing.T, r *rig) {
 		observe(t, true, "on")

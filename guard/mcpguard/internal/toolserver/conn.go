@@ -35,6 +35,8 @@ type Request struct {
 	StaysOpen func(Reply) bool
 	// Vouch returns nil if a process has given the task's id to no other call. It is needed with CallAboutTask.
 	Vouch func(context.Context) error
+	// Confirm is called once there is a session. If it fails, the request is not sent. It may be nil.
+	Confirm func(context.Context) error
 	// own means that the answer is for the gateway, which reads it whole.
 	own bool
 	// root pays for the room of any other large answer.
@@ -98,6 +100,11 @@ func (c *conn) header() http.Header {
 
 // call sends a request once. It returns after the last of the agent's responses has been passed on.
 func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
+	if request.Confirm != nil {
+		if err := request.Confirm(ctx); err != nil {
+			return Reply{}, err
+		}
+	}
 	id := newID()
 	life, end := context.WithCancel(ctx)
 	running := &call{Request: request, life: life}
