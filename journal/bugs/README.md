@@ -243,8 +243,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [Many clients took a crowded cluster for silent](overload/crowded-cluster-taken-for-silent.md) | open |
 | [A broken gRPC message ended its stream before earlier calls were answered](overload/broken-message-drops-earlier-answers.md) | fixed |
+| [Many clients took a crowded cluster for silent](overload/crowded-cluster-taken-for-silent.md) | fixed |
 | [A gRPC message of over 32 MiB is refused with no reason](overload/huge-grpc-message-has-no-reason.md) | fixed |
 | [A huge message ended its stream before earlier calls were answered](overload/huge-message-drops-earlier-answers.md) | fixed |
 | [A crowded cluster did not recover from a peak](overload/no-recovery-after-peak.md) | fixed |

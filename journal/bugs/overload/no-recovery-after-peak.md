@@ -44,3 +44,4 @@ Once the door refused work when crowded, 9,268 were, but the script could not te
 
 At a load average of 20 to 70 on 32 cores, the script was right in three runs of three, with 19,938, 20,009 and 19,997 confirmed a second. In the first two, which had the door's first rule, 443,227 and 380,933 effects failed.
 The third had [the rule of lag](../../frames-server.md#tuning-the-crowd), and none failed. The one run of a later rule met a load average of 200 to 600, and could not tell.
+With the final rule it **still showed the bug at a load average near 200**, with 5 confirmed a second. The script asks for nearly idle cores, and that case is not fixed. Near 110, 20,109 were confirmed, and 20,149 in the next run.
