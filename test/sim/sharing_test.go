@@ -41,14 +41,33 @@ func TestIdleTenantScripts(t *testing.T) {
 		p.shareLogs([][]uint64{s.sinks})
 		return p
 	}
-	runScriptsOn(t, shared, []script{{"all have slept for two leases", three, func(w *world) {
-		_, carrier := w.agent()
+	runScriptsOn(t, shared, []script{
+		{"all have slept for two leases", three, paymentAfterAQuietTime},
+		{"only mail has had a fence", three, fencedAlone(mail)},
+		{"only payments has had a fence", three, fencedAlone(payments)},
+	})
+}
+
+func paymentAfterAQuietTime(w *world) {
+	_, carrier := w.agent()
+	w.sleep(2 * w.plan.lease)
+	first := w.history.Effect(carrier, payments, w.name("key"))
+	if w.attempt(first, "pay", habits{}); first.Receipt == nil {
+		history.Violate(history.Progress, "the first effect after a quiet time is refused")
+	}
+}
+
+// Its neighbor must not wait for a fence that is not in its own feed.
+func fencedAlone(service string) func(*world) {
+	return func(w *world) {
+		all := w.plan.services
+		w.plan.services = []string{service}
+		narrow, _ := w.agent()
+		w.plan.services = all
+		w.revoke(narrow)
 		w.sleep(2 * w.plan.lease)
-		first := w.history.Effect(carrier, payments, w.name("key"))
-		if w.attempt(first, "pay", habits{}); first.Receipt == nil {
-			history.Violate(history.Progress, "the first effect after a quiet time is refused")
-		}
-	}}})
+		w.agent()
+	}
 }
 
 func TestNewTenantScripts(t *testing.T) {
