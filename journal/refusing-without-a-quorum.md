@@ -26,4 +26,10 @@ measured difference.
 ## The exception
 
 An open permit is not permanent. Handing a holder its permit again from the same path looks harmless, but a deposed leader
-could do it after the permit had been settled. That case goes through the log. `IN_PROGRESS` does not, since it claims nothing.
+could do it after the permit had been settled. That case goes through the log.
+
+At first `IN_PROGRESS` needed no quorum, since it seemed to claim nothing. But P7 says that a replay gets the first answer on any node.
+The independent check saw a key get its receipt from a new leader, and then `IN_PROGRESS` from the old one, which had woken from a pause
+3 ms earlier. That was once in 16,586 effects and 271 faults. Now `IN_PROGRESS` waits for the same confirmation as `SUSPENDED`, which is one
+round for all the refusals of a step. Its cost was not measured. Sending it through the log would let retries fill the disk.
+`TestDeposedSinkScripts` fails without the wait.

@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
 
@@ -22,6 +23,32 @@ func TestPermitScripts(t *testing.T) {
 		{"holder asks for its permit again after the fence", three, admissionIsRepeatedAfterTheFence},
 		{"settlement is repeated once its key has another permit", three, settlementMeetsTheNextPermit},
 		{"fence meets a root whose permits have closed out of order", three, fenceMeetsTheLastOfManyPermits},
+	})
+}
+
+func TestDeposedSinkScripts(t *testing.T) {
+	t.Parallel()
+	replicatedMail := func(s script) plan {
+		p := s.plan()
+		p.partitions[mail] = [][]uint64{s.sinks}
+		return p
+	}
+	runScriptsOn(t, replicatedMail, []script{
+		{"deposed leader is asked about a key that it thinks open", three, deposedLeaderHasAnOpenPermit},
+	})
+}
+
+func deposedLeaderHasAnOpenPermit(w *world) {
+	_, carrier := w.agent()
+	e := w.history.Effect(carrier, mail, "again")
+	first, next := w.history.Holder(e, w.name("holder"), "pay"), w.history.Holder(e, w.name("holder"), "pay")
+	settle := sink.Op{Attempt: w.admit(first, habits{}).Permit, Outcome: w.act(first, habits{})}
+	w.behindLeaderOf(w.partitionOf(e), func() {
+		w.persist(e, func() bool { return w.settle(first, settle) })
+	}, func() {
+		if reason.Of(w.askAs(next, sink.Admit, w.history.Admit(next)).Err) == reason.InProgress {
+			history.Violate(history.P7, "%s is said to be in progress after its receipt", e)
+		}
 	})
 }
 

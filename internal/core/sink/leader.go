@@ -49,8 +49,9 @@ type role struct {
 	drained []ident.Root
 	// stepWaiters wait for suspensions to take hold, or to end.
 	stepWaiters []*stepWaiter
-	// refused has the effects that have met a suspension since the last step.
-	refused []waitingOp
+	// refused has the effects that have met a suspension or an open permit since the last step, and refusals which.
+	refused  []waitingOp
+	refusals []Status
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -129,7 +130,7 @@ func (r *role) Step() replica.Instant {
 		return min(r.archivist.Worker.Step(now), r.scheduler.Step(now))
 	}
 	r.reportDrained()
-	defer r.answerSuspended()
+	defer r.answerRefused()
 	return min(r.archivist.Worker.Step(now), r.view.step(now), r.endDeclared(now),
 		r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
 		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now))

@@ -129,8 +129,9 @@ func (r *role) divert(op *Op, w *waitingOp, status Status) (goesOn bool) {
 		return true
 	case inArchive:
 		r.archivist.answer(*w)
-	case suspended:
-		w.request.parked, r.refused = true, append(r.refused, *w)
+	case suspended, inProgress:
+		r.reserved.release(w)
+		w.request.parked, r.refused, r.refusals = true, append(r.refused, *w), append(r.refusals, status)
 	case unsearched:
 		r.queueSearch(op, w)
 	default:
