@@ -20,7 +20,68 @@ func TestStopScripts(t *testing.T) {
 		{"a parent that is stopped under two roots names a rebound child", three, stoppedParentNamesAReboundChild},
 		{"a step's other root has stopped it, and not yet let go", three, holderHasStoppedAStep},
 		{"a holder has stopped a carrier, and its home has not heard", three, holderStopsFirst},
+		{"a stopped family tries everything", three, stoppedFamilyTriesEverything},
+		{"a family that two roots share is stopped", three, sharedFamilyIsStopped},
+		{"only a shared carrier's home is asked to stop it", three, onlyHomeIsAsked},
+		{"a shared carrier finishes", three, sharedCarrierFinishes},
 	})
+}
+
+func (w *world) stopToTheEnd(root *history.Root, c *history.Carrier) {
+	var cut *history.Root
+	w.persist(c, func() bool {
+		cut, _ = w.stopUnder(root, c)
+		return cut != nil
+	})
+	w.persist(cut, func() bool { return cut.Ended() || w.watch(cut) })
+	w.certify(cut)
+}
+
+func stoppedFamilyTriesEverything(w *world) {
+	root, top := w.agent()
+	parent := w.child(top, "worker")
+	child := w.child(parent, "worker")
+	w.stopToTheEnd(root, parent)
+	w.pay(7, parent)
+	w.pay(7, child)
+	w.finishSome(parent)
+	for _, name := range []string{"worker", "latecomer"} {
+		_, _ = w.spawnChildren(parent, name) // The history judges the answer.
+	}
+	w.rebind(w.rootIn(1), child)
+	w.pay(7, child)
+	w.useEveryService(top)
+	w.stopToTheEnd(root, top)
+	w.revoke(root)
+}
+
+func sharedFamilyIsStopped(w *world) {
+	first, parent := w.agent()
+	second := w.rootIn(1)
+	child, step := w.child(parent, "worker"), w.child(parent, "step2")
+	w.rebind(second, parent)
+	w.rebind(second, child)
+	w.stopToTheEnd(first, parent)
+	w.stopToTheEnd(second, parent)
+	w.pay(7, parent)
+	w.pay(7, step)
+	w.useEveryService(child)
+}
+
+func onlyHomeIsAsked(w *world) {
+	first, carrier := w.agent()
+	w.rebind(w.rootIn(1), carrier)
+	w.dawdleUnderOtherRoot(carrier, first)
+	w.stopToTheEnd(first, carrier)
+	w.pay(7, carrier)
+}
+
+func sharedCarrierFinishes(w *world) {
+	_, carrier := w.agent()
+	second := w.rootIn(1)
+	w.rebind(second, carrier)
+	w.finishSome(carrier)
+	w.revoke(second)
 }
 
 func stoppedParentNamesAReboundChild(w *world) {
