@@ -23,6 +23,7 @@ const (
 	// Cutting off the entries that follow its snapshot would only start another.
 	snapshotHoldFactor = 4
 	// minSnapshotHold may follow a member's snapshot even if the node has no room, since a log may never be idle.
+	// It is for each tenant, since each makes such entries.
 	minSnapshotHold = 4 << 10
 	// maxLogSegments of the shared log may follow a group's oldest unsaved entry before the group checkpoints.
 	// A start reads the whole log, so this bounds its time, whatever the other groups' rate was.
@@ -212,7 +213,7 @@ func (r *replica) compact() {
 		}
 		room := spare(factor)
 		if has != 0 && has == p.snapshot {
-			room = max(room, minSnapshotHold)
+			room = max(room, minSnapshotHold*r.machineCount())
 		}
 		if r.log.base() <= has && has < keepAfter {
 			if needed := weightAfter(has); needed <= room {

@@ -139,3 +139,11 @@ func (s *sharedLog) Reserve() (total int64) {
 	}
 	return total
 }
+
+// machineCount is how many machines propose entries to the replica's log.
+func (r *replica) machineCount() int {
+	if s, shared := r.machine.(*sharedLog); shared {
+		return len(s.tenants)
+	}
+	return 1
+}

@@ -10,3 +10,6 @@ Status: open.
 and the member still needed a second snapshot and was not ready after 130 s. That pause would grow with the store. So one slow link stopped a group that had a sound majority, and the change was not kept.
 
 **Open.** The leader could keep those entries in the shared log on disk, but nothing reads that after a start. Raise the memory limit, or lower the load until the node is ready.
+
+**Shared logs.** A node with no room still keeps 4 KiB after a snapshot, for the entries of an idle log with an archive. In the simulator's seed 9000000017, an idle log of two tenants
+outgrew that during each of 21 snapshots. That floor is now for each tenant.

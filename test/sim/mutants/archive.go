@@ -113,7 +113,7 @@ var archiveMutants = []mutant{
 		{archive + "position.go", "if key.Signer == SignerOf(w.host.Group) {", "if false {"},
 	}},
 	{"SNAPSHOT_HOLDS_NOTHING", []edit{
-		{"internal/replica/checkpoint.go", "room = max(room, minSnapshotHold)", ""},
+		{"internal/replica/checkpoint.go", "room = max(room, minSnapshotHold*r.machineCount())", ""},
 	}},
 	{"RESTORE_REVIVES", []edit{
 		{shard + "restore.go", "record.Cut.Packed, record.Loss = true, cmp.Or(record.Loss, from.Loss)",
