@@ -63,6 +63,9 @@ These are single runs of the whole `real-fleet`, at other rates than its 150,000
 Runs at 30,000 and 35,000 failed 4.0% and 2.5% of their effects, with 81 and 52 changes of leader. In those two the host kept the machine waiting for 690 and 900 core-seconds, against 2 to 13 in the others.
 So they show what a crowded host does, and not the rate. A 35 s cut at 150,000, with the first generator, served 46,000 a second, and the drill gave up before 2,135 revokes had certificates.
 
+Commit 17fec9ff, which had no work on speed, ran alternately with that release. At 25,000 its certificate's p99 was 55, 43 and 43, at 744, 739 and 747 µs.
+In the storm it gave 21, 18 and 20 at 48, 45 and 49 µs, and the release gave 21, 20 and 20 at 47, 49 and 49.
+
 So 25,000 is the highest rate that was seen to run on time, and 50,000 the highest with no failed effect. The nodes take 18 to 20 cores at every rate from 25,000 up, and 12 at 10,000.
 With one Go client and no thin callers they still took 7 cores at 10,000. The cost is thus mostly in rounds and wake-ups, and CPU for an effect compares only at one rate.
 A sink's profile at 10,000 is flat: 23% in the groups' runners, 20% in Go's scheduler, and 18% in system calls.

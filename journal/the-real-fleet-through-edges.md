@@ -52,6 +52,9 @@ So most of the storm's gain is fewer rounds, which the client's beat sets. We ha
 In a 30 s cut with all roots, shared logs alone gave 50, 46 and 41 µs and a p99 of 27, 21 and 20, which is what the whole storm gave before them.
 Packed certificates, patient ends and the single call then gave 46, 46 and 46 µs and 21, 22 and 22. They took about 0.6 ms off the time from an acknowledgement to its certificate.
 
+**The short cuts flatter.** [The whole workloads](../docs/performance.md#the-storm-and-the-real-fleet) gain less: 2 ms and a sixth of the CPU in the storm. The whole `real-fleet` at 50,000 has a longer live p99 than its best cut at 70,000.
+They have five times the roots, and `real-fleet` has an archive. They also ran on other hosts and later commits, and we did not part those causes.
+
 ## Other fleets
 
 Single runs of 25 s at 50,000 effects a second, with 10,000 roots and no archive:

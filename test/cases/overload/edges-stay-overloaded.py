@@ -35,8 +35,8 @@ def main() -> tuple[int, str]:
             return 2, f"no report: {drill.stderr[-300:]!r}"
         each = [second["confirmed"] for second in json.loads(report.read_text())["series"]]
     before, after = sum(each[1:5]) // 4, sum(each[30:34]) // 4
-    saw = f"of {RATE} a second, {before} were confirmed at first, and {after} from 30 s"
-    return (2 if before < 0.9 * RATE else int(after < 0.8 * RATE)), saw
+    saw = f"{before} effects and spawns a second were confirmed at first, and {after} from 30 s"
+    return (2 if before < RATE else int(after < 0.8 * before)), saw
 
 
 status, line = main()
