@@ -28,7 +28,11 @@ var lifecycleMutants = []mutant{
 	{"granted-root-ignores-suspension", []edit{{sink + "decide.go", "; m.suspended(root) && ", "; false && "}}},
 	{"check-passes-suspension", []edit{{sink + "holders.go", " || open.suspended", ""}}},
 	{"suspension-ignores-abandoned", []edit{{sink + "suspend.go", "stopped && record.Indeterminate", "false"}}},
-	{"suspension-hides-fence", []edit{{sink + "suspend.go", " && record.FenceIndex == 0", ""}}},
+	{"suspension-hides-fence", []edit{
+		{sink + "suspend.go", " && record.FenceIndex == 0", ""},
+		{sink + "decide.go", "(birth.SinkRoot) && !s.birthFenced", "(birth.SinkRoot)"},
+		{sink + "decide.go", "m.suspended(root) && !m.fencedFor(s, root)", "m.suspended(root)"},
+	}},
 	{"suspended-holder-stops-spawns", []edit{
 		{shard + "spawn.go", "case errors.Is(err, reason.Suspended):", "case false:"},
 	}},
