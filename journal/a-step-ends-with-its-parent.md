@@ -74,8 +74,19 @@ Its first version failed 71 of them, because it stopped a carrier only under its
 
 **A step can still end first, if no root has room.** A step is born during its parent's rebind, and the new root reaches twice its limit before the step follows.
 The rebind then gets `IN_PROGRESS`, which names the step and says to use a new root. If the old root is revoked all the same, the step ends, and the certificate says so.
-A repeat of the rebind then succeeds, since it passes over steps that have ended. By our reading, the bounds on evidence and on a root's rebinds act alike.
-A revoke that waited for room could wait for ever, and a rebind that failed for an ended step could never move that parent again. So this is now among the known limits.
-`TestAStepThatFindsNoRoomHoldsUpItsRebindAndNoRevoke` shows it, and that a rebind to another root saves the step.
-[A script](../test/cases/authority/rebind-succeeds-without-its-step.py) shows the silent success on real processes, by using up the rebinds of the step's birth root.
-The fix would be a list of ended steps in the rebind's answer, which the batch call and each client must then pass on.
+By our reading, the bounds on evidence and on a root's rebinds act alike.
+
+## The rebind names the step
+
+A repeat of that rebind used to succeed without a word, since it passed over steps that had ended. A script showed it on real processes, by using up the rebinds of the step's birth root.
+
+| option | verdict |
+|---|---|
+| Let the revoke wait for room | It could wait for ever |
+| Let steps pass every bound | The bounds keep a certificate and a root's record within what can be stored |
+| Refuse the rebind | The parent has moved already, and a final refusal tells a caller to spawn another. That parent could also never be rebound without an error again |
+| **List such steps in the answer** | Chosen. The command prints them, and each client returns them |
+
+The list also has a step that a stop has ended, and one that was born after the new root's revoke. It is cut at 100, since a batch could otherwise name millions.
+
+**Tests.** `TestAStepThatFindsNoRoomHoldsUpItsRebindAndNoRevoke`, `TestARebindNamesAStepOfAnotherShardThatCannotFollow` and `TestARebindNamesTheStepsThatItLeavesBehind`.

@@ -697,10 +697,12 @@ func (x *RebindRequest) GetToEpoch() uint32 {
 }
 
 type RebindResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rebound       []string               `protobuf:"bytes,1,rep,name=rebound,proto3" json:"rebound,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rebound []string               `protobuf:"bytes,1,rep,name=rebound,proto3" json:"rebound,omitempty"`
+	// Up to 100 of their steps that can never follow, because the step had ended or the new root is revoked.
+	StepsLeftBehind []string `protobuf:"bytes,2,rep,name=steps_left_behind,json=stepsLeftBehind,proto3" json:"steps_left_behind,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RebindResponse) Reset() {
@@ -736,6 +738,13 @@ func (*RebindResponse) Descriptor() ([]byte, []int) {
 func (x *RebindResponse) GetRebound() []string {
 	if x != nil {
 		return x.Rebound
+	}
+	return nil
+}
+
+func (x *RebindResponse) GetStepsLeftBehind() []string {
+	if x != nil {
+		return x.StepsLeftBehind
 	}
 	return nil
 }
@@ -832,10 +841,11 @@ func (x *RebindBatchResponse) GetAnswers() []*RebindAnswer {
 
 // What Rebind would have returned. Without an error, all of the request's carriers are rebound.
 type RebindAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *commonv1.Error        `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Error           *commonv1.Error        `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	StepsLeftBehind []string               `protobuf:"bytes,2,rep,name=steps_left_behind,json=stepsLeftBehind,proto3" json:"steps_left_behind,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RebindAnswer) Reset() {
@@ -871,6 +881,13 @@ func (*RebindAnswer) Descriptor() ([]byte, []int) {
 func (x *RebindAnswer) GetError() *commonv1.Error {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *RebindAnswer) GetStepsLeftBehind() []string {
+	if x != nil {
+		return x.StepsLeftBehind
 	}
 	return nil
 }
@@ -2453,15 +2470,17 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\rRebindRequest\x12\x1a\n" +
 	"\bcarriers\x18\x01 \x03(\tR\bcarriers\x12\x17\n" +
 	"\ato_root\x18\x02 \x01(\tR\x06toRoot\x12\x19\n" +
-	"\bto_epoch\x18\x03 \x01(\rR\atoEpoch\"*\n" +
+	"\bto_epoch\x18\x03 \x01(\rR\atoEpoch\"V\n" +
 	"\x0eRebindResponse\x12\x18\n" +
-	"\arebound\x18\x01 \x03(\tR\arebound\"K\n" +
+	"\arebound\x18\x01 \x03(\tR\arebound\x12*\n" +
+	"\x11steps_left_behind\x18\x02 \x03(\tR\x0fstepsLeftBehind\"K\n" +
 	"\x12RebindBatchRequest\x125\n" +
 	"\arebinds\x18\x01 \x03(\v2\x1b.rootfence.v1.RebindRequestR\arebinds\"K\n" +
 	"\x13RebindBatchResponse\x124\n" +
-	"\aanswers\x18\x01 \x03(\v2\x1a.rootfence.v1.RebindAnswerR\aanswers\"9\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1a.rootfence.v1.RebindAnswerR\aanswers\"e\n" +
 	"\fRebindAnswer\x12)\n" +
-	"\x05error\x18\x01 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\"\x87\x03\n" +
+	"\x05error\x18\x01 \x01(\v2\x13.rootfence.v1.ErrorR\x05error\x12*\n" +
+	"\x11steps_left_behind\x18\x02 \x03(\tR\x0fstepsLeftBehind\"\x87\x03\n" +
 	"\rRevokeRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12?\n" +
 	"\x06labels\x18\x02 \x03(\v2'.rootfence.v1.RevokeRequest.LabelsEntryR\x06labels\x12\x16\n" +

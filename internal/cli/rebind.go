@@ -37,6 +37,9 @@ If only some are rebound, it lists those and exits 1.`,
 			for _, carrier := range response.Rebound {
 				say(w, "%s is rebound to %s/%d.", carrier, request.ToRoot, request.ToEpoch)
 			}
+			for _, step := range response.StepsLeftBehind {
+				say(w, "The step %s is left behind: it had ended, or the new root is revoked.", step)
+			}
 			return nil
 		}))
 	}

@@ -2,6 +2,7 @@ package field
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,5 +77,35 @@ func TestStepsFollowTheirParentFromRootToRoot(t *testing.T) {
 	s.RefusedEverywhere("tickets", fleet.Effect(steps[0], "late"))
 	if got := s.Certificate(last).Counts.Effects; int(got) != len(steps) {
 		t.Errorf("the last root has %d effects, want %d", got, len(steps))
+	}
+}
+
+func TestARebindNamesTheStepsThatItLeavesBehind(t *testing.T) {
+	s := start(t, local.Spec{Services: fleet.StandIns("tickets")})
+	parents := s.Root("old", 2, "tickets")
+	s.Root("new", 1, "tickets")
+	spec := &apiv1.CarrierSpec{Name: "step", Kind: "step", Services: []string{"tickets"}}
+	spawned, err := s.Client.Spawn(s.Ctx,
+		&apiv1.SpawnRequest{Token: parents[1].Token, Carriers: []*apiv1.CarrierSpec{spec}})
+	s.Must(err)
+	step := []string{spawned.Carriers[0].Id}
+	_, err = s.Client.RevokeCarrier(s.Ctx, &apiv1.RevokeCarrierRequest{Carrier: step[0], Reason: "test"})
+	s.Must(err)
+
+	var batch apiv1.RebindBatchRequest
+	for _, parent := range parents {
+		request := &apiv1.RebindRequest{Carriers: []string{parent.Id}, ToRoot: "new", ToEpoch: 1}
+		batch.Rebinds = append(batch.Rebinds, request)
+	}
+	one, err := s.Client.Rebind(s.Ctx, batch.Rebinds[1])
+	s.Must(err)
+	var both *apiv1.RebindBatchResponse
+	s.Until("the batch succeeds", func() bool {
+		both, err = s.Client.RebindBatch(s.Ctx, &batch)
+		return err == nil && both.Answers[1].Error == nil
+	})
+	if !slices.Equal(one.StepsLeftBehind, step) || !slices.Equal(both.Answers[1].StepsLeftBehind, step) ||
+		both.Answers[0].StepsLeftBehind != nil {
+		t.Errorf("the answers %v and %v do not name just %s", one, both, step)
 	}
 }

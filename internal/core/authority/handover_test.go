@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -173,7 +174,33 @@ func TestAStepThatFindsNoRoomHoldsUpItsRebindAndNoRevoke(t *testing.T) {
 		}
 		w.Acknowledge(r)
 		w.Certified(r, step, want, 0)
+		if !triesAnother {
+			wantLeftBehind(w, c, q, step)
+		}
 	}
+}
+
+func wantLeftBehind(w *coretest.World, parent ident.Carrier, to ident.Root, want ...ident.Carrier) {
+	w.T.Helper()
+	reply, err := w.StartRebind(parent, to).Wait()
+	w.Must(err)
+	results := reply.(*pb.CarrierResultsList).Results[0]
+	w.Must(reason.FromProto(results.Errors[0]))
+	var got []ident.Carrier
+	for _, key := range results.StepsLeftBehind {
+		got = append(got, ident.CarrierFromKey(key))
+	}
+	w.Check(slices.Equal(got, want), "the rebind left %v behind, want %v", got, want)
+}
+
+func TestARebindNamesAStepOfAnotherShardThatCannotFollow(t *testing.T) {
+	w, _, q, c := rebindWorld(t)
+	stepOf(w, c, "follows")
+	third := w.Root("third", 0, coretest.Both...)
+	wantLeftBehind(w, c, third)
+	wantLeftBehind(w, c, q)
+	w.Acknowledge(third)
+	wantLeftBehind(w, c, third, stepOf(w, c, "too late"))
 }
 
 // A revoke lets a step go after its parent. In between, the step is no child that runs on.

@@ -51,7 +51,7 @@ type rebindState interface {
 	hasRootHere(carrier ident.Carrier, root []byte) bool
 	checkNotAlone(carrier ident.Carrier, request *pb.Rebind) error
 	familyOf(parent ident.Carrier, root []byte) (family *pb.Rebind, elsewhere []*pb.Adoption)
-	stepsLacking(parent ident.Carrier, root []byte) (atHome [][]byte, elsewhere []*pb.Child)
+	stepsLacking(parent ident.Carrier, root []byte) (atHome, ended [][]byte, elsewhere []*pb.Child)
 }
 
 // rebinder takes rebinds through their three steps, and is the new root's side of the first.
@@ -133,13 +133,13 @@ func (r *rebinder) finishRebind(b *rebind) {
 }
 
 // gatherResults returns a function that takes the i-th of n results, and replies once it has them all.
-func gatherResults(n int, reply replica.Answer[*pb.CarrierResultsList]) func(i int, errs []error) {
+func gatherResults(n int, reply replica.Answer[*pb.CarrierResultsList]) func(int, *pb.CarrierResults) {
 	out, left := &pb.CarrierResultsList{Results: make([]*pb.CarrierResults, n)}, n
 	if left == 0 {
 		reply(out, nil)
 	}
-	return func(i int, errs []error) {
-		out.Results[i] = carrierResults(errs)
+	return func(i int, results *pb.CarrierResults) {
+		out.Results[i] = results
 		left--
 		if left == 0 {
 			reply(out, nil)
@@ -154,7 +154,12 @@ func (r *rebinder) takeRebinds(request *pb.Rebinds, reply replica.Answer[*pb.Car
 	}
 	gather := gatherResults(len(request.Rebinds), reply)
 	for i, b := range request.Rebinds {
-		r.rebindWithSteps(b, func(errs []error) { gather(i, errs) })
+		var leftBehind [][]byte
+		r.rebindWithSteps(b, &leftBehind, func(errs []error) {
+			results := carrierResults(errs)
+			results.StepsLeftBehind = leftBehind[:min(len(leftBehind), limits.StepsLeftBehind)]
+			gather(i, results)
+		})
 	}
 }
 
@@ -273,7 +278,8 @@ func adoptionOf(carrier ident.Carrier, birth *pb.RootRecord, e manifest.Entry) *
 func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {
 	gather := gatherResults(len(request.Adopts), reply)
 	for i, a := range request.Adopts {
-		done := func(errs []error) { r.awaitSuspension(a, errs, func(errs []error) { gather(i, errs) }) }
+		answer := func(errs []error) { gather(i, carrierResults(errs)) }
+		done := func(errs []error) { r.awaitSuspension(a, errs, answer) }
 		if err := r.checkTie(a.Tie); err != nil {
 			done(slices.Repeat([]error{err}, len(a.Carriers)))
 			continue

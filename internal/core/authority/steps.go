@@ -79,10 +79,10 @@ func (m *machine) checkNotAlone(carrier ident.Carrier, request *pb.Rebind) error
 }
 
 // stepsLacking returns the parent's steps that may lack the root. Only the home of a step that was born under
-// another root knows which roots it has.
-func (m *machine) stepsLacking(parent ident.Carrier, root []byte) (atHome [][]byte, elsewhere []*pb.Child) {
+// another root knows which roots it has, and whether it has ended.
+func (m *machine) stepsLacking(parent ident.Carrier, root []byte) (atHome, ended [][]byte, elsewhere []*pb.Child) {
 	if !m.knows(parent) || m.carrierEnded(parent) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	birth := m.peek(parent.Birth)
 	for _, ordinal := range m.manifests.Get(parent.Birth, birth).Steps(parent.Ordinal) {
@@ -91,11 +91,13 @@ func (m *machine) stepsLacking(parent ident.Carrier, root []byte) (atHome [][]by
 		mayBeLate := isCutFor(birth, step) && holdingOf(birth, ordinal).GetAnchor() != pb.Anchor_ANCHOR_UNSPECIFIED
 		if !m.carrierEnded(step) && (mayBeLate || !m.hasRoot(step, root)) {
 			atHome = append(atHome, step.Key())
+		} else if !m.hasRoot(step, root) {
+			ended = append(ended, step.Key())
 		}
 	}
 	// The table is on the disk, and most rebinds are a carrier's first.
 	if h := holdingOf(birth, parent.Ordinal); h.GetGrants() == 0 || h.Grants == 1 && holds(h, root) {
-		return atHome, nil
+		return atHome, ended, nil
 	}
 	prefix := childKey(parent, "")
 	m.children.Scan(prefix, func(key string, child *pb.Child) bool {
@@ -105,11 +107,11 @@ func (m *machine) stepsLacking(parent ident.Carrier, root []byte) (atHome [][]by
 		}
 		return ours
 	})
-	return atHome, elsewhere
+	return atHome, ended, elsewhere
 }
 
 // rebindWithSteps gives each carrier that has steps a rebind of its own.
-func (r *rebinder) rebindWithSteps(request *pb.Rebind, reply func(errs []error)) {
+func (r *rebinder) rebindWithSteps(request *pb.Rebind, leftBehind *[][]byte, reply func(errs []error)) {
 	if request.Tie == pb.Tie_TIE_HANDOVER {
 		r.takeHandover(request, reply)
 		return
@@ -126,7 +128,7 @@ func (r *rebinder) rebindWithSteps(request *pb.Rebind, reply func(errs []error))
 		r.startRebind(part, elsewhere, func(results []error) {
 			for n, i := range places {
 				if errs[i] = results[n]; errs[i] == nil {
-					r.bringSteps(ident.CarrierFromKey(request.Carriers[i]), request.To, &errs[i], &all)
+					r.bringSteps(ident.CarrierFromKey(request.Carriers[i]), request.To, &errs[i], leftBehind, &all)
 				}
 			}
 			ended()
@@ -150,7 +152,7 @@ func (r *rebinder) rebindWithSteps(request *pb.Rebind, reply func(errs []error))
 // familyOf returns nil unless the carrier is to be adopted with steps. If there are more of them than fit in one
 // entry, the rest follow afterwards.
 func (m *machine) familyOf(parent ident.Carrier, root []byte) (family *pb.Rebind, elsewhere []*pb.Adoption) {
-	atHome, named := m.stepsLacking(parent, root)
+	atHome, _, named := m.stepsLacking(parent, root)
 	if len(atHome)+len(named) == 0 || m.hasRoot(parent, root) {
 		return nil, nil
 	}
@@ -218,15 +220,18 @@ func (m *machine) grantBirthRoot(carrier ident.Carrier, birth *pb.RootRecord) {
 	m.feeds.enqueue(m.bornPartitions(carrier, birth), &pb.FeedItem{Grant: grant})
 }
 
-// bringSteps rebinds the steps that a rebound parent has left behind.
+// bringSteps rebinds the steps that have yet to follow their parent, and adds to leftBehind those that never can.
 // A failure is no refusal, since the parent has moved.
-func (r *rebinder) bringSteps(parent ident.Carrier, root []byte, failure *error, all *waitGroup) {
-	steps, elsewhere := r.stepsLacking(parent, root)
+func (r *rebinder) bringSteps(parent ident.Carrier, root []byte, failure *error, leftBehind *[][]byte, all *waitGroup) {
+	steps, ended, elsewhere := r.stepsLacking(parent, root)
+	*leftBehind = append(*leftBehind, ended...)
 	for _, child := range elsewhere {
 		steps = append(steps, child.Carrier)
 	}
 	r.sendSteps(steps, root, pb.Tie_TIE_NEWER_ROOT, all, func(step []byte, err error) {
-		if !errors.Is(err, reason.Revoked) {
+		if errors.Is(err, reason.Revoked) {
+			*leftBehind = append(*leftBehind, step)
+		} else {
 			*failure = reason.InProgress.Errorf("carrier %s is rebound, but its step %s is not yet: %s",
 				parent, ident.CarrierFromKey(step), reason.ToProto(err).Message)
 		}

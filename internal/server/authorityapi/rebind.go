@@ -27,6 +27,16 @@ type rebind struct {
 	to       ident.Root
 	carriers []ident.Carrier
 	failures []error
+	// leftBehind has steps, at the place of the first carrier of each request to a shard.
+	leftBehind [][][]byte
+}
+
+func (b *rebind) stepsLeftBehind() (ids []string) {
+	keys := slices.Concat(b.leftBehind...)
+	for _, key := range keys[:min(len(keys), limits.StepsLeftBehind)] {
+		ids = append(ids, ident.CarrierFromKey(key).String())
+	}
+	return ids
 }
 
 // rebindItem is one carrier of a rebind.
@@ -48,7 +58,7 @@ func (a *Server) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*apiv1.Reb
 		return nil, err
 	}
 	a.rebindAll(ctx, actor, b)
-	return concludeRebind(b.carriers, b.failures)
+	return b.conclude()
 }
 
 // RebindBatch changes nothing if any of the requests is malformed.
@@ -73,7 +83,8 @@ func (a *Server) RebindBatch(ctx context.Context, r *apiv1.RebindBatchRequest) (
 	a.rebindAll(ctx, actor, rebinds...)
 	answers := relay.Slab[apiv1.RebindAnswer](len(rebinds))
 	for i, b := range rebinds {
-		if _, err := concludeRebind(b.carriers, b.failures); err != nil {
+		answers[i].StepsLeftBehind = b.stepsLeftBehind()
+		if _, err := b.conclude(); err != nil {
 			answers[i].Error = rpc.Detail(err)
 		}
 	}
@@ -103,9 +114,11 @@ func (a *Server) sendRebinds(ctx context.Context, actor string, items []rebindIt
 	rights := a.config.Access.Rights(rpc.Key(ctx))
 	send := func(c chunk[rebindItem]) error {
 		request := &pb.Rebinds{}
+		var firsts []rebindItem
 		for i, item := range c.items {
 			if i == 0 || item.rebind != c.items[i-1].rebind {
 				request.Rebinds = append(request.Rebinds, &pb.Rebind{To: []byte(item.to), Actor: actor, Rights: rights})
+				firsts = append(firsts, item)
 			}
 			last := request.Rebinds[len(request.Rebinds)-1]
 			last.Carriers = append(last.Carriers, item.carriers[item.place].Key())
@@ -114,7 +127,8 @@ func (a *Server) sendRebinds(ctx context.Context, actor string, items []rebindIt
 		call.Allowed = a.stillHas(ctx, access.Issuer)
 		list, err := relay.Ask(ctx, a.config.Caller, request, call)
 		var refusals []*apiv1.Error
-		for _, results := range list.GetResults() {
+		for i, results := range list.GetResults() {
+			firsts[i].leftBehind[firsts[i].place] = results.StepsLeftBehind
 			refusals = append(refusals, results.Errors...)
 		}
 		err = cmp.Or(err, relay.CheckAnswers(c.shard, len(refusals), len(c.items)))
@@ -150,11 +164,13 @@ func checkRebind(r *apiv1.RebindRequest) (*rebind, error) {
 	}
 	carriers = distinct(carriers)
 	to := ident.NewRoot(r.ToRoot, r.ToEpoch)
-	return &rebind{to: to, carriers: carriers, failures: make([]error, len(carriers))}, nil
+	n := len(carriers)
+	return &rebind{to: to, carriers: carriers, failures: make([]error, n), leftBehind: make([][][]byte, n)}, nil
 }
 
-// concludeRebind reports the least settled failure, so that a caller who acts on the reason loses no carrier.
-func concludeRebind(carriers []ident.Carrier, failures []error) (*apiv1.RebindResponse, error) {
+// conclude reports the least settled failure, so that a caller who acts on the reason loses no carrier.
+func (b *rebind) conclude() (*apiv1.RebindResponse, error) {
+	carriers, failures := b.carriers, b.failures
 	var rebound []string
 	for i, carrier := range carriers {
 		if failures[i] == nil {
@@ -163,7 +179,7 @@ func concludeRebind(carriers []ident.Carrier, failures []error) (*apiv1.RebindRe
 	}
 	worst := relay.LeastSettled(failures)
 	if worst == nil {
-		return &apiv1.RebindResponse{Rebound: rebound}, nil
+		return &apiv1.RebindResponse{Rebound: rebound, StepsLeftBehind: b.stepsLeftBehind()}, nil
 	}
 	which := "no carrier is known to be rebound"
 	if len(rebound) > 0 {

@@ -50,6 +50,8 @@ const (
 	CarriersPerSpawn  = 1_000
 	CarriersPerRebind = 1_000
 	RebindsPerCarrier = 64
+	// StepsLeftBehind bounds that list in a rebind's answer.
+	StepsLeftBehind = 100
 	// RebindsPerRoot is for all the carriers that were born under one epoch. The largest manifest has as many.
 	RebindsPerRoot = 100_000
 	RootsPerRevoke = 50_000

@@ -749,9 +749,11 @@ func (x *CarrierResultsList) GetResults() []*CarrierResults {
 type CarrierResults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order. An empty reason means success.
-	Errors        []*commonv1.Error `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Errors []*commonv1.Error `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`
+	// As in RebindResponse.
+	StepsLeftBehind [][]byte `protobuf:"bytes,2,rep,name=steps_left_behind,json=stepsLeftBehind,proto3" json:"steps_left_behind,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CarrierResults) Reset() {
@@ -787,6 +789,13 @@ func (*CarrierResults) Descriptor() ([]byte, []int) {
 func (x *CarrierResults) GetErrors() []*commonv1.Error {
 	if x != nil {
 		return x.Errors
+	}
+	return nil
+}
+
+func (x *CarrierResults) GetStepsLeftBehind() [][]byte {
+	if x != nil {
+		return x.StepsLeftBehind
 	}
 	return nil
 }
@@ -2409,9 +2418,10 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\x12\x14\n" +
 	"\x05steps\x18\x06 \x03(\fR\x05steps\"U\n" +
 	"\x12CarrierResultsList\x12?\n" +
-	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"=\n" +
+	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"i\n" +
 	"\x0eCarrierResults\x12+\n" +
-	"\x06errors\x18\x01 \x03(\v2\x13.rootfence.v1.ErrorR\x06errors\"\x84\x01\n" +
+	"\x06errors\x18\x01 \x03(\v2\x13.rootfence.v1.ErrorR\x06errors\x12*\n" +
+	"\x11steps_left_behind\x18\x02 \x03(\fR\x0fstepsLeftBehind\"\x84\x01\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +

@@ -11,6 +11,7 @@ from support import TOKEN, ScriptedNode, told, vectors
 
 from rootfence import CarrierSpec, Client, kind_of, narrow, protected_opener
 from rootfence._budget import Budget
+from rootfence._roots import read_rebound
 
 
 class ClientTest(unittest.TestCase):
@@ -29,6 +30,10 @@ class ClientTest(unittest.TestCase):
             with mock.patch("urllib.request.HTTPSHandler.https_open", side_effect=OSError), self.assertRaises(OSError):
                 opener.open(request)
             self.assertEqual(request.has_header("Rootfence-token"), gets_it)
+
+    def test_a_rebind_gives_the_steps_left_behind(self) -> None:
+        rebound = read_rebound({"rebound": ["r/1/1"], "stepsLeftBehind": ["r/1/2"]})
+        self.assertEqual((rebound, rebound.steps_left_behind), (["r/1/1"], ["r/1/2"]))
 
     def test_kinds(self) -> None:
         for reason, kind in (vectors("errors.json")["kinds"] | {"NEWER": "unknown"}).items():

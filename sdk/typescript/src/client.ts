@@ -23,6 +23,7 @@ import {
   epochRequest,
   NotAcknowledged,
   PartlyRebound,
+  type Rebound,
   readCertificate,
   readGrant,
   readRebound,
@@ -170,7 +171,7 @@ export class Client {
    * Puts carriers, named by id, under another root too. The client's key needs the issuer role.
    * If only some are rebound, the error is a PartlyRebound.
    */
-  async rebind(carriers: readonly string[], to: RootEpoch, options: CallOptions = {}): Promise<string[]> {
+  async rebind(carriers: readonly string[], to: RootEpoch, options: CallOptions = {}): Promise<Rebound> {
     const { root, epoch } = epochRequest(to);
     const request = { carriers, toRoot: root, toEpoch: epoch };
     const explain = (error: unknown) => {

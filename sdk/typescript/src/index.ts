@@ -24,6 +24,7 @@ export { protectedFetch } from "./protected.js";
 export type { Resolve } from "./resolver.js";
 export type {
   Certificate,
+  Rebound,
   Revocation,
   RevokeRequest,
   RootEpoch,

@@ -101,6 +101,12 @@ export class NotAcknowledged extends RootfenceError {
   }
 }
 
+/** The ids of the carriers that are rebound. */
+export type Rebound = string[] & {
+  /** Up to 100 of their steps that can never follow, because the step had ended or the new root is revoked. */
+  readonly stepsLeftBehind: string[];
+};
+
 /** A rebind failed for some of its carriers. */
 export class PartlyRebound extends RootfenceError {
   readonly rebound: string[];
@@ -125,9 +131,12 @@ export function readGrant({ root, epoch, token }: Json): RootGrant {
   return { root, epoch, token };
 }
 
-export function readRebound({ rebound }: Json): string[] {
+export function readRebound({ rebound, stepsLeftBehind }: Json): Rebound {
   if (!Array.isArray(rebound)) throw unreadable("list of carriers");
-  return rebound.map(text);
+  // The property is not enumerable, so the result still equals a plain array.
+  return Object.defineProperty(rebound.map(text), "stepsLeftBehind", {
+    value: list(stepsLeftBehind).map(text),
+  }) as Rebound;
 }
 
 export function readCertificate({ envelope, final }: Json): Certificate {

@@ -3,10 +3,16 @@ import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { Budget } from "../src/budget.js";
 import { Client, kindOf, narrow } from "../src/index.js";
+import { readRebound } from "../src/roots.js";
 import { scriptedNode, token, told, vectors } from "./support.js";
 
 const commit = (client: Client, retryForMs = 60_000) =>
   told(() => client.commit("mail", { token, key: "k", payload: "hello" }, { retryForMs }));
+
+test("a rebind gives the steps left behind", () => {
+  const rebound = readRebound({ rebound: ["r/1/1"], stepsLeftBehind: ["r/1/2"] });
+  assert.deepEqual([rebound, rebound.stepsLeftBehind], [["r/1/1"], ["r/1/2"]]);
+});
 
 test("kinds", () => {
   for (const [reason, kind] of Object.entries({ ...vectors("errors.json").kinds, NEWER: "unknown" })) {

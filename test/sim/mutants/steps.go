@@ -2,8 +2,8 @@ package main
 
 // stepMutants has the rules of steps, which no model covers.
 var stepMutants = []mutant{
-	{"steps-stay-behind", []edit{{shard + "steps.go", "	steps, elsewhere := r.stepsLacking(parent, root)\n",
-		"	steps, elsewhere := r.stepsLacking(parent, root)\n	steps, elsewhere = nil, nil\n"}}},
+	{"steps-stay-behind", []edit{{shard + "steps.go", "	steps, ended, elsewhere := r.stepsLacking(parent, root)\n",
+		"	steps, ended, elsewhere := r.stepsLacking(parent, root)\n	steps, elsewhere = nil, nil\n"}}},
 	{"step-is-named-without-its-roots", []edit{
 		{shard + "spawn.go", "fillGaps(found.carriers, enrolled.Carriers)", "nil"},
 	}},

@@ -12,7 +12,17 @@ from ._lifecycle import Block, Suspension
 from ._messages import AnswerKind, Attempt, Receipt, Resolution, Result
 from ._oversight import Activity, Call, CarrierActivity, Incident, IncidentList
 from ._protected import protected_opener
-from ._roots import Certificate, NotAcknowledged, PartlyRebound, Revocation, RootEpoch, RootGrant, Survivor, Wait
+from ._roots import (
+    Certificate,
+    NotAcknowledged,
+    PartlyRebound,
+    Rebound,
+    Revocation,
+    RootEpoch,
+    RootGrant,
+    Survivor,
+    Wait,
+)
 from ._stops import Stop
 from ._token import Token, narrow, parse_token, protected_headers
 
@@ -35,6 +45,7 @@ __all__ = [
     "NotAcknowledged",
     "NotDone",
     "PartlyRebound",
+    "Rebound",
     "Receipt",
     "Resolution",
     "Result",

@@ -40,6 +40,7 @@ from ._roots import (
     Certificate,
     NotAcknowledged,
     PartlyRebound,
+    Rebound,
     Revocation,
     RootEpoch,
     RootGrant,
@@ -170,14 +171,14 @@ class Client:
         parse_token(token)
         return _persist(lambda: read_finished(self._authority("FinishCarrier", {"token": token})), retry_for)
 
-    def rebind(self, *carriers: str, to: RootEpoch, retry_for: float = _RETRY_FOR) -> list[str]:
+    def rebind(self, *carriers: str, to: RootEpoch, retry_for: float = _RETRY_FOR) -> Rebound:
         """Put carriers, named by id, under another root too. The client's key needs the issuer role.
 
         If only some are rebound, the error is a PartlyRebound.
         """
         request = {"carriers": carriers, "toRoot": to.root, "toEpoch": epoch_request(to)["epoch"]}
 
-        def attempt() -> list[str]:
+        def attempt() -> Rebound:
             try:
                 return read_rebound(self._authority("Rebind", request))
             except Error as error:

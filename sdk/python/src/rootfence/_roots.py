@@ -86,6 +86,13 @@ class NotAcknowledged(Error):
         return read_revocations(self.details)
 
 
+class Rebound(list[str]):
+    """The ids of the carriers that are rebound."""
+
+    steps_left_behind: list[str]
+    """Up to 100 of their steps that can never follow, because the step had ended or the new root is revoked."""
+
+
 class PartlyRebound(Error):
     """A rebind failed for some of its carriers."""
 
@@ -110,10 +117,12 @@ def read_grant(reply: Json) -> RootGrant:
         raise unreadable("root") from None
 
 
-def read_rebound(reply: Json) -> list[str]:
+def read_rebound(reply: Json) -> Rebound:
     if not isinstance(reply.get("rebound"), list):
         raise unreadable("list of carriers")
-    return list(reply["rebound"])
+    rebound = Rebound(reply["rebound"])
+    rebound.steps_left_behind = list(reply.get("stepsLeftBehind") or ())
+    return rebound
 
 
 def read_certificate(reply: Json) -> Certificate:
