@@ -35,10 +35,23 @@ Its settings may be old, so it revokes nothing. A retry looks under the current 
 Two cases have no fix. In both, the keys could not be fetched at the first delivery.
 
 - **The key is withdrawn before it can be fetched.** In a second history, a stranger signed that token with a key of their own, and the provider's first delivery is the retry. No node ever sees either key, so it cannot tell the two apart.
-  The second needs every live root revoked. Fetching the keys in the background would help only if they came back before the withdrawal and the retry came after it, so we did not build that.
+  The second needs every live root revoked.
 - **A flood.** Without keys the genuine token looks like every forged one, and a stranger can send more than any store holds. Once it is dropped, the cluster is as it would be had that delivery been lost.
 
 `TestARetryThatIsSignedAnewSparesLaterRootsIfItsFirstTokenCanBeChecked` has all these cases, and three of them failed before.
+
+A second reading tried to break those two arguments, and one attempt succeeded.
+
+| attempt | verdict |
+|---|---|
+| Some node has the key between the first delivery and the withdrawal | **The argument did not cover this,** though the assumption did. Nodes fetch keys in the background anyway, and often only one node cannot reach the provider. It is fixed as below |
+| Check the stored token with a key that was withdrawn before it came | A provider withdraws a stolen key, whose thief could then have roots spared |
+| Trust a key or a certificate that the token carries | A stranger's token carries one too |
+| Keep only a digest of each token of a flood | The retry has other bytes, so the first token cannot be made again from it. Digests also fill any store |
+| Give each sender's address its own allowance | It makes a flood dearer, but behind a balancer all senders have one address |
+
+Every authority node that answers now gets the token, and checks it within a second of having keys. It stores a genuine one again, under what the event says, where the retry finds it without the key.
+A node keeps such tokens only in its memory. `TestAKeyThatAnyNodeSeesBeforeItIsWithdrawnSparesLaterRoots` fails without that check.
 
 ## An event whose node died has no fix
 

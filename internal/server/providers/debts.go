@@ -94,6 +94,7 @@ func openDebts(config Config) *debts {
 func (r *Receiver) Owe(bound *pb.OwedBound) {
 	if len(bound.Digest) == sha256.Size {
 		owed := debt{bound.Digest, bound.Unchecked}
+		r.backlog.add(owed)
 		r.debts.owe(owed, slices.DeleteFunc(r.debts.shards(), func(shard topology.GroupID) bool {
 			return !slices.Contains(bound.Shards, uint32(shard))
 		}))

@@ -59,6 +59,7 @@ func (r *Receiver) Run(ctx context.Context) {
 	fetching.Go(func() { r.followMisses(ctx, reportKeeper) })
 	fetching.Go(func() { r.followMisses(ctx, controlGroup) })
 	fetching.Go(func() { jobs.Keep(ctx, tick, r.debts.shards, r.debts.keepPaying) })
+	fetching.Go(func() { r.keepRechecking(ctx) })
 	jobs.Keep(ctx, tick, r.streams, r.follow)
 }
 

@@ -64,6 +64,7 @@ type Receiver struct {
 	misses       *misses
 	debts        *debts
 	unchecked    *allowance
+	backlog      backlog
 }
 
 // New returns a receiver. It polls only once Run is called.

@@ -72,6 +72,9 @@ func (r *Receiver) leaveUnchecked(ctx context.Context, p *apiv1.Provider, d deli
 	}
 	if r.unchecked.covers(owed) {
 		r.debts.incur(ctx, owed)
+		if r.backlog.add(owed); owed.Unchecked != nil {
+			r.config.Share(context.WithoutCancel(ctx), &pb.OwedBound{Digest: owed.Key, Unchecked: owed.Unchecked})
+		}
 	}
 }
 
@@ -108,18 +111,25 @@ func (r *Receiver) findUnchecked(ctx context.Context, p *apiv1.Provider, c *cutt
 			c.signal.deliveryKeys = append(c.signal.deliveryKeys, delivery{token: string(texts[i])}.key(p))
 		}
 	}
+	if len(texts) > 0 {
+		return findRechecked(ctx, p, c)
+	}
 	return err
 }
 
 var errOtherEvent = errors.New("it is another event")
 
-// checkSameEvent does not check the token's times, which were right when it came.
-func (r *Receiver) checkSameEvent(ctx context.Context, p *apiv1.Provider, text string, s *signal) error {
+// readStored does not check the token's times, which were right when it came.
+func (r *Receiver) readStored(ctx context.Context, p *apiv1.Provider, text string) (*signal, error) {
 	c, err := r.verifySignature(ctx, p, text, eventType)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	earlier, err := c.readEvents(p)
+	return c.readEvents(p)
+}
+
+func (r *Receiver) checkSameEvent(ctx context.Context, p *apiv1.Provider, text string, s *signal) error {
+	earlier, err := r.readStored(ctx, p, text)
 	if err == nil && (earlier.id != s.id || !bytes.Equal(earlier.said, s.said)) {
 		return errOtherEvent
 	}

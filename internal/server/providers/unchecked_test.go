@@ -96,7 +96,7 @@ func TestARetryThatIsSignedAnewSparesLaterRootsIfItsFirstTokenCanBeChecked(t *te
 	p := proto.CloneOf(corp)
 	p.EmailLabel = "owner"
 	formerKey := signingKey(3)
-	const atOnce = 2 + maxToken/uncheckedUnit
+	const atOnce = uncheckedAtOnce
 	for name, c := range map[string]struct {
 		// key signs the first token, and published is the provider's key then, if the node can get it.
 		key, published ed25519.PrivateKey
@@ -117,7 +117,6 @@ func TestARetryThatIsSignedAnewSparesLaterRootsIfItsFirstTokenCanBeChecked(t *te
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, stale, other := twoNodes(t)
-				stale.unchecked.limit.SetBurst(atOnce)
 				then := proto.CloneOf(p)
 				then.KeysUrl = c.formerURL
 				stale.config.Cache.State().Providers[0] = then
@@ -125,7 +124,12 @@ func TestARetryThatIsSignedAnewSparesLaterRootsIfItsFirstTokenCanBeChecked(t *te
 					publish(stale, then, c.published)
 				}
 				for i := range c.flood {
-					stale.leaveUnchecked(t.Context(), p, disabled(strangersKey, fmt.Sprint("flood-", i), ada))
+					// Each stored token costs a sync, so the middle of the flood only uses up the allowance.
+					if name := fmt.Sprint("flood-", i); i < 17 || i >= c.flood-17 {
+						stale.leaveUnchecked(t.Context(), p, disabled(strangersKey, name, ada))
+					} else if !stale.unchecked.covers(debt{Key: []byte(name)}) {
+						t.Fatalf("the allowance has ended after %d tokens", i)
+					}
 				}
 				if err := stale.take(t.Context(), p.Name, padded(c.key, "1", ada, c.padding), nil); !comesAgain(err) {
 					t.Fatalf("without a lease it gets %v", err)
@@ -176,4 +180,31 @@ func TestLargeTokensUseUpTheAllowanceSooner(t *testing.T) {
 			t.Errorf("%d are stored", len(s.unchecked))
 		}
 	})
+}
+
+func TestAKeyThatAnyNodeSeesBeforeItIsWithdrawnSparesLaterRoots(t *testing.T) {
+	const ada = "ada@example.com"
+	p, formerKey := proto.CloneOf(corp), signingKey(3)
+	p.EmailLabel = "owner"
+	for seer := range 2 {
+		for want, signer := range map[int64]ed25519.PrivateKey{101: formerKey, 201: strangersKey} {
+			synctest.Test(t, func(t *testing.T) {
+				s, first, second := twoNodes(t)
+				nodes := []*Receiver{first, second}
+				first.config.Cache.State().Providers[0] = p
+				first.leaveUnchecked(t.Context(), p, disabled(signer, "1", ada))
+				s.newest = 200
+				publish(nodes[seer], p, formerKey)
+				nodes[seer].recheck(t.Context())
+
+				time.Sleep(time.Minute) // The clock is synctest's.
+				other, anew := nodes[1-seer], disabled(corpKey, "1", ada)
+				keysAt(other, p)
+				must.Do(t, other.takeFrom(t.Context(), p, anew, func(p *apiv1.Provider) (*signal, error) {
+					return other.readEvent(t.Context(), p, anew.token)
+				}))
+				s.wantReached(t, want)
+			})
+		}
+	}
 }
