@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -64,6 +65,53 @@ func TestAStalledEdgeMasksTheSecretsThatItMissed(t *testing.T) {
 		must.Do(t, stall.end(edge))
 		if a := <-answer; a.status != http.StatusOK || api.isQuotedIn(a.body) {
 			t.Errorf("an edge that %s answered %d %s", stall.name, a.status, a.body)
+		}
+	}
+}
+
+// The two that are cut off still reach each other.
+func TestACutOffNodeAndItsEdgeShowNoSecretThatTheyMissed(t *testing.T) {
+	t.Parallel()
+	network := must.Get(fault.StartProxy())
+	defer network.Close()
+	api, held := &quoter{}, newHolds(t)
+	var quoted sync.WaitGroup
+	r := newRigOn(t, local.Spec{Edges: 1, PeerProxy: network.Address()}, http.HandlerFunc(
+		func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			held.hold(string(body))
+			api.ServeHTTP(w, r)
+			if len(body) > 0 {
+				w.(http.Flusher).Flush()
+				quoted.Done()
+			}
+		}), false)
+	call := request{line: "POST /a", token: r.root(t).Token}
+	var releases []func()
+	var answers []<-chan reply
+	for _, proxy := range []string{r.proxies[1], r.edges[0]} {
+		call.send(t, proxy, "")
+		quoted.Add(1)
+		release, answer := held.begin(t.Context(), r.root(t), proxy)
+		releases, answers = append(releases, release), append(answers, answer)
+	}
+	isApart := func(name string) bool { return name == r.nodes[1] || name == r.File.Edges[0].Name }
+	network.Route(func(a, b string) bool { return isApart(a) == isApart(b) })
+	must.Do(t, os.WriteFile(r.credentialFile, oauthFile(t), 0o600))
+	localtest.Eventually(t, func() error {
+		if call.send(t, r.proxies[0], ""); api.count() == 1 {
+			return errors.New("the node sends the old secret")
+		}
+		return nil
+	})
+	for _, release := range releases {
+		release()
+	}
+	quoted.Wait()
+	network.Route(func(_, _ string) bool { return true })
+	for i, answer := range answers {
+		if a := <-answer; a.status != http.StatusOK || api.isQuotedIn(a.body) {
+			t.Errorf("proxy %d answered %d %s", i, a.status, a.body)
 		}
 	}
 }

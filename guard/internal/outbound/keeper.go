@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"crypto/rand"
 	"log/slog"
 	"maps"
 	"net/url"
@@ -43,13 +44,20 @@ type Secrets struct {
 }
 
 // CheckMasksAll returns why no agent's request may be sent: the answer could quote a secret that is not masked.
-func (s *Secrets) CheckMasksAll() error { return s.doubt }
+func (s *Secrets) CheckMasksAll() error {
+	if s.doubt != nil {
+		return s.doubt
+	}
+	return s.subscription.check()
+}
 
 // Keeper follows a credential file and the upstream's URL, and keeps the OAuth token that the file asks for.
 // It works only when it is called, so it need not be closed.
 type Keeper struct {
 	log        *slog.Logger
 	complaints rate.Sometimes
+	// id names this keeper in its notes.
+	id string
 	// peers and store may be nil.
 	peers Peers
 	store Store
@@ -75,6 +83,8 @@ type Keeper struct {
 	register   register
 	grant      *grant
 	live       liveTokens
+	// readers has when each proxy last asked this one for news.
+	readers map[string]time.Time
 	// tellAt is set while some peer may not know this proxy's secrets.
 	tellAt time.Time
 	// Until it has heard from a peer, requests wait for catchingUp, which is closed when a round of tries ends.
@@ -89,7 +99,7 @@ type Keeper struct {
 func NewKeeper(log *slog.Logger, peers Peers) *Keeper {
 	return &Keeper{
 		log: log, complaints: rate.Sometimes{Interval: time.Minute}, peers: peers,
-		current: &Secrets{}, grant: &grant{}, live: liveTokens{},
+		current: &Secrets{}, grant: &grant{}, live: liveTokens{}, id: rand.Text(), readers: map[string]time.Time{},
 	}
 }
 

@@ -2,41 +2,81 @@ package outbound
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/rootfence/rootfence/reason"
 )
 
-// An edge can stall while a new secret is told, and then read an answer that quotes it. So it masks only by news that
-// it has asked for in the last newsLife, and a secret that some peer has not taken waits that long for its first use.
-// See journal/bugs/secrets/stalled-edge-shows-new-secret.md.
+// A proxy can stall or be cut off while a new secret is told, and then read an answer that quotes it. So it masks only
+// by news that it has asked most of the service's witnesses for in the last newsLife. A secret that some proxy has not
+// taken is given to most of the witnesses, and then waits that long for its first use.
+// See journal/witnesses-of-secrets.md.
 
 const (
-	newsLife    = time.Second
+	newsLife = time.Second
+	// newsWait is longer, since a peer's clock may run slower.
+	newsWait    = newsLife + newsLife/16
 	newsTimeout = 5 * time.Second
 	// newsTries allows for one question that was under way, and one that a pause of this process has spoiled.
 	newsTries = 3
+	// rollKey is like valuesKey.
+	rollKey = "\nroll"
 )
 
-var errNoNews = errors.New("it may quote a new secret, and this edge reaches no node that could say")
+var (
+	errNoNews = errors.New("it may quote a new secret, and this proxy reaches too few nodes to find out")
+	errCutOff = reason.Unavailable.Errorf(
+		"this proxy reaches too few of the service's nodes to know what to mask; try again, or try another")
+)
 
-// News returns a note from a proxy that every other tells its secrets. It keeps trying until ctx ends.
-type News func(ctx context.Context) (note []byte, err error)
+// Witnesses gives a note to most of a fixed set of proxies, which all the others tell, and returns their answers.
+// It keeps trying until ctx ends.
+type Witnesses func(ctx context.Context, note []byte) (answers [][]byte, err error)
 
-// subscription is a keeper's standing with its News.
+// roll is the part of a note that lets a sender find a proxy of which it has never heard.
+type roll struct {
+	From string `json:"from"`
+	// Asks marks a question for news.
+	Asks bool `json:"asks,omitempty"`
+	// Readers have asked this proxy for news that they may still go by.
+	Readers []string `json:"readers,omitempty"`
+}
+
+func rollOf(note []byte) roll {
+	var rolls map[string]roll
+	_ = json.Unmarshal(note, &rolls) // The other members have other types.
+	return rolls[rollKey]
+}
+
+// subscription is a keeper's standing with its Witnesses.
 type subscription struct {
-	keeper *Keeper
-	news   News
+	keeper    *Keeper
+	witnesses Witnesses
 	// askedAt is when the last answered question was put.
 	askedAt atomic.Pointer[time.Time]
+	// hasFailed says that the last question got no answer.
+	hasFailed atomic.Bool
 	// asking is closed when the question under way ends. It needs the keeper's lock.
 	asking chan struct{}
 }
 
 // Subscribe has every masking wait for recent news, and fail without it. It comes before any other call.
-func (k *Keeper) Subscribe(news News) {
-	k.current.subscription = &subscription{keeper: k, news: news}
+func (k *Keeper) Subscribe(witnesses Witnesses) {
+	k.current.subscription = &subscription{keeper: k, witnesses: witnesses}
 	k.current.subscription.askedAt.Store(new(time.Time))
+}
+
+// check keeps a request from being sent if its answer is likely to be withheld.
+func (s *subscription) check() error {
+	if s != nil && s.hasFailed.Load() && s.catchUp() != nil {
+		return errCutOff
+	}
+	return nil
 }
 
 // catchUp returns nil once the keeper knows every secret that had been sent when it was called.
@@ -73,27 +113,51 @@ func (s *subscription) ask() <-chan struct{} {
 		ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 		defer cancel()
 		began := time.Now()
-		note, err := s.news(ctx)
+		question, _ := json.Marshal(map[string]roll{rollKey: {From: k.id, Asks: true}}) // Its types cannot fail.
+		answers, err := s.witnesses(ctx, question)
 		k.mu.Lock()
 		defer k.mu.Unlock()
+		s.hasFailed.Store(err != nil)
 		if s.asking = nil; err == nil {
-			k.learn(note)
+			for _, answer := range answers {
+				k.learn(answer, false)
+			}
 			s.askedAt.Store(&began)
 		}
 	}()
 	return done
 }
 
+// recentReaders returns the proxies that may still go by this one's news.
+func (k *Keeper) recentReaders() []string {
+	maps.DeleteFunc(k.readers, func(_ string, at time.Time) bool { return time.Since(at) > newsWait })
+	return slices.Collect(maps.Keys(k.readers))
+}
+
+// missesReader reports that a proxy has had news from one of these, and has not answered itself.
+func missesReader(notes [][]byte) bool {
+	var present, readers []string
+	for _, note := range notes {
+		r := rollOf(note)
+		present, readers = append(present, r.From), append(readers, r.Readers...)
+	}
+	return slices.ContainsFunc(readers, func(id string) bool { return !slices.Contains(present, id) })
+}
+
 // announce tells the peers of a new secret, and reports whether it may be sent. It gives up the lock meanwhile.
 func (k *Keeper) announce() bool {
-	some, all := k.tell()
-	if !some && k.current.subscription != nil {
-		return false // Nobody asks this proxy for news.
+	s := k.current.subscription
+	if all := k.tell(); all || s == nil {
+		return true
 	}
-	if !all {
-		k.mu.Unlock()
-		time.Sleep(newsLife + newsLife/16) // A peer's clock may run slower.
-		k.mu.Lock()
+	note := k.note()
+	k.mu.Unlock()
+	defer k.mu.Lock()
+	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
+	defer cancel()
+	if _, err := s.witnesses(ctx, note); err != nil {
+		return false
 	}
+	time.Sleep(newsWait)
 	return true
 }

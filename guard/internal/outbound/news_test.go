@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -28,9 +29,12 @@ func TestASecretWaitsUntilAnUntoldSubscriberMustAsk(t *testing.T) {
 		node.NoteWith(func(_ context.Context, r *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
 			return &apiv1.NoteSecretsResponse{Salt: []byte("the salt"), Recorded: r.InUse}, nil
 		})
+		node.Subscribe(witnesses(node))
 		var cut error
 		edge := NewKeeper(log, nil)
-		edge.Subscribe(func(context.Context) ([]byte, error) { return node.Hear(nil), cut })
+		edge.Subscribe(func(_ context.Context, note []byte) ([][]byte, error) {
+			return [][]byte{node.Hear(note)}, cut
+		})
 		masking := must.Get(edge.Current().credential(nil))
 		must.Do(t, masking.MaskSecrets(nil))
 
@@ -47,6 +51,11 @@ func TestASecretWaitsUntilAnUntoldSubscriberMustAsk(t *testing.T) {
 		if !errors.Is(err, errNoNews) || passed.Len() > 0 || !errors.Is(masking.MaskSecrets(nil), errNoNews) {
 			t.Errorf("without news, %q passed, with %v", &passed, err)
 		}
+		if err := edge.Current().CheckMasksAll(); !errors.Is(err, reason.Unavailable) {
+			t.Errorf("without news, a request gets %v", err)
+		}
+		cut = nil
+		must.Do(t, edge.Current().CheckMasksAll())
 	})
 }
 
@@ -68,7 +77,7 @@ func TestASubscriberSendsNoTokenOfWhichNobodyHasHeard(t *testing.T) {
 		}
 		return nil, false
 	})
-	k.Subscribe(func(context.Context) ([]byte, error) { return []byte("{}"), nil })
+	k.Subscribe(func(context.Context, []byte) ([][]byte, error) { return nil, errors.New("cut off") })
 	must.Get(k.Use("http://127.0.0.1", file))
 	if !k.Current().LacksToken() {
 		t.Fatal("it sends a token that no other proxy can learn")
@@ -78,4 +87,62 @@ func TestASubscriberSendsNoTokenOfWhichNobodyHasHeard(t *testing.T) {
 	if k.Current().LacksToken() || issued.Load() != 1 {
 		t.Errorf("once it is heard it does not send that token, and %d were issued", issued.Load())
 	}
+}
+
+func witnesses(one *Keeper) Witnesses {
+	return func(_ context.Context, note []byte) ([][]byte, error) { return [][]byte{one.Hear(note)}, nil }
+}
+
+// sender tells only the witness, which it takes for all its peers.
+func sender(witness *Keeper) *Keeper {
+	k := NewKeeper(witness.log, func(_ context.Context, note []byte) ([][]byte, bool) {
+		return [][]byte{witness.Hear(note)}, true
+	})
+	k.Subscribe(witnesses(witness))
+	k.NoteWith(func(_ context.Context, r *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
+		return &apiv1.NoteSecretsResponse{Salt: []byte("the salt"), Recorded: r.InUse}, nil
+	})
+	return k
+}
+
+type noteInMemory []byte
+
+func (n *noteInMemory) Load() ([]byte, error) { return *n, nil }
+
+func (n *noteInMemory) Save(note []byte) error {
+	*n = note
+	return nil
+}
+
+// The witness is idle, is full of former secrets, and restarts. The sender has never heard of the reader.
+func TestAWitnessPassesANewSecretOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const password = "a-password-nobody-told"
+		log, disk := slog.New(slog.DiscardHandler), new(noteInMemory)
+		start := func() *Keeper {
+			k := NewKeeper(log, func(context.Context, []byte) ([][]byte, bool) { return nil, false })
+			must.Do(t, k.Recall(disk))
+			return k
+		}
+		witness := start()
+		for range maxFormerValues {
+			witness.learnValues([]value{{"Authorization", rand.Text(), true}})
+		}
+		reader := NewKeeper(log, nil)
+		reader.Subscribe(func(ctx context.Context, note []byte) ([][]byte, error) {
+			return witnesses(witness)(ctx, note)
+		})
+		masking := must.Get(reader.Current().credential(nil))
+		must.Do(t, masking.MaskSecrets(nil))
+
+		node := sender(witness)
+		must.Get(node.Use("http://ada:"+password+"@127.0.0.1", ""))
+		must.Do(t, node.Current().CheckMasksAll())
+		if witness = start(); !witness.uninformed {
+			t.Error("the witness takes what it was told for all that there is")
+		}
+		if string(masking.Mask([]byte(password))) == password {
+			t.Error("the node sends a secret that the reader shows")
+		}
+	})
 }

@@ -21,6 +21,8 @@ const (
 	firstPatience = 3 * time.Second
 	// valuesKey stands among a note's tokens. It can be none, and earlier releases pass over it.
 	valuesKey = "\nvalues"
+	// inUseKey has those of the values that the proxy sends.
+	inUseKey = "\nin use"
 	// maxLiveTokens bounds what is searched for in every answer.
 	maxLiveTokens = 32
 )
@@ -36,7 +38,10 @@ func (k *Keeper) note() []byte {
 	// A header in doubt may be another node's name, and would withhold its answers.
 	isHeaderInDoubt := func(v value) bool { return !v.Secret && v.Name != inPath }
 	told := append(valuesOf(k.register.pinned), k.values()...)
-	lives := map[string]any{valuesKey: slices.DeleteFunc(told, isHeaderInDoubt)}
+	lives := map[string]any{
+		valuesKey: slices.DeleteFunc(told, isHeaderInDoubt), inUseKey: valuesOf(k.inUse(k.current.file)),
+		rollKey: roll{From: k.id, Readers: k.recentReaders()},
+	}
 	for token, expiry := range k.live {
 		lives[token] = time.Until(expiry)
 	}
@@ -63,22 +68,43 @@ func (l liveTokens) add(token string, life time.Duration) bool {
 func (k *Keeper) Hear(note []byte) []byte {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.learn(note)
+	if r := rollOf(note); r.Asks {
+		k.readers[r.From] = time.Now()
+	} else if k.learn(note, true) {
+		k.save() // A witness must still know after a restart.
+	}
 	return k.note()
 }
 
-func (k *Keeper) learn(note []byte) {
+// learn reports whether the note had news. One that was told has its secrets in use kept for telling on.
+func (k *Keeper) learn(note []byte, wasTold bool) (isNews bool) {
 	var lives map[string]time.Duration
 	var lists map[string][]value
 	// Each takes the members of its own type.
 	_, _ = json.Unmarshal(note, &lives), json.Unmarshal(note, &lists)
-	isNews := k.learnValues(lists[valuesKey])
+	isNews = wasTold && k.putFirst(lists[inUseKey])
+	isNews = k.learnValues(lists[valuesKey]) || isNews
 	for token, life := range lives {
 		isNews = k.live.add(token, life) || isNews
 	}
 	if isNews {
 		k.publish(k.current.file, k.current.token)
 	}
+	return isNews
+}
+
+// putFirst makes room among the former values, and reports whether any was new to them.
+func (k *Keeper) putFirst(values []value) (isNews bool) {
+	for _, v := range values {
+		if !slices.Contains(k.values(), v) {
+			k.formerValues, isNews = slices.Insert(k.formerValues, 0, v.entry()), true
+		}
+	}
+	if len(k.formerValues) > maxFormerValues {
+		k.heardValues = retire(k.heardValues, k.formerValues[maxFormerValues:], nil, maxHeardValues)
+		k.formerValues = k.formerValues[:maxFormerValues]
+	}
+	return isNews
 }
 
 // learnValues reports whether any was new.
@@ -97,10 +123,10 @@ func (k *Keeper) learnValues(values []value) (isNews bool) {
 	return isNews
 }
 
-// tell exchanges secrets with the other proxies, and reports which answered. It gives up the lock meanwhile.
-func (k *Keeper) tell() (some, all bool) {
+// tell exchanges secrets with the other proxies, and reports whether all answered. It gives up the lock meanwhile.
+func (k *Keeper) tell() (all bool) {
 	if k.peers == nil {
-		return false, true
+		return true
 	}
 	note := k.note()
 	k.mu.Unlock()
@@ -110,7 +136,7 @@ func (k *Keeper) tell() (some, all bool) {
 	k.mu.Lock()
 	k.heard = k.heard || all || len(answers) > 0
 	for _, answer := range answers {
-		k.learn(answer)
+		k.learn(answer, false)
 	}
 	if k.heard && k.uninformed {
 		k.uninformed = false
@@ -119,7 +145,7 @@ func (k *Keeper) tell() (some, all bool) {
 	if !all {
 		k.tellAt = time.Now().Add(tellAgain)
 	}
-	return len(answers) > 0, all
+	return all && !missesReader(append(answers, note))
 }
 
 // Informed reports that no secret may be lacking. Until then it asks the peers and the cluster, and may wait for them.

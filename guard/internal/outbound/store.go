@@ -36,6 +36,8 @@ type stored struct {
 	Heard  []value    `json:"heard,omitempty"`
 	Pinned []value    `json:"pinned,omitempty"`
 	Tokens liveTokens `json:"tokens"`
+	// Uninformed marks a note that has only what other proxies have told this one.
+	Uninformed bool `json:"uninformed,omitempty"`
 }
 
 // values returns those that are masked, the newest first.
@@ -74,18 +76,26 @@ func (k *Keeper) Recall(store Store) error {
 		k.register.pinned = append(k.register.pinned, v.entry())
 	}
 	maps.Copy(k.live, s.Tokens)
+	k.uninformed = s.Uninformed && k.peers != nil
 	k.publish(file{}, "")
 	return nil
 }
 
 // remember leaves the credential in force if it cannot be stored, since the one before it may have been ended.
-// An uninformed proxy stores nothing, or its restart would take the note for whole.
 func (k *Keeper) remember() {
-	if k.store == nil || k.uninformed || k.saved == k.current || time.Since(k.failedAt) < tellAgain {
+	if !k.uninformed {
+		k.save()
+	}
+}
+
+func (k *Keeper) save() {
+	if k.store == nil || k.saved == k.current || time.Since(k.failedAt) < tellAgain {
 		return
 	}
 	// Its types cannot fail.
-	note, _ := json.Marshal(stored{k.values(), valuesOf(k.heardValues), valuesOf(k.register.pinned), k.live})
+	note, _ := json.Marshal(stored{
+		k.values(), valuesOf(k.heardValues), valuesOf(k.register.pinned), k.live, k.uninformed,
+	})
 	if err := k.store.Save(note); err != nil {
 		k.failedAt = time.Now()
 		k.log.Error("the credential could not be noted, so a restart may forget to mask it", "err", err)

@@ -92,6 +92,8 @@ func (s *Server) answerQuestions(ctx context.Context) {
 		case q := <-s.questions:
 			if q.probe.Trial != nil {
 				examining.Go(func() { s.send(q.from, s.answer(q.probe)) }) // It may wait for an edge.
+			} else if q.probe.Note.GetForWitnesses() {
+				s.testify(q)
 			} else if q.probe.Examination == nil {
 				s.takeDebt(q.from, q.probe.Owed)
 				answer := s.answer(q.probe)
@@ -159,6 +161,13 @@ func (s *Server) collect(
 ) map[topology.NodeID]*pb.Probe {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	return s.collectSome(ctx, others, len(others), probe)
+}
+
+// collectSome returns once it has enough answers, or ctx ends.
+func (s *Server) collectSome(
+	ctx context.Context, others []topology.NodeID, enough int, probe *pb.Probe,
+) map[topology.NodeID]*pb.Probe {
 	arrivals := make(chan question, 2*len(others))
 	s.surveys.Store(probe.Nonce, arrivals)
 	defer s.surveys.Delete(probe.Nonce)
@@ -166,7 +175,7 @@ func (s *Server) collect(
 	answers := map[topology.NodeID]*pb.Probe{}
 	resend := time.NewTimer(0)
 	defer resend.Stop()
-	for len(answers) < len(others) {
+	for len(answers) < enough {
 		select {
 		case <-ctx.Done():
 			return answers

@@ -49,7 +49,6 @@ func (p *Proxies) implement(s hosting.Service) (hosting.Implementation, error) {
 		isCovered := func() bool { return p.lease.Load().covers[s.Name] }
 		return p.AwaitLeased() && (isCovered() || p.await(isCovered) && p.AwaitLeased())
 	}
-	s.News = func(ctx context.Context) ([]byte, error) { return p.news(ctx, s.Name) }
 	return hosting.Proxy(s)
 }
 

@@ -48,7 +48,7 @@ func (p *Proxies) nodesOffering(service string) (names []string, nodes map[strin
 func (p *Proxies) TellPeers(ctx context.Context, service string, note []byte) (answers [][]byte, all bool) {
 	names, nodes := p.nodesOffering(service)
 	for _, name := range names {
-		told, err := p.tell(ctx, name, service, note)
+		told, err := p.tell(ctx, name, &pb.ServiceNote{Service: service, Text: note})
 		if p.noteAnswer(nodes[name], err); err == nil || ctx.Err() != nil {
 			return told.GetAnswers(), told.GetAll()
 		}
@@ -56,24 +56,24 @@ func (p *Proxies) TellPeers(ctx context.Context, service string, note []byte) (a
 	return nil, false
 }
 
-func (p *Proxies) tell(ctx context.Context, node, service string, note []byte) (*pb.NoteAnswers, error) {
+func (p *Proxies) tell(ctx context.Context, node string, note *pb.ServiceNote) (*pb.NoteAnswers, error) {
 	ctx, cancel := context.WithTimeout(ctx, hosting.PollTimeout)
 	defer cancel()
-	return p.at(node).Tell(ctx, &pb.EdgeNote{Edge: p.self, Note: &pb.ServiceNote{Service: service, Text: note}})
+	return p.at(node).Tell(ctx, &pb.EdgeNote{Edge: p.self, Note: note})
 }
 
-// news returns the first note that any of a service's nodes gives.
-func (p *Proxies) news(ctx context.Context, service string) ([]byte, error) {
+// TellWitnesses implements hosting.Cluster. It returns once any of the service's nodes has reached them.
+func (p *Proxies) TellWitnesses(ctx context.Context, service string, text []byte) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	names, _ := p.nodesOffering(service)
-	notes := make(chan []byte, len(names))
+	note, notes := &pb.ServiceNote{Service: service, Text: text, ForWitnesses: true}, make(chan [][]byte, len(names))
 	for turn, name := range names {
 		go func() {
 			delay := time.Duration(turn) * nextNodeAfter
 			for failures := 1; pause.For(ctx, delay); failures++ {
-				if told, _ := p.tell(ctx, name, service, nil); len(told.GetAnswers()) > 0 {
-					notes <- told.Answers[0]
+				if told, _ := p.tell(ctx, name, note); len(told.GetAnswers()) > 0 {
+					notes <- told.Answers
 					return
 				}
 				delay = backoff.Delay(failures)
@@ -81,8 +81,8 @@ func (p *Proxies) news(ctx context.Context, service string) ([]byte, error) {
 		}()
 	}
 	select {
-	case note := <-notes:
-		return note, nil
+	case answers := <-notes:
+		return answers, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

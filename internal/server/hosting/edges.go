@@ -43,6 +43,8 @@ type Edges struct {
 	Life context.Context
 	// TellNodes sends a note to the service's other nodes.
 	TellNodes func(ctx context.Context, service string, note []byte) (answers [][]byte, all bool)
+	// TellWitnesses is that part of Cluster for a node.
+	TellWitnesses func(ctx context.Context, service string, note []byte) (answers [][]byte, err error)
 
 	attendees attendees
 }
@@ -155,10 +157,13 @@ func (e *Edges) Tell(ctx context.Context, r *pb.EdgeNote) (*pb.NoteAnswers, erro
 	if h == nil || !h.isProxy {
 		return nil, reason.Unavailable.Errorf("this node has no proxy for %.60q; try another node", service)
 	}
-	own := h.Hear(note)
-	if len(note) == 0 {
-		return &pb.NoteAnswers{Answers: [][]byte{own}}, nil
+	if r.Note.ForWitnesses {
+		ctx, cancel := e.whileAlive(ctx)
+		defer cancel()
+		answers, err := e.TellWitnesses(ctx, service, note)
+		return &pb.NoteAnswers{Answers: answers}, err
 	}
+	own := h.Hear(note)
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	answers, all := e.tell(ctx, service, note, r.Edge.GetHolder())

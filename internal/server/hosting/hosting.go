@@ -26,6 +26,8 @@ type Cluster interface {
 	AwaitLeased() bool
 	// TellPeers is Service.Peers.
 	TellPeers(ctx context.Context, service string, note []byte) (answers [][]byte, all bool)
+	// TellWitnesses is Service.Witnesses.
+	TellWitnesses(ctx context.Context, service string, note []byte) (answers [][]byte, err error)
 }
 
 // Hosted is a service with its code.
@@ -62,6 +64,9 @@ func (s *Set) Add(listed config.Service, keys config.SecretList) (*Hosted, error
 		Store:  sealednote.File{Path: filepath.Join(s.DataDir, name+".masked"), Keys: keys.Keys, Active: keys.Active},
 		Peers: func(ctx context.Context, note []byte) ([][]byte, bool) {
 			return s.Cluster.TellPeers(ctx, name, note)
+		},
+		Witnesses: func(ctx context.Context, note []byte) ([][]byte, error) {
+			return s.Cluster.TellWitnesses(ctx, name, note)
 		},
 		Held: func() bool {
 			state := s.Cluster.State()

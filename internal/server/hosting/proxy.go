@@ -18,7 +18,7 @@ func Proxy(s Service) (Implementation, error) {
 		Service: s.Name, Settings: s.Settings, Current: s.Current, Edited: s.Edited, Held: s.Held, Peers: s.Peers,
 		Store: s.Store, Upstream: s.Upstream, CredentialFile: s.CredentialFile, Resolver: s.Resolver,
 		AllowHeaders: settings.AllowHeaders, VaryingHeaders: settings.VaryingHeaders,
-		AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL, News: s.News,
+		AllowParameters: settings.AllowParameters, PublicURL: settings.PublicURL, Witnesses: s.Witnesses,
 	})
 	if err != nil {
 		return Implementation{}, err

@@ -37,8 +37,8 @@ type Service struct {
 	Held func() bool
 	// Peers sends a note to Implementation.Hear in the service's other processes.
 	Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
-	// News returns a note from one of the service's nodes. It is nil at a node.
-	News func(ctx context.Context) (note []byte, err error)
+	// Witnesses does so at most of the nodes of the service's first partition. It keeps trying until ctx ends.
+	Witnesses func(ctx context.Context, note []byte) (answers [][]byte, err error)
 	// Store keeps one note in the process's data directory, encrypted with its keys.
 	Store interface {
 		Load() ([]byte, error)

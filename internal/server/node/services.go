@@ -42,6 +42,13 @@ func (v *clusterView) TellPeers(ctx context.Context, service string, note []byte
 	return nil, false
 }
 
+func (v *clusterView) TellWitnesses(ctx context.Context, service string, note []byte) ([][]byte, error) {
+	if running := v.edges.Load(); running != nil {
+		return running.TellWitnesses(ctx, service, note)
+	}
+	return nil, reason.Unavailable.Errorf("this node is starting; try again")
+}
+
 // implementServices also takes out of the node's settings what it will not run.
 func (n *node) implementServices(implement hosting.Implement) error {
 	c := n.config

@@ -1881,9 +1881,11 @@ func (x *Examination) GetUnheard() []uint64 {
 }
 
 type ServiceNote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Text          []byte                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Text    []byte                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// It is only for the service's witnesses, whose answers leave out their status.
+	ForWitnesses  bool `protobuf:"varint,3,opt,name=for_witnesses,json=forWitnesses,proto3" json:"for_witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1930,6 +1932,13 @@ func (x *ServiceNote) GetText() []byte {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *ServiceNote) GetForWitnesses() bool {
+	if x != nil {
+		return x.ForWitnesses
+	}
+	return false
 }
 
 // The content of a page token of the merged audit log.
@@ -2132,10 +2141,11 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\tunchecked\x18\x03 \x01(\v2%.rootfence.internal.v1.UncheckedEventR\tunchecked\"=\n" +
 	"\vExamination\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\x04R\x05peers\x12\x18\n" +
-	"\aunheard\x18\x02 \x03(\x04R\aunheard\";\n" +
+	"\aunheard\x18\x02 \x03(\x04R\aunheard\"`\n" +
 	"\vServiceNote\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\fR\x04text\"\xc2\x01\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\x12#\n" +
+	"\rfor_witnesses\x18\x03 \x01(\bR\fforWitnesses\"\xc2\x01\n" +
 	"\vAuditCursor\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12@\n" +
 	"\x04read\x18\x02 \x03(\v2,.rootfence.internal.v1.AuditCursor.ReadEntryR\x04read\x12 \n" +

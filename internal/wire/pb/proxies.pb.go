@@ -154,10 +154,9 @@ func (x *Briefing) GetQuestions() []*Probe {
 }
 
 type EdgeNote struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Edge  *EdgeHolder            `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	// One with no text asks only for this node's answer.
-	Note          *ServiceNote `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edge          *EdgeHolder            `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Note          *ServiceNote           `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -17,7 +17,7 @@ An edge uses no secret until a node has taken it. This replaces the edge's catch
 
 **Cost.** An edge makes up to two small calls a second for each service in use. The first answer after a quiet second waits one round trip, with its permit open. While a node or an edge is silent, a new secret waits one more second. None of this was timed.
 
-**What remains.** An edge knows only what the node that it asks knows, and a node that was cut off from the others can lack a token. A node does not wait for an edge that has never reached it since it started, so that edge can be a second late.
+**What remained.** An edge knew only what the node that it asked knew, and a node that was cut off could lack a token. [Both now ask a majority](../../witnesses-of-secrets.md).
 
 **Tests.** `TestAStalledEdgeMasksTheSecretsThatItMissed` failed for both kinds of secret. `TestEdgesAndNodesMaskEachOthersSecrets` had been allowed to retry, and is strict again.
 `TestASecretWaitsUntilAnUntoldSubscriberMustAsk` and `TestASubscriberSendsNoTokenOfWhichNobodyHasHeard` cover the sender's side.

@@ -1,0 +1,47 @@
+# Most of a service's nodes witness each new secret
+
+## The problem
+
+An API may quote a secret that another proxy has sent it, so a proxy tells the others before its first use. If some did not answer, it waited a second and went on.
+[An edge then asked one node](bugs/secrets/stalled-edge-shows-new-secret.md) before it passed an answer on, and a node asked nobody.
+
+A reader saw that this leaves a cut-off node without the secret, and any edge that asks that node. A test on real processes confirmed both: each gave an agent the other node's OAuth token.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Use no secret until every node has it | One dead node would stop the service when its tokens expire |
+| Withhold answers while any peer is silent | One dead node would stop the service at once |
+| Withhold them once the lease on the settings has ended | Each new token would wait 10 s for a silent node, and a node can lose its peers and keep its lease |
+| Record each token's fingerprint in the control group, like [other secrets](upstream-secret-fingerprints.md) | It has the same wait. Also, a token whose owners are all lost would stop the service until it expired |
+| **Write to a majority, and read from a majority** | Chosen. Nodes and edges now follow one rule |
+
+## The rule
+
+A service's *witnesses* are the nodes of its first partition, which are already spread over zones.
+
+- After a proxy has read a text, it masks it only if most witnesses have answered a question that it put in the last second. Otherwise it asks, and after 10 to 15 s it withholds the answer.
+  It then refuses requests until it has news again, so that no effect is made whose answer would be lost.
+- A secret that every proxy has taken is used at once. Any other is first given to most witnesses, and then waits a little over a second.
+
+Three smaller gaps had to close for that to hold:
+
+| gap | fix |
+|---|---|
+| A node did not wait for an edge that had never reached it, so "every proxy" could be false | A witness's answer lists who has asked it in the last second. The sender waits if one of them has not answered |
+| A witness that served no requests stored nothing, and forgot at its restart | It stores a new secret before it answers |
+| A witness with 16 former secrets masked a new one, but did not tell it on | A secret that its sender has in use goes to the front |
+
+## Cost
+
+A proxy asks up to twice a second for each service in use. An edge did so before, and its node now passes each question on to the other witnesses. Their answers leave out the node's status, which grows with its groups.
+The first answer after a quiet second waits one more round trip. A service whose first partition has lost its majority now refuses proxied calls for its other partitions too. None of this was timed.
+
+## What remains
+
+- The rule assumes that a majority of witnesses has one that was told. That fails if one loses its disk, or two are replaced, while the proxy is cut off from all who know.
+- A resolver's call can carry a rotated key that has not been announced, since no revoke may wait for that.
+- MCP gateways have no peers. One learns from the cluster's record that it lacks a secret, within about two seconds, and passes on the answers to calls that it has sent by then.
+
+**Tests.** `TestACutOffNodeAndItsEdgeShowNoSecretThatTheyMissed` failed for the node and the edge. `TestAWitnessPassesANewSecretOn` covers the three gaps.
