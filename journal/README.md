@@ -64,6 +64,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [What a restore cannot have](restore-lacks-last-seconds.md)
 - [A restore looks before it claims](restore-looks-first.md)
 - [The scrubber](scrubber.md)
+- [An archived root has one index](archive-index.md)
 
 ## Speed
 

@@ -26,6 +26,7 @@ type archivePlan struct {
 	// from is when the operator gives the nodes the archive, with a rolling restart.
 	from                                 time.Duration
 	sweepBytes, sweepBatches, batchBytes uint64
+	sizes                                archive.Sizes
 	// rotates has the operator rotate the keys, and forgets has the store lose batches and points.
 	rotates, forgets bool
 }
@@ -65,7 +66,7 @@ func (w *world) archiveFor(p *process) *archive.Config {
 	}
 	c := &archive.Config{
 		Store: w.objects, After: w.plan.archive.after, SweepBytes: w.plan.archive.sweepBytes,
-		SweepBatches: w.plan.archive.sweepBatches, BatchBytes: w.plan.archive.batchBytes,
+		SweepBatches: w.plan.archive.sweepBatches, BatchBytes: w.plan.archive.batchBytes, Sizes: w.plan.archive.sizes,
 	}
 	w.giveKeys(c)
 	c.Go = func(job func()) {

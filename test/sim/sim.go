@@ -56,6 +56,8 @@ func Run(seed uint64, log io.Writer) Report {
 	switch {
 	case seed >= FirstSharingSeed:
 		drawSharing(&p, random)
+	case seed >= FirstMovingSeed:
+		drawMoves(&p, random)
 	case seed >= FirstSteppingSeed:
 		drawSteps(&p, random)
 		p.stops = seed >= FirstStoppingSeed

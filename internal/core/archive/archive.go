@@ -72,6 +72,7 @@ type Config struct {
 	// Zero is the default, which only tests shrink.
 	SweepBytes, SweepBatches, BatchBytes uint64
 	ChildrenBytes                        int
+	Sizes
 	// Go runs a job that may wait for the store, beside the groups.
 	Go func(job func())
 	// Together runs n parts of such a job at once, and waits for them. Without it they take turns.

@@ -16,12 +16,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 )
 
-const (
-	// ExtentBytes is the size at which an extent is full.
-	ExtentBytes = 4 << 20
-	// bucketBytes is the mean size of a bucket, which is what the replay of one key reads of an extent.
-	bucketBytes = 16 << 10
-)
+// bucketBytes is the mean size of a bucket, which is what the replay of one key reads of an extent.
+const bucketBytes = 16 << 10
 
 var errMalformedRow = errors.New("a row is malformed")
 
@@ -54,6 +50,14 @@ func (p *Pack) AddExtent(root ident.Root, rows []byte) *pb.Location {
 		p.data = append(p.data, bucket...)
 	}
 	return p.Add(store.Encode(index))
+}
+
+// ItemsOf returns an item in each of the packs that have the rows, or their index.
+func ItemsOf(rows *pb.ArchivedRows) (items []*pb.Location) {
+	for _, extent := range rows.GetExtents() {
+		items = append(items, extent.Index)
+	}
+	return append(items, rows.GetIndexPages()...)
 }
 
 // extentIndex is a decoded pb.ExtentIndex. It has either the rows or their buckets.

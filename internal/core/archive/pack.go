@@ -32,10 +32,10 @@ type Pack struct {
 	earlier []uint64
 }
 
-// RestsOn has the upload fail, with a loss, if the store no longer has the packs of these extents.
-func (p *Pack) RestsOn(extents []*pb.Extent) {
-	for _, extent := range extents {
-		p.earlier = append(p.earlier, extent.Index.Pack)
+// RestsOn has the upload fail, with a loss, if the store no longer has the packs of these items.
+func (p *Pack) RestsOn(items []*pb.Location) {
+	for _, at := range items {
+		p.earlier = append(p.earlier, at.Pack)
 	}
 }
 

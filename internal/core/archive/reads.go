@@ -219,7 +219,7 @@ func (rs *reads) remember(key string, item []byte) {
 	rs.recent[key], rs.recentBytes = item, rs.recentBytes+overhead+len(item)
 }
 
-// FindRows is Read for an extent's rows of one carrier and key. They include the key's failures and amendment.
+// FindRows is Read for an extent's rows with exactly this carrier and key.
 func (w *Worker) FindRows(
 	root ident.Root, extent *pb.Extent, carrier ident.Carrier, key []byte, done func([]ledger.Row, error),
 ) {
@@ -229,7 +229,7 @@ func (w *Worker) FindRows(
 			return
 		}
 		rows, err := appendRows(nil, root, bucket, func(row *ledger.Row) bool {
-			return row.Carrier == carrier && bytes.HasPrefix(row.Key, key)
+			return row.Carrier == carrier && bytes.Equal(row.Key, key)
 		})
 		if err != nil {
 			err = unavailable(err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -77,6 +78,8 @@ type World struct {
 	Entries int
 	// WallStep is how far every wall clock is ahead.
 	WallStep time.Duration
+	// SinkArchive is the archive that partitions get when they next start.
+	SinkArchive *archive.Config
 }
 
 // NewWorld can add atomic services like "pay".
@@ -131,7 +134,7 @@ func (w *World) start(spec *topology.Group, db store.DB, index uint64) {
 	open := authority.Open(authority.Config{SigningKeyID: "authority"})
 	if spec.Kind == topology.KindSink {
 		open = sink.Open(sink.Config{
-			Cluster: Cluster, Signers: w.Signers,
+			Cluster: Cluster, Signers: w.Signers, Archive: w.SinkArchive,
 			Atomic: map[string]service.Atomic{spec.Service: counter{}}, LedgerMemory: 1 << 20,
 		})
 	}

@@ -15,6 +15,9 @@ type Rows struct {
 	pending [2]pendingRows
 	// running is a copy of a busy root's tallies, or nil.
 	running *tallySet
+	// index is nil for a root that was not in memory. The hasher has no buffer yet, so each copy gets its own.
+	index  *rootIndex
+	hasher hasher
 }
 
 // storedPlan says which of a root's records a sum has to read.
@@ -29,6 +32,10 @@ func (rl *RootLedger) Rows() *Rows {
 		root: cloneRoot(rl.name()), stored: l.storedHistory(),
 		pending: [2]pendingRows{l.frozen.rowsOf(rl), l.active.rowsOf(rl)},
 		plan:    storedPlan{tallies: !rl.loaded || folded.rows > 0, rows: rl.storedAfter(folded)},
+		hasher:  newHasher(l.meta.hashKey, l.tuning.hashMask),
+	}
+	if rl.loaded {
+		rows.index = rl.indexed()
 	}
 	if set := rl.currentTallies(); set != nil {
 		rows.running = set.snapshot()

@@ -131,7 +131,9 @@ func (r *role) Step() replica.Instant {
 	}
 	r.reportDrained()
 	defer r.answerRefused()
-	return min(r.archivist.Worker.Step(now), r.view.step(now), r.endDeclared(now),
+	wake := r.archivist.Worker.Step(now)
+	r.archivist.resumeFetched()
+	return min(wake, r.view.step(now), r.endDeclared(now),
 		r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
-		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now))
+		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now), r.archivist.nextResume(now))
 }

@@ -24,8 +24,9 @@ type waitingOp struct {
 	position int
 	// root is empty unless it would create an effect. It is the birth root, and once screened the authorizing one.
 	root ident.Root
-	// searches has those that were made for its key.
+	// searches and findings have what the store and the archive have said about its key.
 	searches []*ledger.Search
+	findings []finding
 	// fingerprint is that of its key, while it is on its way through the log.
 	fingerprint uint64
 	// reserved says that an Admit has room for a permit under root, and fresh that its key has no past.
@@ -128,7 +129,7 @@ func (r *role) divert(op *Op, w *waitingOp, status Status) (goesOn bool) {
 	case 0:
 		return true
 	case inArchive:
-		r.archivist.answer(*w)
+		r.archivist.fetch(op.Carrier, *w)
 	case suspended, inProgress:
 		r.reserved.release(w)
 		w.request.parked, r.refused, r.refusals = true, append(r.refused, *w), append(r.refusals, status)

@@ -49,22 +49,24 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 	if op.Kind == Check {
 		return r.explainCheck(op, r.check(r.permits.find(op.Carrier, op.Key), op.Attempt, at))
 	}
-	if r.stream.Started() && r.needsArchive(op, r.rootsOf(op.Carrier)) {
-		return inArchive
+	var s carrierRoots
+	if r.stream.Started() || op.createsEffect() {
+		s = r.rootsOf(op.Carrier)
+	}
+	if r.needsArchive(op, s) {
+		status, _ := r.recall(op, w, s)
+		return status
 	}
 	if !op.createsEffect() {
 		return cmp.Or(r.checkFreesKey(op), r.checkEndsHold(op))
 	}
-	s := r.rootsOf(op.Carrier)
 	refusal := r.admit(op, w, s, at)
 	if refusal == 0 && !at.itsTurn {
 		return 0
 	}
-	status, needed := r.recall(op, w, s)
+	status, _ := r.recall(op, w, s)
 	w.fresh = status == 0 && !r.past.sawFailure
 	switch {
-	case len(needed) > 0:
-		return unsearched
 	case status == 0:
 		return refusal
 	case status == Permitted: // It may have been settled meanwhile, which only the log can tell.
@@ -98,11 +100,25 @@ func (r *role) admit(op *Op, w *waitingOp, s carrierRoots, at conditions) (refus
 	return 0
 }
 
-// recall is known, without reading the store. Its status counts only if it needs no more searches.
+// recall answers from the key's past, and reads neither the store nor the archive. If what has been read for the
+// operation is not enough, it returns unsearched with the searches, or inArchive with the questions in r.lacking.
 func (r *role) recall(op *Op, w *waitingOp, s carrierRoots) (status Status, needed []*ledger.Search) {
-	r.result = Result{}
-	needed = r.ledger.WithoutReads(w.searches, func() { status = r.known(op, s) })
-	return status, needed
+	ended := r.needsArchive(op, s)
+	r.result, r.findings, r.lacking = Result{}, w.findings, nil
+	needed = r.ledger.WithoutReads(w.searches, func() {
+		if ended {
+			status = r.answerEnded(op, s)
+		} else {
+			status = r.known(op, s)
+		}
+	})
+	switch r.findings = nil; {
+	case len(needed) > 0:
+		return unsearched, needed
+	case len(r.lacking) > 0:
+		return inArchive, nil
+	}
+	return status, nil
 }
 
 // hasRoomForPermit estimates the root's other permits at this one's size. That matters only to a root near its share.

@@ -429,9 +429,14 @@ func (c *checker) checkLedger(d *pb.RootDetail, verified *certificate.Certificat
 // eachPackedRow visits a root's rows at one partition, and notes that they have been read.
 func (c *checker) eachPackedRow(key rowsKey, visit func(*ledger.Row) error) error {
 	c.mu.Lock()
-	extents := c.items.rows[key].GetExtents()
+	extents, pages := c.items.rows[key].GetExtents(), c.items.rows[key].GetIndexPages()
 	c.readRows[key] = true
 	c.mu.Unlock()
+	for _, page := range pages {
+		if _, err := c.folder(key.partition).Read(page); err != nil && !c.isGivenUp(key.partition, page) {
+			return err
+		}
+	}
 	for _, extent := range extents {
 		if c.isGivenUp(key.partition, extent.Index) {
 			continue

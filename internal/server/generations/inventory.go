@@ -86,8 +86,8 @@ func (v *inventory) packs() map[string]map[string]bool {
 		}
 	}
 	for key, rows := range v.rows {
-		for _, extent := range rows.Extents {
-			add(key.partition, extent.Index)
+		for _, at := range archive.ItemsOf(rows) {
+			add(key.partition, at)
 		}
 	}
 	return folders
@@ -152,8 +152,8 @@ func (v *inventory) keepOnly(keep func(*pb.Location) bool) {
 	maps.DeleteFunc(v.blocks, lacks)
 	maps.DeleteFunc(v.rows, func(_ rowsKey, rows *pb.ArchivedRows) bool {
 		kept := false
-		for _, extent := range rows.Extents {
-			kept = keep(extent.Index) || kept
+		for _, at := range archive.ItemsOf(rows) {
+			kept = keep(at) || kept
 		}
 		return !kept
 	})

@@ -890,6 +890,8 @@ type ArchivedRoot struct {
 	// At a partition.
 	Extents   []*Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
 	HasGrants bool      `protobuf:"varint,6,opt,name=has_grants,json=hasGrants,proto3" json:"has_grants,omitempty"`
+	// From version 6. Unset if one extent has all the rows.
+	Index *RowIndex `protobuf:"bytes,7,opt,name=index,proto3" json:"index,omitempty"`
 	// At a shard: its ArchivedEpoch, how many revisions of the certificate that has, and whether the epoch may leave.
 	Epoch         *Location `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Revisions     uint32    `protobuf:"varint,4,opt,name=revisions,proto3" json:"revisions,omitempty"`
@@ -947,6 +949,13 @@ func (x *ArchivedRoot) GetHasGrants() bool {
 		return x.HasGrants
 	}
 	return false
+}
+
+func (x *ArchivedRoot) GetIndex() *RowIndex {
+	if x != nil {
+		return x.Index
+	}
+	return nil
 }
 
 func (x *ArchivedRoot) GetEpoch() *Location {
@@ -1024,6 +1033,60 @@ func (x *Extent) GetLastSequence() uint64 {
 	return 0
 }
 
+// Leads from a carrier and a key to the sequences of its rows, in one read.
+type RowIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keys the fingerprints. It stays on the nodes.
+	HashKey       []byte      `protobuf:"bytes,1,opt,name=hash_key,json=hashKey,proto3" json:"hash_key,omitempty"`
+	Pages         []*Location `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowIndex) Reset() {
+	*x = RowIndex{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowIndex) ProtoMessage() {}
+
+func (x *RowIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowIndex.ProtoReflect.Descriptor instead.
+func (*RowIndex) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RowIndex) GetHashKey() []byte {
+	if x != nil {
+		return x.HashKey
+	}
+	return nil
+}
+
+func (x *RowIndex) GetPages() []*Location {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
 // Rows are spread over buckets by carrier and key. A small extent has one, which is here.
 type ExtentIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1037,7 +1100,7 @@ type ExtentIndex struct {
 
 func (x *ExtentIndex) Reset() {
 	*x = ExtentIndex{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1112,7 @@ func (x *ExtentIndex) String() string {
 func (*ExtentIndex) ProtoMessage() {}
 
 func (x *ExtentIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1125,7 @@ func (x *ExtentIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentIndex.ProtoReflect.Descriptor instead.
 func (*ExtentIndex) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtentIndex) GetRows() []byte {
@@ -1099,14 +1162,16 @@ type ArchivedRows struct {
 	// Set by a restore: the partition had fenced the root and closed its permits, so it never had later rows.
 	Drained bool `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
 	// Set by a restore: a row for each permit that was open, oldest first.
-	OpenPermits   []byte `protobuf:"bytes,6,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
+	OpenPermits []byte `protobuf:"bytes,6,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
+	// From version 6: those of the extents' RowIndex.
+	IndexPages    []*Location `protobuf:"bytes,7,rep,name=index_pages,json=indexPages,proto3" json:"index_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivedRows) Reset() {
 	*x = ArchivedRows{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1183,7 @@ func (x *ArchivedRows) String() string {
 func (*ArchivedRows) ProtoMessage() {}
 
 func (x *ArchivedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1196,7 @@ func (x *ArchivedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRows.ProtoReflect.Descriptor instead.
 func (*ArchivedRows) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchivedRows) GetPacked() bool {
@@ -1176,6 +1241,13 @@ func (x *ArchivedRows) GetOpenPermits() []byte {
 	return nil
 }
 
+func (x *ArchivedRows) GetIndexPages() []*Location {
+	if x != nil {
+		return x.IndexPages
+	}
+	return nil
+}
+
 // Says that an epoch had not ended, as far as the archive knows, when its cluster was lost.
 type Loss struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1189,7 +1261,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1273,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1286,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Loss) GetCluster() string {
@@ -1336,22 +1408,26 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"CopiedRows\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x127\n" +
-	"\x04rows\x18\x02 \x01(\v2#.rootfence.internal.v1.ArchivedRowsR\x04rows\"\xe3\x01\n" +
+	"\x04rows\x18\x02 \x01(\v2#.rootfence.internal.v1.ArchivedRowsR\x04rows\"\x9a\x02\n" +
 	"\fArchivedRoot\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x127\n" +
 	"\aextents\x18\x02 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12\x1d\n" +
 	"\n" +
 	"has_grants\x18\x06 \x01(\bR\thasGrants\x125\n" +
+	"\x05index\x18\a \x01(\v2\x1f.rootfence.internal.v1.RowIndexR\x05index\x125\n" +
 	"\x05epoch\x18\x03 \x01(\v2\x1f.rootfence.internal.v1.LocationR\x05epoch\x12\x1c\n" +
 	"\trevisions\x18\x04 \x01(\rR\trevisions\x12\x12\n" +
 	"\x04drop\x18\x05 \x01(\bR\x04drop\"d\n" +
 	"\x06Extent\x125\n" +
 	"\x05index\x18\x01 \x01(\v2\x1f.rootfence.internal.v1.LocationR\x05index\x12#\n" +
-	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"k\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\\\n" +
+	"\bRowIndex\x12\x19\n" +
+	"\bhash_key\x18\x01 \x01(\fR\ahashKey\x125\n" +
+	"\x05pages\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.LocationR\x05pages\"k\n" +
 	"\vExtentIndex\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12!\n" +
 	"\fbucket_bytes\x18\x02 \x03(\rR\vbucketBytes\x12%\n" +
-	"\x0ebucket_digests\x18\x03 \x03(\fR\rbucketDigests\"\xdc\x01\n" +
+	"\x0ebucket_digests\x18\x03 \x03(\fR\rbucketDigests\"\x9e\x02\n" +
 	"\fArchivedRows\x12\x16\n" +
 	"\x06packed\x18\x01 \x01(\bR\x06packed\x127\n" +
 	"\aextents\x18\x02 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12\x1f\n" +
@@ -1360,7 +1436,9 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"last_batch\x18\x04 \x01(\x04R\tlastBatch\x12\x18\n" +
 	"\adrained\x18\x05 \x01(\bR\adrained\x12!\n" +
-	"\fopen_permits\x18\x06 \x01(\fR\vopenPermits\"f\n" +
+	"\fopen_permits\x18\x06 \x01(\fR\vopenPermits\x12@\n" +
+	"\vindex_pages\x18\a \x03(\v2\x1f.rootfence.internal.v1.LocationR\n" +
+	"indexPages\"f\n" +
 	"\x04Loss\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -1385,7 +1463,7 @@ func file_rootfence_internal_v1_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_rootfence_internal_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rootfence_internal_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_rootfence_internal_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rootfence_internal_v1_archive_proto_goTypes = []any{
 	(Residence)(0),       // 0: rootfence.internal.v1.Residence
 	(*Location)(nil),     // 1: rootfence.internal.v1.Location
@@ -1397,25 +1475,29 @@ var file_rootfence_internal_v1_archive_proto_goTypes = []any{
 	(*CopiedRows)(nil),   // 7: rootfence.internal.v1.CopiedRows
 	(*ArchivedRoot)(nil), // 8: rootfence.internal.v1.ArchivedRoot
 	(*Extent)(nil),       // 9: rootfence.internal.v1.Extent
-	(*ExtentIndex)(nil),  // 10: rootfence.internal.v1.ExtentIndex
-	(*ArchivedRows)(nil), // 11: rootfence.internal.v1.ArchivedRows
-	(*Loss)(nil),         // 12: rootfence.internal.v1.Loss
+	(*RowIndex)(nil),     // 10: rootfence.internal.v1.RowIndex
+	(*ExtentIndex)(nil),  // 11: rootfence.internal.v1.ExtentIndex
+	(*ArchivedRows)(nil), // 12: rootfence.internal.v1.ArchivedRows
+	(*Loss)(nil),         // 13: rootfence.internal.v1.Loss
 }
 var file_rootfence_internal_v1_archive_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.BatchHeader.info:type_name -> rootfence.internal.v1.BatchInfo
 	8,  // 1: rootfence.internal.v1.ArchiveEntry.roots:type_name -> rootfence.internal.v1.ArchivedRoot
 	1,  // 2: rootfence.internal.v1.ArchiveEntry.audit_block:type_name -> rootfence.internal.v1.Location
 	7,  // 3: rootfence.internal.v1.ArchiveEntry.copies:type_name -> rootfence.internal.v1.CopiedRows
-	11, // 4: rootfence.internal.v1.CopiedRows.rows:type_name -> rootfence.internal.v1.ArchivedRows
+	12, // 4: rootfence.internal.v1.CopiedRows.rows:type_name -> rootfence.internal.v1.ArchivedRows
 	9,  // 5: rootfence.internal.v1.ArchivedRoot.extents:type_name -> rootfence.internal.v1.Extent
-	1,  // 6: rootfence.internal.v1.ArchivedRoot.epoch:type_name -> rootfence.internal.v1.Location
-	1,  // 7: rootfence.internal.v1.Extent.index:type_name -> rootfence.internal.v1.Location
-	9,  // 8: rootfence.internal.v1.ArchivedRows.extents:type_name -> rootfence.internal.v1.Extent
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 6: rootfence.internal.v1.ArchivedRoot.index:type_name -> rootfence.internal.v1.RowIndex
+	1,  // 7: rootfence.internal.v1.ArchivedRoot.epoch:type_name -> rootfence.internal.v1.Location
+	1,  // 8: rootfence.internal.v1.Extent.index:type_name -> rootfence.internal.v1.Location
+	1,  // 9: rootfence.internal.v1.RowIndex.pages:type_name -> rootfence.internal.v1.Location
+	9,  // 10: rootfence.internal.v1.ArchivedRows.extents:type_name -> rootfence.internal.v1.Extent
+	1,  // 11: rootfence.internal.v1.ArchivedRows.index_pages:type_name -> rootfence.internal.v1.Location
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_archive_proto_init() }
@@ -1429,7 +1511,7 @@ func file_rootfence_internal_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_archive_proto_rawDesc), len(file_rootfence_internal_v1_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2204,6 +2204,8 @@ type SinkRoot struct {
 	// Its rows have left the ledger for these extents. Of the fields above, only the grants mean anything.
 	Archived bool      `protobuf:"varint,56,opt,name=archived,proto3" json:"archived,omitempty"`
 	Extents  []*Extent `protobuf:"bytes,57,rep,name=extents,proto3" json:"extents,omitempty"`
+	// From version 6. Without it, a key may be in any of the extents.
+	Index *RowIndex `protobuf:"bytes,58,opt,name=index,proto3" json:"index,omitempty"`
 	// See SuspensionRecord.step.
 	SuspensionStep uint64 `protobuf:"varint,100,opt,name=suspension_step,json=suspensionStep,proto3" json:"suspension_step,omitempty"`
 	// The rest is from version 6. Only is set if this is the record of a stop's fence.
@@ -2297,6 +2299,13 @@ func (x *SinkRoot) GetArchived() bool {
 func (x *SinkRoot) GetExtents() []*Extent {
 	if x != nil {
 		return x.Extents
+	}
+	return nil
+}
+
+func (x *SinkRoot) GetIndex() *RowIndex {
+	if x != nil {
+		return x.Index
 	}
 	return nil
 }
@@ -2743,7 +2752,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x129\n" +
 	"\x06record\x18\x02 \x01(\v2!.rootfence.internal.v1.RootRecordR\x06record\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xe6\x04\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\x9d\x05\n" +
 	"\bSinkRoot\x12\x1f\n" +
 	"\vfence_index\x18\x01 \x01(\x04R\n" +
 	"fenceIndex\x12\x1d\n" +
@@ -2754,7 +2763,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\rindeterminate\x18\x05 \x01(\bR\rindeterminate\x12\x14\n" +
 	"\x05final\x187 \x01(\bR\x05final\x12\x1a\n" +
 	"\barchived\x188 \x01(\bR\barchived\x127\n" +
-	"\aextents\x189 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12'\n" +
+	"\aextents\x189 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x125\n" +
+	"\x05index\x18: \x01(\v2\x1f.rootfence.internal.v1.RowIndexR\x05index\x12'\n" +
 	"\x0fsuspension_step\x18d \x01(\x04R\x0esuspensionStep\x122\n" +
 	"\x04only\x18\x90\x03 \x01(\v2\x1d.rootfence.internal.v1.SubsetR\x04only\x12<\n" +
 	"\astopped\x18\x91\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12&\n" +
@@ -2880,6 +2890,7 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*StopOrder)(nil),         // 73: rootfence.internal.v1.StopOrder
 	(*FeedItem)(nil),          // 74: rootfence.internal.v1.FeedItem
 	(*Extent)(nil),            // 75: rootfence.internal.v1.Extent
+	(*RowIndex)(nil),          // 76: rootfence.internal.v1.RowIndex
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	3,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2951,17 +2962,18 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	13, // 66: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
 	31, // 67: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
 	75, // 68: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	59, // 69: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
-	70, // 70: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
-	32, // 71: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	25, // 72: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	33, // 73: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	23, // 74: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	76, // 69: rootfence.internal.v1.SinkRoot.index:type_name -> rootfence.internal.v1.RowIndex
+	59, // 70: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
+	70, // 71: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	32, // 72: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	25, // 73: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	33, // 74: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	23, // 75: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }

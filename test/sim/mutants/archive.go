@@ -11,7 +11,7 @@ var archiveMutants = []mutant{
 	{"NO_DIGEST", []edit{
 		{archive + "pack.go", "if !bytes.Equal(digestOf(item), at.Digest) {", "if false {"},
 	}},
-	{"GUESS_ON_FAILURE", []edit{{sink + "archivist.go", "finish(inArchive)", "finish(revoked)"}}},
+	{"GUESS_ON_FAILURE", []edit{{sink + "fetch.go", "answerNow(&w, inArchive)", "answerNow(&w, revoked)"}}},
 	{"DROP_WITHOUT_TOMBSTONE", []edit{{sink + "archived.go", "FenceIndex: 1, Archived: true", "Archived: true"}}},
 	{"DROP_HELD", []edit{{sink + "archivist.go", "if a.allEnded(p.others) {", "if true {"}}},
 	{"SHARD_DROPS_HELD", []edit{{shardArchive + "archivist.go", "return len(h.Holders) > 0 })", "return false })"}}},
