@@ -250,7 +250,8 @@ func (c *call) whyLeave(now instant, silent bool) string {
 	case c.pinned != nil && c.sentAt != 0:
 	case (silent || c.sentAt == 0) && c.hasBetterPort(): // A server that is stopping still answers what it has.
 		return "the node fell silent"
-	case !c.needsLeader() || c.group.client.edge.Load() != nil || now-max(c.routedAt, known.learntAt) <= handoverGrace:
+	case !c.needsLeader() || c.group.client.edge.Load() != nil:
+	case !silent && now-max(c.routedAt, known.learntAt) <= handoverGrace:
 	case c.routedAt < known.replacedAt:
 		// That may be so at a follower too, which passed the call on to the former leader.
 		return "another node took the lead"

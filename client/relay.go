@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -79,9 +78,7 @@ func (r *relay) NewStream(
 
 // RefreshMap asks for a newer map, and fails if no node answers. A client that makes calls does this by itself.
 func (c *Client) RefreshMap(ctx context.Context) error {
-	nodes := slices.Concat(c.routes.Load().all, c.routes.Load().unlisted)
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return c.refresh(ctx, nodes)
+	return c.refresh(ctx, c.routes.Load().shuffled())
 }
 
 // CheckURL returns why keys and tokens may not be sent to the URL, or nil.

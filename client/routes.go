@@ -145,8 +145,12 @@ func (c *Client) nodeAt(url string) *node {
 	return c.nodes[url]
 }
 
-// fetchMap asks the nodes in turn until one answers, without waiting long for a silent one.
 func (c *Client) fetchMap(ctx context.Context, nodes []*node) error {
+	return c.askInTurn(ctx, nodes, c.askMap)
+}
+
+// askInTurn asks the nodes until one answers well, without waiting long for a silent one.
+func (c *Client) askInTurn(ctx context.Context, nodes []*node, ask func(context.Context, *node) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(nodes))
@@ -155,7 +159,7 @@ func (c *Client) fetchMap(ctx context.Context, nodes []*node) error {
 		var hedge <-chan time.Time
 		if asked < len(nodes) {
 			n := nodes[asked]
-			if !c.start(func() { results <- c.askMap(ctx, n) }) {
+			if !c.start(func() { results <- ask(ctx, n) }) {
 				return errClosed
 			}
 			asked, hedge = asked+1, time.After(hedgeAfter)

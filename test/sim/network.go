@@ -97,3 +97,14 @@ func (n *network) deliver(at time.Duration, from, to topology.NodeID, frame []by
 		}
 	})
 }
+
+// closePort lets the others find that a node has stopped. Some find it so late that it runs again.
+func (n *network) closePort(of topology.NodeID) {
+	for _, other := range n.w.nodes {
+		n.w.after(n.w.between(n.w.plan.latency, time.Second), func() {
+			if p := other.process; p != nil && other.id != of && n.open(other.id, of) {
+				p.run(false, func() { p.PeerStopped(of) })
+			}
+		})
+	}
+}

@@ -86,6 +86,8 @@ func (n *node) crash(losePower bool) {
 	}
 	if losePower {
 		n.log.Crash(n.w.random)
+	} else if n.w.stormy {
+		n.w.network.closePort(n.id)
 	}
 }
 

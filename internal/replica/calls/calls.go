@@ -119,10 +119,17 @@ func (c *calls) route(group topology.GroupID) *route {
 
 func (c *calls) name(group topology.GroupID) string { return c.router.host.Map().Group(group).Name }
 
+// leaderOf names no leader that has fallen silent for one of its own members, which would hear it at every tick.
 func (c *calls) leaderOf(group topology.GroupID) topology.NodeID {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.route(group).leader
+	r, host := c.route(group), c.router.host
+	if r.leader != c.router.self && host.Now()-r.heard > probeAfter+silenceLimit {
+		if g := host.Map().Group(group); g != nil && slices.Contains(g.Members, c.router.self) {
+			return 0
+		}
+	}
+	return r.leader
 }
 
 func (c *calls) start(group topology.GroupID, request proto.Message, options Options, done Reply) {
@@ -309,6 +316,22 @@ func (c *calls) watch(call *call, now instant) {
 		r.leader = 0
 	case now-r.asked >= probeAfter:
 		c.ask(r, now, true)
+	}
+}
+
+func (c *calls) abandon(node topology.NodeID) {
+	c.mu.Lock()
+	defer c.unlock()
+	for _, r := range c.routes {
+		if r.leader == node {
+			r.leader, r.heard = 0, c.router.host.Now() // An election has just begun, so the members are asked often.
+		}
+	}
+	for place := c.pending.Front(); place != nil; {
+		call := place.Value.(*call)
+		if place = place.Next(); call.attempt.to == node {
+			c.giveUp(call, "before it stopped")
+		}
 	}
 }
 

@@ -147,6 +147,9 @@ func (n *Router) Learn(group topology.GroupID, from topology.NodeID, l Location)
 	n.calls.learn(group, from, l)
 }
 
+// PeerStopped ends the calls that a node which has stopped can no longer answer, and sends it no more.
+func (n *Router) PeerStopped(node topology.NodeID) { n.calls.abandon(node) }
+
 // Tell gives another node this one's word on who leads a group, unasked.
 func (n *Router) Tell(to topology.NodeID, group topology.GroupID, l Location) {
 	n.tellLocation(way{node: to}, group, l)

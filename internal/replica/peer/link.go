@@ -75,17 +75,31 @@ func signal(c chan<- struct{}) {
 
 func (l *link) run(ctx context.Context) {
 	var batch [][]byte
+	// ended is that of a connection that has carried frames, so an idle link does not dial for ever.
+	var ended <-chan struct{}
+	warned := false
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-ended:
+			ended = nil
+			l.redial(ctx)
+			continue
 		case <-l.filled:
 		}
 		l.mu.Lock()
 		batch, l.queue, l.queued = l.queue, batch[:0], 0
 		l.mu.Unlock()
-		if !l.connect(ctx) || l.conn.write(batch) != nil {
-			l.transport.dropped.Add(uint64(len(batch)))
+		t, err := l.transport, l.connect(ctx)
+		if err != nil && !warned && ctx.Err() == nil {
+			t.log.Warn("cannot reach a peer", "peer", t.clusterMap.Load().NodeName(l.to), "lane", l.lane, "error", err)
+		}
+		if warned = err != nil; err == nil {
+			ended, err = l.conn.ended, l.conn.write(batch)
+		}
+		if err != nil {
+			t.dropped.Add(uint64(len(batch)))
 		}
 		clear(batch)
 	}
@@ -93,9 +107,9 @@ func (l *link) run(ctx context.Context) {
 
 // connect makes sure of a connection. After a failure it waits a little, while
 // new frames queue, unless the node shows meanwhile that it is back.
-func (l *link) connect(ctx context.Context) bool {
+func (l *link) connect(ctx context.Context) error {
 	if l.conn != nil && !l.conn.broken.Load() {
-		return true
+		return nil
 	}
 	t := l.transport
 	var err error
@@ -105,15 +119,12 @@ func (l *link) connect(ctx context.Context) bool {
 	}
 	if l.conn, err = t.dial(ctx, l.to, address); err == nil {
 		l.retry = 0
-		return true
+		return nil
 	}
 	// A Move outlives its use in the node's file, and applies again if the node has moved back. So both are tried.
 	l.asListed = !l.asListed
-	if l.retry == 0 && ctx.Err() == nil {
-		t.log.Warn(
-			"cannot reach a peer", "peer", t.clusterMap.Load().Node(l.to).GetName(), "lane", l.lane, "error", err)
-	}
+	t.noteFailedDial(l.to, err)
 	l.retry = min(max(firstRetry, 2*l.retry), lastRetry)
 	pause(ctx, l.retry, l.heard)
-	return false
+	return err
 }

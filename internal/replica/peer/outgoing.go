@@ -40,6 +40,8 @@ type outgoing struct {
 	frames *bufio.Writer
 	sent   *atomic.Uint64
 	broken atomic.Bool
+	// ended is closed after it has broken.
+	ended chan struct{}
 }
 
 // corked is a socket that holds its writes until a flush, once it has a buffer.
@@ -66,7 +68,7 @@ func (t *Transport) dial(ctx context.Context, to topology.NodeID, address string
 	if err != nil {
 		return nil, err
 	}
-	out := &outgoing{socket: &corked{Conn: socket}, sent: &t.sent}
+	out := &outgoing{socket: &corked{Conn: socket}, sent: &t.sent, ended: make(chan struct{})}
 	out.tls = tls.Client(out.socket, t.tls)
 	forget := context.AfterFunc(ctx, out.close)
 	if err = socket.SetDeadline(dialer.Deadline); err == nil {
@@ -130,14 +132,18 @@ func Tunnel(socket net.Conn, from, to, address string) error {
 	if err != nil {
 		return err
 	}
-	if reply.StatusCode != http.StatusOK {
-		return fmt.Errorf("it answered %q", reply.Status)
+	switch reply.StatusCode {
+	case http.StatusOK:
+		return nil
+	case http.StatusBadGateway:
+		return errBadGateway
 	}
-	return nil
+	return fmt.Errorf("it answered %q", reply.Status)
 }
 
 // watch closes the connection when its heartbeats stop, which also frees a writer that is blocked on it.
 func (o *outgoing) watch() {
+	defer close(o.ended)
 	defer o.close()
 	var beats [16]byte
 	for o.socket.SetReadDeadline(time.Now().Add(silence)) == nil {

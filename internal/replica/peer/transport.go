@@ -63,6 +63,7 @@ type Transport struct {
 	tls           *tls.Config
 	log           *slog.Logger
 	clusterMap    atomic.Pointer[topology.Map]
+	stopped       atomic.Pointer[func(topology.NodeID)]
 
 	ctx     context.Context
 	stop    context.CancelFunc

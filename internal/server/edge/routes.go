@@ -64,7 +64,7 @@ func (e *edge) collect(out chan<- prometheus.Metric) {
 		described := prometheus.NewDesc("rootfence_"+name, help, nil, nil)
 		out <- prometheus.MustNewConstMetric(described, prometheus.GaugeValue, value)
 	}
-	gauge("edge_silence_seconds", "How long ago a node last answered the edge.", e.uplink.silence().Seconds())
+	gauge("edge_silence_seconds", "How long ago the edge last reached the cluster.", e.uplink.silence().Seconds())
 	gauge("certificate_expiry_timestamp_seconds", "When the first of this edge's TLS certificates expires.",
 		float64(e.certificates.FirstExpiry().Unix()))
 	e.pools().Collect(out)

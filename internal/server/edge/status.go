@@ -38,7 +38,7 @@ func (e *edge) waits() (waits []string) {
 		waits = append(waits, "the edge is stopping")
 	}
 	if e.uplink.silence() > silenceLimit {
-		waits = append(waits, "no node answers the edge")
+		waits = append(waits, "no node answers the edge, or only nodes that are cut off themselves")
 	}
 	return waits
 }

@@ -25,7 +25,7 @@ import (
 const (
 	// refreshInterval is how often the edge asks some node for a newer map.
 	refreshInterval = 500 * time.Millisecond
-	// silenceLimit is how long no node may answer before the edge is not ready.
+	// silenceLimit is how long the edge may be cut off from the cluster before it is not ready.
 	silenceLimit = 2 * time.Second
 	// lastNodesFile is in the data directory. With it an edge starts after every node in edge.json was replaced.
 	lastNodesFile = "nodes.json"
@@ -44,7 +44,7 @@ type uplink struct {
 	log    *slog.Logger
 	// nodes has the URLs that were last saved.
 	nodes atomic.Pointer[map[string]string]
-	// heardAt is when a node last gave its map.
+	// heardAt is when the edge last reached the cluster.
 	heardAt atomic.Pointer[time.Time]
 }
 
@@ -131,7 +131,7 @@ func (u *uplink) follow(ctx context.Context) {
 	pause.Every(ctx, refreshInterval, func() {
 		asking, cancel := context.WithTimeout(ctx, silenceLimit)
 		defer cancel()
-		if u.RefreshMap(asking) != nil {
+		if u.CheckReach(asking) != nil {
 			return
 		}
 		u.heardAt.Store(new(time.Now()))

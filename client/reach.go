@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// CheckReach asks for a newer map, and fails if the client is cut off from the cluster. An answer alone proves too
+// little, since the nodes of the client's own machine or zone may be cut off with it. So a node must name the leader
+// of a group that it is in, or else most nodes must answer.
+func (c *Client) CheckReach(ctx context.Context) error {
+	var mu sync.Mutex
+	answered := map[uint64]bool{}
+	return c.askInTurn(ctx, c.routes.Load().shuffled(), func(ctx context.Context, n *node) error {
+		if err := c.askMap(ctx, n); err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		answered[n.id.Load()] = true
+		if r := c.routes.Load(); 2*len(answered) <= len(r.all) && !slices.ContainsFunc(r.Groups, n.followsLeaderOf) {
+			return reason.Unavailable.Errorf("%s has lost touch with its groups; check the network", n.main.url)
+		}
+		return nil
+	})
+}
+
+func (n *node) followsLeaderOf(g *topology.Group) bool {
+	return slices.Contains(g.Members, topology.NodeID(n.id.Load())) && n.opinion.Load().leaders[uint32(g.ID)] != 0
+}
+
+func (r *routes) shuffled() []*node {
+	nodes := slices.Concat(r.all, r.unlisted)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}

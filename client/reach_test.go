@@ -1,0 +1,22 @@
+package client
+
+import "testing"
+
+func TestAClientThatReachesOnlyAStrandedNodeIsCutOff(t *testing.T) {
+	f, c := newFakeCluster(t, nil)
+	for _, n := range f.nodes {
+		n.leader.Store(0)
+	}
+	if err := c.CheckReach(patient(t)); err != nil {
+		t.Errorf("every node answers, though none has a leader: %v", err)
+	}
+	f.nodes[1].kill()
+	f.nodes[2].kill()
+	if c.CheckReach(patient(t)) == nil {
+		t.Error("one node of three answers, and has no leader")
+	}
+	f.nodes[0].leader.Store(2)
+	if err := c.CheckReach(patient(t)); err != nil {
+		t.Errorf("the one node that answers can pass calls on: %v", err)
+	}
+}
