@@ -124,7 +124,7 @@ func (c *calls) leaderOf(group topology.GroupID) topology.NodeID {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r, host := c.route(group), c.router.host
-	if r.leader != c.router.self && host.Now()-r.heard > probeAfter+silenceLimit {
+	if r.leader != c.router.self && host.Now()-r.heard > probeAfter+silenceLimit && !c.router.detours.reach(r.leader) {
 		if g := host.Map().Group(group); g != nil && slices.Contains(g.Members, c.router.self) {
 			return 0
 		}

@@ -60,6 +60,13 @@ func (d *detours) ask(to topology.NodeID, lane frames.Lane, frame []byte) {
 	d.router.sendBy(w, lane, frame)
 }
 
+// reach reports that a detour to the node works.
+func (d *detours) reach(node topology.NodeID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.doubted[node] != nil && d.doubted[node].via != 0
+}
+
 // heard notes an answer. The direct link is best, and a detour is kept while it works.
 func (d *detours) heard(from way) {
 	d.mu.Lock()
