@@ -160,6 +160,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A token arrives wherever an API's client puts its key](token-in-place-of-key.md)
 - [The cluster records a fingerprint of each upstream secret](upstream-secret-fingerprints.md)
 - [Most of a service's nodes witness each new secret](witnesses-of-secrets.md)
+- [Proof that a holder has died](dead-holders.md)
 - [Whoever may write to a Temporal namespace has its workflows' authority](who-may-write-to-a-temporal-namespace.md)
 - [Two commits can leave a revoke's path, each under a rule](a-shorter-revoke.md)
 - [Edges hold the callers' connections](edges.md)

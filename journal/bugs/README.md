@@ -132,7 +132,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
-| [A lock file on a volume proved nothing after a `chown`](mcp/mcp-lock-on-a-volume-proves-nothing.md) | open |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
 | [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
 | [`--finished-within` ended a running MCP task whose announcement was lost](mcp/finished-within-ends-task-with-lost-answer.md) | fixed |
@@ -156,6 +155,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A restart took a killed supervisor for proof that its helpers were dead](mcp/mcp-helper-outlives-killed-supervisor.md) | fixed |
 | [A hold that a person settled before its call left later helpers uncovered](mcp/mcp-hold-settled-before-its-call.md) | fixed |
 | [Resting carriers used up the gateway's CPU](mcp/mcp-idle-holds-stall-other-roots.md) | fixed |
+| [A lock file on a volume proved nothing after a `chown`](mcp/mcp-lock-on-a-volume-proves-nothing.md) | fixed |
 | [One root's long MCP call makes another root's polls fail](mcp/mcp-long-call-refuses-other-polls.md) | fixed |
 | [The gateway panicked when a task's session was lost](mcp/mcp-lost-session-panics.md) | fixed |
 | [A gateway with `--no-helpers` got an unknown row for helper processes](mcp/mcp-no-helpers-start-is-unknown.md) | fixed |

@@ -78,7 +78,7 @@ func (f *File) warnIfChanged(open OpenPermits) {
 	last, _ := os.ReadFile(note)
 	if len(last) > 0 && string(last) != prefix && open.needOf(string(last)) != notNeeded {
 		f.Log.Warn("the lock file may be a copy, so the last gateway's open permits will need a person; "+
-			"keep the host's name and the file's device the same, and do not chown, chmod or touch the file",
+			"keep the host's name and the file's device the same, and do not replace the file",
 			"file", f.Path)
 	}
 	_ = os.WriteFile(note, []byte(prefix), 0o600)

@@ -3,14 +3,20 @@
 package lockfile
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
+
+// noteMark begins the file's second line, which has its time of birth and its first time of change.
+const noteMark = "\nborn "
 
 // Take locks the file until the process dies, and returns the lock's name.
 func Take(path string) (string, error) {
@@ -24,15 +30,23 @@ func Take(path string) (string, error) {
 	}
 	text, err := os.ReadFile(path)
 	if err == nil && len(text) == 0 {
-		text = []byte(rand.Text())
-		_, err = unix.Write(fd, text)
-		err = errors.Join(err, unix.Fsync(fd))
+		text, err = extend(fd, text, rand.Text())
 	}
-	name, nameErr := lockName(fd, text)
-	if err := errors.Join(err, nameErr); err != nil {
+	if born := birthTime(fd); err == nil && born != "" && !bytes.Contains(text, []byte(noteMark)) {
+		var file unix.Stat_t
+		if err = unix.Fstat(fd, &file); err == nil {
+			text, err = extend(fd, text, fmt.Sprintf("%s%s %v", noteMark, born, file.Ctim))
+		}
+	}
+	if err != nil {
 		return "", err
 	}
-	return name, nil
+	return lockName(fd, text)
+}
+
+func extend(fd int, text []byte, more string) ([]byte, error) {
+	_, err := unix.Pwrite(fd, []byte(more), int64(len(text)))
+	return append(text, more...), errors.Join(err, unix.Fsync(fd))
 }
 
 // Name returns the name that Take gives the file's lock, without taking it.
@@ -48,10 +62,17 @@ func Name(path string) (string, error) {
 }
 
 // lockName differs for a copy, which can have the same content and inode and must prove nothing about the original.
-// A copy of a whole file system is on another device, and no other copy can keep the time of the file's last change.
+// A copy of a whole file system is on another device, and no other copy can keep the file's time of birth or of change.
+// A chown alters the time of change, so the name takes that from the note if the note is about this very file.
+// A file of release 0.5.0 thus keeps the name that its permits have.
 func lockName(fd int, text []byte) (string, error) {
 	machine, err := os.Hostname()
 	var file unix.Stat_t
 	err = errors.Join(err, unix.Fstat(fd, &file))
-	return fmt.Sprintf("%s %d %d %v %s", machine, file.Dev, file.Ino, file.Ctim, text), err
+	random, note, _ := strings.Cut(string(text), noteMark)
+	when := cmp.Or(birthTime(fd), fmt.Sprint(file.Ctim))
+	if changed, isOwn := strings.CutPrefix(note, when+" "); isOwn {
+		when = changed
+	}
+	return fmt.Sprintf("%s %d %d %s %s", machine, file.Dev, file.Ino, when, random), err
 }

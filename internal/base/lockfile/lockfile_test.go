@@ -1,31 +1,59 @@
 package lockfile
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/rootfence/rootfence/test/must"
 )
 
+func stat(t *testing.T, path string) (file unix.Stat_t) {
+	must.Do(t, unix.Stat(path, &file))
+	return file
+}
+
+// chown returns once the file system's clock has ticked, which it does only every few milliseconds.
+func chown(t *testing.T, path string) {
+	for before := stat(t, path).Ctim; stat(t, path).Ctim == before; {
+		must.Do(t, os.Chown(path, os.Getuid(), os.Getgid()))
+	}
+}
+
 // A copy that gets the original's inode number differs from it only in when it was written.
 func TestACopyWithTheSameInodeIsAnotherLock(t *testing.T) {
-	path, text := filepath.Join(t.TempDir(), "lock"), []byte("random")
-	name := func() string {
-		file := must.Get(os.Open(path))
-		defer file.Close()
-		return must.Get(lockName(int(file.Fd()), text))
-	}
-	must.Do(t, os.WriteFile(path, text, 0o600))
-	original := name()
-	if again := name(); again != original {
+	path := filepath.Join(t.TempDir(), "lock")
+	original := must.Get(Take(path))
+	if again := must.Get(Name(path)); again != original {
 		t.Fatalf("one file has the names %q and %q", original, again)
 	}
-	// A file system's clock ticks only every few milliseconds.
-	for copies := 0; name() == original; copies++ {
-		if copies == 100_000 {
-			t.Fatal("a copy has the original's name")
-		}
-		must.Do(t, os.WriteFile(path, text, 0o600))
+	chown(t, path)
+	must.Do(t, os.WriteFile(path+".copy", must.Get(os.ReadFile(path)), 0o600))
+	afterInode := func(name string) string { return strings.SplitN(name, " ", 4)[3] }
+	if copied := must.Get(Take(path + ".copy")); afterInode(copied) == afterInode(original) {
+		t.Errorf("the copy %q differs from %q only in its inode", copied, original)
+	}
+}
+
+func TestALockOfTheLastReleaseKeepsItsNameOverAChown(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	must.Do(t, os.WriteFile(path, []byte("random"), 0o600))
+	file := stat(t, path)
+	want := fmt.Sprintf("%s %d %d %v random", must.Get(os.Hostname()), file.Dev, file.Ino, file.Ctim)
+	if name := must.Get(Take(path)); name != want {
+		t.Fatalf("it has the name %q, want %q", name, want)
+	}
+	opened := must.Get(os.Open(path))
+	defer opened.Close()
+	if birthTime(int(opened.Fd())) == "" {
+		t.Skip("the file has no time of birth")
+	}
+	chown(t, path)
+	if name := must.Get(Name(path)); name != want {
+		t.Errorf("after a chown it has the name %q, want %q", name, want)
 	}
 }

@@ -1,4 +1,5 @@
 // The calls of agents, issuers and revokers. A retry repeats the same request, so it cannot act twice.
+
 import { randomUUID } from "node:crypto";
 import type { SecureContextOptions } from "node:tls";
 import { Cluster } from "./cluster.js";
@@ -15,6 +16,7 @@ import {
   readSuspensions,
   selectionRequest,
 } from "./lifecycle.js";
+import { takeLock } from "./lock.js";
 import { type Effect, type Json, payloadOf, type Receipt, readReceipt, unreadable } from "./messages.js";
 import type { Activity, IncidentDetail, IncidentFilter, IncidentList } from "./oversight.js";
 import { readActivity, readBundle, readIncidentDetail, readIncidents } from "./oversight.js";
@@ -264,11 +266,16 @@ export class Client {
     return this.#read("GetBundle", { roots: roots.map(epochRequest), incident: options.title }, readBundle, options);
   }
 
-  /** Returns a guard for an external service. The client's key needs that service's role. */
-  guard(service: string): Guard {
-    return new Guard(service, (method, request) =>
-      this.#cluster.attempt(service, `Sink/${method}`, request, this.#key),
-    );
+  /**
+   * Returns a guard for an external service. The client's key needs that service's role.
+   *
+   * The process locks `lockFile` until it ends, with the program flock. The next process to lock that file thus proves
+   * this one dead, which starts the service's declared time for the permits that this one left open.
+   */
+  guard(service: string, { lockFile }: { lockFile?: string | undefined } = {}): Guard {
+    const sink = (method: string, request: Json) =>
+      this.#cluster.attempt(service, `Sink/${method}`, request, this.#key);
+    return new Guard(service, sink, undefined, lockFile === undefined ? undefined : takeLock(lockFile));
   }
 
   /** Closes the connections. Close guards first. */

@@ -7,6 +7,7 @@ import { createHash, randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { classify, type Declarations, freesKey, kindOfStatus, type Observation } from "./classify.js";
 import { isTransient, kindOf, messageOf, RootfenceError, reasonOf, retry, warn } from "./errors.js";
+import type { Lock } from "./lock.js";
 import type { Attempt, Effect, Json, Receipt, Result, Sink } from "./messages.js";
 import {
   bodyOf,
@@ -70,16 +71,19 @@ export class Guard {
   readonly #service: string;
   readonly #sink: Sink;
   readonly #patienceMs: number;
+  readonly #holderPrefix: string;
   readonly #leftovers = new Set<Promise<unknown>>();
   /** How many of those were given up, because the guard was closed. */
   #dropped = 0;
   #closed = false;
   #hasResolver = false;
 
-  constructor(service: string, sink: Sink, patienceMs = defaultPatienceMs) {
+  constructor(service: string, sink: Sink, patienceMs = defaultPatienceMs, lock?: Lock) {
     this.#service = service;
     this.#sink = sink;
     this.#patienceMs = patienceMs;
+    this.#holderPrefix = lock?.holderPrefix ?? "";
+    void lock?.sweep(sink, service, () => this.#closed);
   }
 
   /**
@@ -106,7 +110,7 @@ export class Guard {
       voidScope,
     };
     for (let round = 0; round < maxRounds; round++) {
-      const admitted = await this.#admit({ ...request, holder: randomUUID() + mark });
+      const admitted = await this.#admit({ ...request, holder: this.#holderPrefix + randomUUID() + mark });
       let receipt: Receipt | undefined;
       if ("permit" in admitted) {
         if (!admitted.proceed) receipt = await this.#check(admitted.permit);

@@ -28,10 +28,10 @@ from rootfence import (
     protected_opener,
 )
 
-url, upstream, ca_file = sys.argv[1:]
+url, upstream, ca_file, *lock_file = sys.argv[1:]
 tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
 client = Client(url, key=os.environ["ROOTFENCE_KEY"], tls=tls)
-guard = client.guard("billing")
+guard = client.guard("billing", lock_file=lock_file[0] if lock_file else None)
 opener = build_opener(ProxyHandler({}))
 
 

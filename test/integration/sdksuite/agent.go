@@ -3,7 +3,7 @@
 // Package sdksuite tests a client in another language against a running cluster.
 //
 // A driver is a small program on the installed client. Its arguments are the URL of a node or an edge,
-// an upstream's URL and a CA file, which may be empty; its key is in ROOTFENCE_KEY.
+// an upstream's URL, a CA file, which may be empty, and perhaps a lock file; its key is in ROOTFENCE_KEY.
 // It reads a request from each line of its input, runs them all at once, and prints a reply to each.
 package sdksuite
 

@@ -29,6 +29,7 @@ func Run(t *testing.T, driver Driver) {
 	run("paused before its effect", small, pausedBeforeItsEffect)
 	run("killed before its effect", small, killedBeforeItsEffect)
 	run("killed after its effect", small, killedAfterItsEffect)
+	run("killed and restarted", small, killedAndRestarted)
 	run("slow but alive", small, slowButAlive)
 	run("a sibling waits for its upstream key", small, siblingWaits)
 	run("scopes", small, scopes)

@@ -68,9 +68,10 @@ func newGrownWorld(t testing.TB, driver Driver, spec local.Spec, partitions uint
 }
 
 // agent starts a driver that is told of only one edge or, if there is none, one node.
-func (w *world) agent() *agent {
+func (w *world) agent(lockFile ...string) *agent {
 	url := append(w.cluster.EdgeURLs(""), w.cluster.File.Nodes[0].URL)[0]
-	return startAgent(w.t, w.driver, w.key, url, w.upstream.URL, w.cluster.File.CAFile)
+	args := append([]string{url, w.upstream.URL, w.cluster.File.CAFile}, lockFile...)
+	return startAgent(w.t, w.driver, w.key, args...)
 }
 
 func (w *world) resolver() *agent {

@@ -33,9 +33,9 @@ interface Request {
   operation: string;
 }
 
-const [url, upstream, caFile] = process.argv.slice(2);
+const [url, upstream, caFile, lockFile] = process.argv.slice(2);
 const client = new Client(url, { key: process.env.ROOTFENCE_KEY, tls: caFile ? { ca: readFileSync(caFile) } : {} });
-const guard = client.guard("billing");
+const guard = client.guard("billing", { lockFile });
 
 async function ask(path: string, attempt: Attempt): Promise<Resolution> {
   const response = await fetch(upstream + path, { method: "POST", body: JSON.stringify(attempt) });

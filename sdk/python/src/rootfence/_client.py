@@ -1,5 +1,6 @@
 """The calls of agents, issuers and revokers. A retry repeats the same request, so it cannot act twice."""
 
+import os
 import re
 import secrets
 import ssl
@@ -25,6 +26,7 @@ from ._lifecycle import (
     selection_request,
     ttl_request,
 )
+from ._lock import take_lock
 from ._messages import Json, Receipt, read_receipt, to_bytes, unreadable
 from ._oversight import (
     Activity,
@@ -310,9 +312,17 @@ class Client:
         request = {"roots": [epoch_request(root) for root in roots], "incident": title}
         return retry(lambda: read_bundle(self._authority("GetBundle", request)), retry_for)
 
-    def guard(self, service: str) -> Guard:
-        """Return a guard for an external service. The client's key needs that service's role."""
-        return Guard(service, lambda name, request: self._cluster.attempt(service, f"Sink/{name}", request, self._key))
+    def guard(self, service: str, *, lock_file: str | os.PathLike[str] | None = None) -> Guard:
+        """Return a guard for an external service. The client's key needs that service's role.
+
+        The process locks `lock_file` until it ends. The next process to lock that file thus proves this one dead,
+        which starts the service's declared time for the permits that this one left open.
+        """
+
+        def sink(name: str, request: Json) -> Json:
+            return self._cluster.attempt(service, f"Sink/{name}", request, self._key)
+
+        return Guard(service, sink, lock=None if lock_file is None else take_lock(lock_file))
 
     def close(self) -> None:
         """Close the idle connections. Close guards first."""

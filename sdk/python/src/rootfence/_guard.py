@@ -18,6 +18,7 @@ from typing import Self
 from ._background import Leftovers, Pulse, log
 from ._classify import classify, frees_key, kind_of_status
 from ._errors import Error, is_transient, retry
+from ._lock import Lock
 from ._messages import (
     Attempt,
     Json,
@@ -53,13 +54,17 @@ class ResultLost(Exception):
 class Guard:
     """Runs the effects of one external service. Get one from Client.guard, share it, and close it at the end."""
 
-    def __init__(self, service: str, sink: Sink, *, patience: float = _PATIENCE) -> None:
+    def __init__(self, service: str, sink: Sink, *, patience: float = _PATIENCE, lock: Lock | None = None) -> None:
         self._service = service
         self._sink = sink
         self._patience = patience
         self._pulse = Pulse(sink)
         self._leftovers = Leftovers(sink)
         self._has_resolver = False
+        self._lock, self._closing = lock, threading.Event()
+        if lock:
+            sweep = (sink, service, self._closing)
+            threading.Thread(target=lock.sweep, args=sweep, name="rootfence-sweep", daemon=True).start()
 
     def run(
         self,
@@ -102,9 +107,10 @@ class Guard:
         # A root that is older than scoped keys keeps the upstream keys that it has always had.
         scope = ("~c" if distinct else "~s") if has_scoped_keys(token) else ""
         carrier = parse_token(token).carrier
+        prefix = self._lock.holder_prefix() if self._lock else ""
         for _ in range(_MAX_ROUNDS):
             # "~g" marks a guard's permit, which nobody who finds it in a list can settle as its holder.
-            holder = f"{secrets.token_urlsafe(16)}{scope}~g"
+            holder = f"{prefix}{secrets.token_urlsafe(16)}{scope}~g"
             admitted = self._admit({**effect, "holder": holder})
             if isinstance(admitted, Receipt):
                 receipt = admitted
@@ -141,6 +147,7 @@ class Guard:
 
     def close(self, timeout: float = _PATIENCE) -> None:
         """Wait for what the sink still has to be told. Call it after the last run has returned."""
+        self._closing.set()
         if left := self._leftovers.close(timeout):
             raise Error("OUTCOME_UNKNOWN", f"the sink was not told about {left} permits; a resolver must settle them")
 

@@ -1,0 +1,17 @@
+package lockfile
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// birthTime is "" if the file system keeps none.
+func birthTime(fd int) string {
+	var file unix.Statx_t
+	err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &file)
+	if err != nil || file.Mask&unix.STATX_BTIME == 0 || file.Btime.Sec == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d.%09d", file.Btime.Sec, file.Btime.Nsec)
+}

@@ -1,0 +1,21 @@
+# Proof that a holder has died
+
+A declared time ends a permit only after its holder has stopped sending. Silence proves nothing, since a paused holder can wake and send.
+So a killed Python worker, a proxy that came back after a `chown` of its volume, and one that came back on an empty volume each held a revoke until a person came.
+
+## The lock file
+
+A process that takes a file's lock knows that the last holder is dead, unless the file is a copy. The lock's name had the file's time of change, which no copy can keep, but which a `chown` alters too.
+
+| in its place | verdict |
+|---|---|
+| The time of the last write | `cp -a` keeps it. A restored volume in a pod of the same name can have the same device and inode too |
+| The kernel's boot id, which would also survive a new host name | It is lost at a reboot, and virtual machines that are cloned with their memory share it |
+| **The file's time of birth** | Chosen, on Linux, where no program can set it. Elsewhere the name keeps the time of change |
+
+A new kind of name would have lost the proof at the upgrade, when nodes do restart. So Go notes the old time of change inside the file, beside its time of birth, and goes on using it while that birth is the file's own.
+
+Python's `stat` has no time of birth on Linux, so the client calls `statx` through ctypes. Node has no `flock`, and a native module would be the client's first dependency.
+A listening socket is no substitute, since two containers with one volume do not see each other's. So TypeScript lends its open file to the program `flock`, whose lock stays with that file.
+
+**Tests.** internal/base/lockfile, and the case `killed and restarted` of both clients' suite.
