@@ -86,6 +86,8 @@ type Observation struct {
 	Kind Kind
 	// Status is the HTTP status or JSON-RPC error code of a whole answer, or 0.
 	Status int
+	// Header is that of a whole HTTP answer, or nil.
+	Header http.Header
 	// Read says that the request only reads.
 	Read bool
 }
@@ -119,6 +121,9 @@ func Classify(seen Observation, owner *apiv1.Declarations) Verdict {
 	isFailure := seen.Kind == Refusal || seen.Kind == FinalFailure || seen.Kind == DoubtfulFailure
 	if isFailure && declared.IsNotProcessed(owner, seen.Status) {
 		return Verdict{Outcome: ident.NotProcessed, SameKey: RunsAgain, ReliesOn: declared.NotProcessed(seen.Status)}
+	}
+	if name := declared.NotSent(owner, seen.Status, seen.Header.Values); isFailure && name != "" {
+		return Verdict{Outcome: ident.NotProcessed, SameKey: RunsAgain, ReliesOn: name}
 	}
 	switch seen.Kind {
 	case NotSent:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -90,6 +91,8 @@ type Result struct {
 	// Status is the answer's HTTP status or JSON-RPC error code, which the owner may have declared final.
 	// 0 is no status. If your client reports a lost answer so, return an error.
 	Status int
+	// Header is the answer's. It is needed only if the owner has declared a --not-sent-header, and is not kept.
+	Header http.Header
 	// Outlasts is for rootfence's own adapters: the work that ExternalRef names, and that goes on.
 	Outlasts traits.Outlasts
 }
@@ -174,7 +177,7 @@ func mark(err error, kind Kind) error {
 // where a mark speaks for one part only.
 func observe(result Result, err error, read bool) Observation {
 	if err == nil {
-		return Observation{Kind: result.AnswerKind(), Status: result.Status, Read: read}
+		return Observation{Kind: result.AnswerKind(), Status: result.Status, Header: result.Header, Read: read}
 	}
 	for ; err != nil; err = errors.Unwrap(err) {
 		if m, ok := err.(*marked); ok { //nolint:errorlint // errors.As would descend into joined errors.

@@ -19,3 +19,13 @@ Python's `stat` has no time of birth on Linux, so the client calls `statx` throu
 A listening socket is no substitute, since two containers with one volume do not see each other's. So TypeScript lends its open file to the program `flock`, whose lock stays with that file.
 
 **Tests.** internal/base/lockfile, and the case `killed and restarted` of both clients' suite.
+
+## A 502 for which nothing was sent
+
+An API's restart behind nginx gave 20 of 20 calls a 502. Each held a revoke or, with a declared time, ended as `unknown`, although nginx had never reached the API.
+Only nginx knows that, so an owner can declare a header by which it says so. The value must be `1`, so that a configuration which sends `0` or `false` for the other case is not misread.
+The outcome is `not_processed`, which already frees a key and is counted in certificates.
+
+The obvious condition, that `$upstream_bytes_sent` is 0, is wrong. nginx fills that variable in when a try ends, so it is still 0 in the headers of the API's own 502. The guide's configuration also requires that nothing was received.
+
+**Tests.** `TestOnlyA502ForWhichNginxSentNothingFreesItsKey` runs that configuration in nginx. Four shared vectors cover the three languages.

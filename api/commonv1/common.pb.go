@@ -773,7 +773,8 @@ func (x *Wait) GetEndsInMs() uint64 {
 }
 
 // Facts that a service's owner has declared. A row of the ledger names the one that it relies on, as
-// "final-status=500", "not-processed-status=503", "reads-have-no-effects", "no-effects=PATTERN" or "finished-within=30s".
+// "final-status=500", "not-processed-status=503", "not-sent-header=NAME",
+// "reads-have-no-effects", "no-effects=PATTERN" or "finished-within=30s".
 type Declarations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Statuses after which the upstream does no more for the request: 202, 408, 499, a 5xx, or MCP's -32603.
@@ -785,6 +786,8 @@ type Declarations struct {
 	NotProcessedStatuses []int32 `protobuf:"zigzag32,4,rep,packed,name=not_processed_statuses,json=notProcessedStatuses,proto3" json:"not_processed_statuses,omitempty"`
 	// From version 4. Patterns, such as "POST /v1/chat/*" and "tool:read_*", of calls that change nothing.
 	NoEffects []string `protobuf:"bytes,5,rep,name=no_effects,json=noEffects,proto3" json:"no_effects,omitempty"`
+	// From version 6. An intermediary sets one of these to "1" in its 5xx only if it has sent none of the request on.
+	NotSentHeaders []string `protobuf:"bytes,8,rep,name=not_sent_headers,json=notSentHeaders,proto3" json:"not_sent_headers,omitempty"`
 	// The cluster sets the next two, from version 4, once a proxy has been given another upstream.
 	// Which upstream these facts are about. They hold only for the permits that were admitted for it.
 	Upstream string `protobuf:"bytes,6,opt,name=upstream,proto3" json:"upstream,omitempty"`
@@ -855,6 +858,13 @@ func (x *Declarations) GetNotProcessedStatuses() []int32 {
 func (x *Declarations) GetNoEffects() []string {
 	if x != nil {
 		return x.NoEffects
+	}
+	return nil
+}
+
+func (x *Declarations) GetNotSentHeaders() []string {
+	if x != nil {
+		return x.NotSentHeaders
 	}
 	return nil
 }
@@ -1563,14 +1573,15 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\twould_end\x18\t \x01(\tR\bwouldEnd\x12\x1c\n" +
 	"\n" +
 	"ends_in_ms\x18\n" +
-	" \x01(\x04R\bendsInMs\"\xbb\x02\n" +
+	" \x01(\x04R\bendsInMs\"\xe5\x02\n" +
 	"\fDeclarations\x12%\n" +
 	"\x0efinal_statuses\x18\x01 \x03(\x11R\rfinalStatuses\x121\n" +
 	"\x15reads_have_no_effects\x18\x02 \x01(\bR\x12readsHaveNoEffects\x12,\n" +
 	"\x12finished_within_ms\x18\x03 \x01(\rR\x10finishedWithinMs\x124\n" +
 	"\x16not_processed_statuses\x18\x04 \x03(\x11R\x14notProcessedStatuses\x12\x1d\n" +
 	"\n" +
-	"no_effects\x18\x05 \x03(\tR\tnoEffects\x12\x1a\n" +
+	"no_effects\x18\x05 \x03(\tR\tnoEffects\x12(\n" +
+	"\x10not_sent_headers\x18\b \x03(\tR\x0enotSentHeaders\x12\x1a\n" +
 	"\bupstream\x18\x06 \x01(\tR\bupstream\x122\n" +
 	"\x06former\x18\a \x03(\v2\x1a.rootfence.v1.DeclarationsR\x06former\"\xc8\x03\n" +
 	"\aReceipt\x12\x0e\n" +

@@ -682,6 +682,15 @@ func (m *Declarations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NotSentHeaders) > 0 {
+		for iNdEx := len(m.NotSentHeaders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NotSentHeaders[iNdEx])
+			copy(dAtA[i:], m.NotSentHeaders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NotSentHeaders[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if len(m.Former) > 0 {
 		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Former[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1240,6 +1249,12 @@ func (m *Declarations) SizeVT() (n int) {
 	if len(m.Former) > 0 {
 		for _, e := range m.Former {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.NotSentHeaders) > 0 {
+		for _, s := range m.NotSentHeaders {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3647,6 +3662,42 @@ func (m *Declarations) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Former[len(m.Former)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotSentHeaders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.NotSentHeaders = append(m.NotSentHeaders, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -191,8 +191,8 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		}
 		sent.StaysOpen = func(reply toolserver.Reply) bool {
 			seen := observe(q.method, reply)
-			return guard.Classify(
-				guard.Observation{Kind: seen.Kind, Status: seen.Status, Read: effect.Read}, attempt.Declarations).Holds
+			whole := guard.Observation{Kind: seen.Kind, Status: seen.Status, Header: seen.Header, Read: effect.Read}
+			return guard.Classify(whole, attempt.Declarations).Holds
 		}
 		reply, route, err := g.send(ctx, q, sent)
 		if errors.Is(err, toolserver.ErrNotSent) || errors.Is(err, toolserver.ErrTaskLost) ||

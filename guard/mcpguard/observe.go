@@ -37,7 +37,7 @@ var (
 // observe names a whole answer in the terms of guard.Classify, which decides what it means for the permit.
 // A tool's call counts as not run only if the answer shows that the server turned it away unread.
 func observe(method string, reply toolserver.Reply) guard.Result {
-	byStatus := guard.Result{Kind: guard.KindOfStatus(reply.Status), Status: reply.Status}
+	byStatus := guard.Result{Kind: guard.KindOfStatus(reply.Status), Status: reply.Status, Header: reply.Header}
 	if byStatus.Kind == guard.SendAgain {
 		// MCP gives these statuses no such meaning, so they do not free the key.
 		byStatus.Kind = guard.Refusal

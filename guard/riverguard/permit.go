@@ -105,7 +105,7 @@ type answer struct {
 
 // classify returns what would become of the attempt's permit if it were settled with the answer.
 func (a answer) classify(attempt guard.Attempt) guard.Verdict {
-	seen := guard.Observation{Kind: a.result.AnswerKind(), Status: a.result.Status}
+	seen := guard.Observation{Kind: a.result.AnswerKind(), Status: a.result.Status, Header: a.result.Header}
 	if a.err != nil {
 		seen = guard.Observation{Kind: guard.KindOfError(a.err)}
 	}

@@ -21,6 +21,7 @@ import (
 const (
 	finalStatusUsage    = "the upstream does no more for a request after answering with one of these statuses"
 	notProcessedUsage   = "the upstream did nothing for a request that it answered with one of these statuses"
+	notSentUsage        = "an intermediary sets this header to 1 in a 5xx only if it sent none of the request on"
 	noEffectsUsage      = "calls that match change nothing at the upstream (repeatable)"
 	readsUsage          = "reads change nothing at the upstream"
 	finishedWithinUsage = "a request is delivered and finished within this long after its sender stopped"
@@ -35,6 +36,7 @@ func addDeclarationFlags(command *cobra.Command, d *config.Declarations) {
 	flags.Func("not-processed-status", "`503,529` declares that "+notProcessedUsage, func(list string) error {
 		return addStatuses(&d.NotProcessedStatuses, list)
 	})
+	flags.Var(namesOf(&d.NotSentHeaders), "not-sent-header", "`X-Not-Sent` declares that "+notSentUsage)
 	flags.Var(listOf(&d.NoEffects), "no-effects", "a `PATTERN`, such as 'POST /chat/*', declares that "+noEffectsUsage)
 	flags.BoolVar(&d.ReadsHaveNoEffects, "reads-have-no-effects", false, "declares that "+readsUsage)
 	flags.Func("finished-within", "`30s` declares that "+finishedWithinUsage, func(text string) error {
@@ -69,7 +71,7 @@ func setTime(d *config.Declarations, text string) error {
 
 // devDeclarationFlags are dev's flags for declarations. Each value names its service.
 type devDeclarationFlags struct {
-	finalStatuses, notProcessed, noEffects, reads, times []string
+	finalStatuses, notProcessed, notSent, noEffects, reads, times []string
 }
 
 func (f *devDeclarationFlags) register(command *cobra.Command) {
@@ -78,6 +80,7 @@ func (f *devDeclarationFlags) register(command *cobra.Command) {
 	flags.Var(namesOf(&f.reads), "reads-have-no-effects", "`NAME` declares that "+readsUsage)
 	flags.StringArrayVar(&f.notProcessed, "not-processed-status", nil,
 		"`NAME=503,529` declares that "+notProcessedUsage)
+	flags.StringArrayVar(&f.notSent, "not-sent-header", nil, "`NAME=X-Not-Sent` declares that "+notSentUsage)
 	flags.StringArrayVar(&f.noEffects, "no-effects", nil, "`NAME=PATTERN` declares that "+noEffectsUsage)
 	flags.StringArrayVar(&f.times, "finished-within", nil, "`NAME=30s` declares that "+finishedWithinUsage)
 }
@@ -103,6 +106,9 @@ func (f *devDeclarationFlags) addTo(spec *local.Spec) error {
 		})),
 		eachPair("--not-processed-status", f.notProcessed, edit(func(d *config.Declarations, list string) error {
 			return addStatuses(&d.NotProcessedStatuses, list)
+		})),
+		eachPair("--not-sent-header", f.notSent, edit(func(d *config.Declarations, list string) error {
+			return namesOf(&d.NotSentHeaders).Set(list)
 		})),
 		eachPair("--finished-within", f.times, edit(setTime)),
 	}
@@ -132,8 +138,8 @@ func newDeclareCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comman
 
 rootfence cannot check a declaration. If one is false, an effect may land after an acknowledgement.
 The audit log has each change, and a certificate names each declaration that it relies on.
-A new declaration also ends the open permits that it covers, but --not-processed-status frees none.
-One that is withdrawn is still relied on by the calls that are under way.
+A new declaration also ends the open permits that it covers, but --not-processed-status and
+--not-sent-header free none. One that is withdrawn is still relied on by the calls that are under way.
 
 An intermediary can send 503 after it has delivered a request. So do not declare that status
 not processed for an upstream that writes.`,

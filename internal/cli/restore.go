@@ -243,6 +243,7 @@ func settingsIn(p *pb.RestorePoint, service string) (_ *apiv1.ProxySettings, isD
 var otherFlags = map[protoreflect.Name]string{
 	"name": "", "former": "", "final_statuses": "final-status", "not_processed_statuses": "not-processed-status",
 	"former_headers": "", "configured_headers": "", "audiences": "audience", "events": "event",
+	"not_sent_headers": "not-sent-header",
 }
 
 func flagOf(field protoreflect.FieldDescriptor) string {

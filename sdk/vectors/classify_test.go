@@ -1,6 +1,7 @@
 package vectors
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -13,10 +14,14 @@ type classifyVectors struct {
 	Statuses                  map[guard.Kind][]int
 	ReadMethods, OtherMethods []string
 	Cases                     []struct {
-		Name         string
-		Seen         guard.Observation
+		Name string
+		Seen struct {
+			guard.Observation
+			Headers map[string]string
+		}
 		Declarations struct {
 			FinalStatuses, NotProcessedStatuses []int32
+			NotSentHeaders                      []string
 			ReadsHaveNoEffects                  bool
 			FinishedWithinMs                    uint32
 		}
@@ -53,10 +58,14 @@ func TestClassification(t *testing.T) {
 		}
 	}
 	for _, c := range vectors.Cases {
-		got := guard.Classify(c.Seen, &apiv1.Declarations{
+		c.Seen.Header = http.Header{}
+		for name, value := range c.Seen.Headers {
+			c.Seen.Header.Set(name, value)
+		}
+		got := guard.Classify(c.Seen.Observation, &apiv1.Declarations{
 			FinalStatuses: c.Declarations.FinalStatuses, ReadsHaveNoEffects: c.Declarations.ReadsHaveNoEffects,
 			FinishedWithinMs:     c.Declarations.FinishedWithinMs,
-			NotProcessedStatuses: c.Declarations.NotProcessedStatuses,
+			NotProcessedStatuses: c.Declarations.NotProcessedStatuses, NotSentHeaders: c.Declarations.NotSentHeaders,
 		})
 		want := guard.Verdict{
 			Outcome: ident.ParseOutcome(c.Want.Outcome), Holds: c.Want.Holds, SameKey: c.Want.SameKey,

@@ -15,13 +15,14 @@ type Declarations struct {
 	FinishedWithinMs     uint32   `json:"finishedWithinMs,omitzero"`
 	NotProcessedStatuses []int32  `json:"notProcessedStatuses,omitempty"`
 	NoEffects            []string `json:"noEffects,omitempty"`
+	NotSentHeaders       []string `json:"notSentHeaders,omitempty"`
 }
 
 // Proto returns them as they travel, unchecked.
 func (d Declarations) Proto() *apiv1.Declarations {
 	return &apiv1.Declarations{
 		FinalStatuses: d.FinalStatuses, ReadsHaveNoEffects: d.ReadsHaveNoEffects, FinishedWithinMs: d.FinishedWithinMs,
-		NotProcessedStatuses: d.NotProcessedStatuses, NoEffects: d.NoEffects,
+		NotProcessedStatuses: d.NotProcessedStatuses, NoEffects: d.NoEffects, NotSentHeaders: d.NotSentHeaders,
 	}
 }
 

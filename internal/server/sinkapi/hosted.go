@@ -220,7 +220,7 @@ func checkOutcome(outcome ident.Outcome, r *apiv1.SettleRequest) error {
 	switch outcome {
 	case ident.Failed, ident.Refused:
 	case ident.NotProcessed:
-		fits = fits || declared.NamesNotProcessed(r.Declaration)
+		fits = fits || declared.NamesNotProcessed(r.Declaration) || declared.NamesNotSent(r.Declaration)
 	case ident.Committed, ident.Unknown:
 		fits = fits || declared.StatusOf(r.Declaration) != 0
 	case ident.Read:

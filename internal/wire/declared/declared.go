@@ -130,6 +130,9 @@ func names(d *apiv1.Declarations) []string {
 	for _, status := range d.GetNotProcessedStatuses() {
 		names = append(names, NotProcessed(int(status)))
 	}
+	for _, header := range d.GetNotSentHeaders() {
+		names = append(names, notSentPrefix+header)
+	}
 	for _, pattern := range d.GetNoEffects() {
 		names = append(names, noEffectsPrefix+pattern)
 	}
@@ -160,6 +163,10 @@ func For(external bool, d *apiv1.Declarations) (*apiv1.Declarations, error) {
 	if err != nil {
 		return nil, err
 	}
+	headers, err := parseHeaders(d.GetNotSentHeaders())
+	if err != nil {
+		return nil, err
+	}
 	if Time(d) > MaxTime {
 		return nil, reason.Invalid.Errorf("the declared time is %v; declare at most %v", Time(d), MaxTime)
 	}
@@ -173,5 +180,6 @@ func For(external bool, d *apiv1.Declarations) (*apiv1.Declarations, error) {
 		FinalStatuses:      slices.Compact(slices.Sorted(slices.Values(d.FinalStatuses))),
 		ReadsHaveNoEffects: d.ReadsHaveNoEffects, FinishedWithinMs: d.FinishedWithinMs, NoEffects: noEffects,
 		NotProcessedStatuses: slices.Compact(slices.Sorted(slices.Values(d.NotProcessedStatuses))),
+		NotSentHeaders:       headers,
 	}, nil
 }

@@ -33,5 +33,8 @@ func CheckVersion(v topology.Version, request any) error {
 	case *apiv1.AddServiceRequest:
 		declarations = r.GetService().GetDeclarations()
 	}
-	return needs(topology.FourthVersion, "--not-processed-status or --no-effects", NeedsFourthVersion(declarations))
+	return cmp.Or(
+		needs(topology.SixthVersion, "--not-sent-header", len(declarations.GetNotSentHeaders()) > 0),
+		needs(topology.FourthVersion, "--not-processed-status or --no-effects", NeedsFourthVersion(declarations)),
+	)
 }

@@ -39,12 +39,13 @@ class ClassifyTest(unittest.TestCase):
         for v in VECTORS["cases"]:
             with self.subTest(v["name"]):
                 kind, status, read = v["seen"]["kind"], v["seen"].get("status", 0), v["seen"].get("read", False)
-                got, want = classify(kind, status, read, v["declarations"]), v["want"]
+                headers = v["seen"].get("headers", {}).items()
+                got, want = classify(kind, status, read, v["declarations"], headers), v["want"]
                 self.assertEqual(
                     [got.outcome, got.holds, got.same_key, got.relies_on, got.would_end],
                     [want[field] for field in ("outcome", "holds", "sameKey", "reliesOn", "wouldEnd")],
                 )
-                settled = settlement_of(Result("ok", "ref", status, kind), read, v["declarations"])
+                settled = settlement_of(Result("ok", "ref", status, kind, headers), read, v["declarations"])
                 kept = "b2s=" if want["sameKey"] == "first_answer" else ""
                 self.assertEqual(
                     [settled[field] for field in ("outcome", "declaration", "externalRef", "result")],

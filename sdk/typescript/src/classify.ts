@@ -8,9 +8,13 @@ const internalError = -32603;
 export type AnswerKind =
   "not_sent" | "done" | "refusal" | "send_again" | "final_failure" | "started" | "doubtful_failure" | "no_answer";
 
+/** Those of fetch, or of node:http. */
+export type AnswerHeaders = Headers | Record<string, string | string[] | undefined>;
+
 export interface Observation {
   kind: AnswerKind;
   status?: number;
+  headers?: AnswerHeaders | undefined;
   read?: boolean;
 }
 
@@ -18,6 +22,7 @@ export interface Observation {
 export interface Declarations {
   finalStatuses?: number[];
   notProcessedStatuses?: number[];
+  notSentHeaders?: string[];
   readsHaveNoEffects?: boolean;
 }
 
@@ -49,13 +54,15 @@ export function isReadMethod(method: string): boolean {
 }
 
 /** Goes only by what the holder saw and what the service's owner declared. An unknown kind is no answer. */
-export function classify({ kind, status = 0, read }: Observation, owner: Declarations): Verdict {
+export function classify({ kind, status = 0, headers, read }: Observation, owner: Declarations): Verdict {
   if (kind === "not_sent") return ended("failed");
   if (kind === "send_again") return ended("not_processed");
   const isFailure = ["refusal", "final_failure", "doubtful_failure"].includes(kind);
   if (isFailure && owner.notProcessedStatuses?.includes(status)) {
     return ended("not_processed", `not-processed-status=${status}`);
   }
+  const notSent = isFailure && status >= 500 && owner.notSentHeaders?.find((name) => isSet(name, headers));
+  if (notSent) return ended("not_processed", `not-sent-header=${notSent}`);
   if (kind === "refusal") return ended("refused");
   if (read && owner.readsHaveNoEffects) return ended("read", reads);
   // A write that is turned away, as to a login page, gets these too.
@@ -82,4 +89,10 @@ function ended(outcome: string, reliesOn = ""): Verdict {
 
 function canBeFinal(status: number): boolean {
   return [202, 408, internalError].includes(status) || (status >= 499 && status < 600 && ![501, 505].includes(status));
+}
+
+function isSet(name: string, headers: AnswerHeaders | undefined): boolean {
+  if (headers instanceof Headers) return headers.get(name) === "1";
+  const values = Object.entries(headers ?? {}).flatMap(([other, value]) => (other.toLowerCase() === name ? value : []));
+  return values.length === 1 && values[0] === "1";
 }

@@ -314,8 +314,8 @@ function slipIn(result: Result): TypeError | undefined {
   );
 }
 
-function observeResult({ kind, status }: Result = {}): Observation {
-  return { kind: kind ?? (status === undefined ? "done" : kindOfStatus(status)), status: status ?? 0 };
+function observeResult({ kind, status, headers }: Result = {}): Observation {
+  return { kind: kind ?? (status === undefined ? "done" : kindOfStatus(status)), status: status ?? 0, headers };
 }
 
 function failure(reason: string, what: string, cause: unknown): RootfenceError {

@@ -1,6 +1,6 @@
 // The values that calls take and return, and their JSON forms.
 import { createHash } from "node:crypto";
-import type { AnswerKind } from "./classify.js";
+import type { AnswerHeaders, AnswerKind } from "./classify.js";
 import { RootfenceError, warn } from "./errors.js";
 
 // It takes the place of a result that is too large. Every SDK knows it, and ledgers hold it.
@@ -70,6 +70,8 @@ export interface Result {
   status?: number;
   /** By default, that of the status, and "done" if there is no status. */
   kind?: AnswerKind;
+  /** They go with a status, are needed only for a declared --not-sent-header, and are not kept. */
+  headers?: AnswerHeaders;
 }
 
 /** What a resolver found. */
@@ -118,9 +120,9 @@ function isData(value: unknown): value is Uint8Array | string {
 /** Refuses what only looks like a Result, such as a Response, whose other fields may say that the work goes on. */
 export function isResult(value: object | null): boolean {
   if (value === null) return false;
-  const { body, externalRef: _ref, status: _status, kind: _kind, ...others } = value as Result;
+  const { body, externalRef: _ref, status, kind: _kind, headers, ...others } = value as Result;
   const plain = [Object.prototype, null].includes(Object.getPrototypeOf(value));
-  return plain && Object.keys(others).length === 0 && isData(body ?? "");
+  return plain && (!headers || status !== undefined) && Object.keys(others).length === 0 && isData(body ?? "");
 }
 
 export function unreadable(what: string): RootfenceError {

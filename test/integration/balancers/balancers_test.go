@@ -1,6 +1,6 @@
 //go:build integration
 
-// Package balancers puts edges behind the load balancers' configurations in docs/edges.md.
+// Package balancers puts edges, and an API, behind the load balancers' configurations in the manual.
 package balancers
 
 import (
@@ -50,18 +50,22 @@ func balance(t *testing.T, f *fleet.Fleet, program, text string) string {
 		"fence-b:7408", strings.TrimPrefix(edges[1].URL, "https://"),
 		"*:443", address, "/etc/fence/ca.pem", f.Cluster.File.CAFile, "/etc/fence", dir,
 	).Replace(text)
+	must.Do(t, os.WriteFile(filepath.Join(dir, "site.pem"), []byte(identity.Certificate+identity.Key), 0o600))
+	run(t, program, dir, text)
+	return address
+}
+
+func run(t *testing.T, program, dir, text string) {
 	path := filepath.Join(dir, "balancer.conf")
 	args := []string{"-db", "-n", "100", "-f", path}
 	if program == "nginx" {
 		text, args = fmt.Sprintf(nginxFrame, text), []string{"-e", "stderr", "-p", dir, "-c", path}
 	}
 	must.Do(t, os.WriteFile(path, []byte(text), 0o600))
-	must.Do(t, os.WriteFile(filepath.Join(dir, "site.pem"), []byte(identity.Certificate+identity.Key), 0o600))
 	command := exec.CommandContext(t.Context(), "/usr/sbin/"+program, args...)
 	command.Stderr = t.Output()
 	must.Do(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
-	return address
 }
 
 func commitJSON(web *http.Client, url string, commit *apiv1.CommitRequest) error {

@@ -5,6 +5,7 @@ package rolling
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,39 @@ func suspensionsHold(t *testing.T, release string, released topology.Version) {
 	}
 	awaitNewVersion(f)
 	suspendOneMore("new")
+}
+
+// The authority's nodes are new, and a sink's old ones hold the version back.
+func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
+	archive := t.TempDir()
+	f := fleet.Start(t, local.Spec{
+		Release: buildRelease(t, fifthRelease), Shards: 1, Services: fleet.StandIns("mail"), Archive: archive,
+	})
+	upgrade := func(role string) {
+		for _, node := range f.Nodes(role) {
+			f.Must(f.Cluster.Upgrade(node))
+			f.Must(f.Cluster.WaitReady(f.Ctx))
+		}
+	}
+	declare := func(d *apiv1.Declarations) error {
+		request := &apiv1.DeclareRequest{Service: "mail", Declarations: d}
+		_, err := f.Client.Cluster(client.Options{}).Declare(f.Ctx, request)
+		return err
+	}
+	upgrade("authority")
+	newRule := &apiv1.Declarations{NotSentHeaders: []string{"X-Not-Sent"}}
+	if err := declare(newRule); err == nil || !strings.Contains(err.Error(), "needs cluster version 6") {
+		t.Errorf("a declaration of version 6 got %v", err)
+	}
+	f.Must(declare(&apiv1.Declarations{ReadsHaveNoEffects: true}))
+	f.Until("a restore would have the new map", func() bool {
+		source, err := generations.FindSource(f.Ctx, generations.Restore{Location: archive})
+		return err == nil && source.Map.Services[0].Declarations.GetReadsHaveNoEffects()
+	})
+
+	upgrade("mail")
+	awaitNewVersion(f)
+	f.Until("the new rule is taken", func() bool { return declare(newRule) == nil })
 }
 
 // Version 3 never uploaded the rows that a live root had before its cluster got an archive.

@@ -89,7 +89,9 @@ func (e *endpoint) exchange(
 		return Reply{}, err
 	}
 	defer func() { go drain(response.Body, hangUp) }()
-	reply := Reply{Status: response.StatusCode, session: response.Header.Get(mcpwire.SessionHeader)}
+	reply := Reply{
+		Status: response.StatusCode, Header: response.Header, session: response.Header.Get(mcpwire.SessionHeader),
+	}
 	reply.location = e.locationOf(response)
 	handle := func(text mcpwire.Text) (more bool) {
 		withheld := text.Mask(e.upstream.Credential)

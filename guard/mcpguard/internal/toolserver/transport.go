@@ -22,6 +22,8 @@ var (
 type Reply struct {
 	// Status is the HTTP status, and 0 from a stdio server.
 	Status int
+	// Header is nil from a stdio server. It is not masked, so no agent may be given it.
+	Header map[string][]string
 	// Response is nil if the answer was no JSON-RPC response to the request.
 	Response mcpwire.Object
 	// Text is the answer as it came. It has large values only for an agent's call, whose caller must release them.

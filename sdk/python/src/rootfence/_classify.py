@@ -1,8 +1,10 @@
 """Decides whether an outside request can still land, and what happened. sdk/vectors/classify.json has the cases."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Literal
 
+from ._background import log
 from ._messages import AnswerKind, Json
 
 _READS = "reads-have-no-effects"
@@ -47,16 +49,19 @@ def is_read_method(method: str) -> bool:
     return method in ("GET", "HEAD", "OPTIONS", "PROPFIND", "REPORT", "SEARCH", "QUERY")
 
 
-def classify(kind: str, status: int, read: bool, declarations: Json) -> Verdict:
+def classify(
+    kind: str, status: int, read: bool, declarations: Json, headers: Iterable[tuple[str, str]] = ()
+) -> Verdict:
     """Go only by what the holder saw and what the service's owner declared. An unknown kind is no answer."""
     if kind == "not_sent":
         return Verdict("failed", "runs")
     if kind == "send_again":
         return Verdict("not_processed", "runs")
-    if kind in ("refusal", "final_failure", "doubtful_failure") and status in declarations.get(
-        "notProcessedStatuses", ()
-    ):
+    is_failure = kind in ("refusal", "final_failure", "doubtful_failure")
+    if is_failure and status in declarations.get("notProcessedStatuses", ()):
         return Verdict("not_processed", "runs", relies_on=f"not-processed-status={status}")
+    if is_failure and status >= 500 and (header := _first_set(declarations.get("notSentHeaders", ()), headers)):
+        return Verdict("not_processed", "runs", relies_on=f"not-sent-header={header}")
     if kind == "refusal":
         return Verdict("refused")
     if read and declarations.get("readsHaveNoEffects") is True:
@@ -77,6 +82,16 @@ def classify(kind: str, status: int, read: bool, declarations: Json) -> Verdict:
 
 def frees_key(outcome: str) -> bool:
     return outcome in ("failed", "not_processed")
+
+
+def _first_set(names: Iterable[str], headers: Iterable[tuple[str, str]]) -> str:
+    """Return the first of the names whose only value is 1. Headers that cannot be read prove nothing."""
+    try:
+        pairs = [(name.lower(), value) for name, value in headers]
+    except (TypeError, ValueError, AttributeError):
+        log.warning("a Result's headers are not pairs of text; write headers=response.headers.items()")
+        return ""
+    return next((name for name in names if [value for other, value in pairs if other == name] == ["1"]), "")
 
 
 def _can_be_final(status: int) -> bool:

@@ -227,7 +227,7 @@ class Guard:
             result, raised = None, slip
 
         seen = _observe(result, raised)
-        verdict = classify(*seen, read, admitted.get("declarations") or {})
+        verdict = classify(*seen, read, admitted.get("declarations") or {}, result.headers if result else ())
         answered = result
         if result and verdict.same_key != "first_answer":
             result = Result(external_ref=result.external_ref)

@@ -3,7 +3,7 @@
 import base64
 import hashlib
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -78,6 +78,8 @@ class Result:
     """The HTTP status or JSON-RPC error code of an answer that was read to its end. 0 says that no answer came."""
     kind: AnswerKind | None = None
     """By default, that of the status, and done if there is no status."""
+    headers: Iterable[tuple[str, str]] = ()
+    """Such as response.headers.items(). They are needed only for a declared --not-sent-header, and are not kept."""
 
 
 @dataclass(frozen=True)
