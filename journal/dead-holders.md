@@ -18,6 +18,8 @@ A new kind of name would have lost the proof at the upgrade, when nodes do resta
 Python's `stat` has no time of birth on Linux, so the client calls `statx` through ctypes. Node has no `flock`, and a native module would be the client's first dependency.
 A listening socket is no substitute, since two containers with one volume do not see each other's. So TypeScript lends its open file to the program `flock`, whose lock stays with that file.
 
+At first a worker that ran one effect and exited did not live long enough to report its predecessor's permits. Closing the guard now waits for the report that is under way.
+
 **Tests.** internal/base/lockfile, and the case `killed and restarted` of both clients' suite.
 
 ## A 502 for which nothing was sent

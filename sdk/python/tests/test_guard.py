@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import queue
+import tempfile
 import threading
 import unittest
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from typing import Any
 from support import TOKEN, told, vectors
 
 from rootfence import Attempt, Error, Guard, NotDone, Resolution, Result, ResultLost
+from rootfence._lock import take_lock
 
 VECTORS = vectors("guard.json")
 EFFECT = VECTORS["effect"]
@@ -72,6 +74,23 @@ class GuardTest(unittest.TestCase):
             except KeyboardInterrupt:
                 got = "interrupt"
         self.assertEqual((script.calls, got), ([call for call, _ in steps], want))
+
+    def test_closing_waits_until_a_dead_holder_is_reported(self) -> None:
+        settled: list[str] = []
+
+        def sink(method: str, request: dict[str, Any]) -> dict[str, Any]:
+            if method == "Settle":
+                settled.append(f"{request['permit']} {request['outcome']}")
+                return {}
+            made.wait()
+            guard._closing.wait()
+            holders = {"dead": request["holderPrefix"] + "earlier.1~g", "own": lock.holder_prefix(), "other": "x~g"}
+            return {"permits": [{"permit": permit, "holder": holder} for permit, holder in holders.items()]}
+
+        made, lock = threading.Event(), take_lock(self.enterContext(tempfile.TemporaryDirectory()) + "/lock")
+        with Guard("mail", sink, lock=lock) as guard:
+            made.set()
+        self.assertEqual(settled, ["dead open"])
 
     def test_scripts(self) -> None:
         for v in VECTORS["scripts"]:

@@ -72,6 +72,8 @@ export class Guard {
   readonly #sink: Sink;
   readonly #patienceMs: number;
   readonly #holderPrefix: string;
+  readonly #sweeping: Promise<void> | undefined;
+  readonly #closing = new AbortController();
   readonly #leftovers = new Set<Promise<unknown>>();
   /** How many of those were given up, because the guard was closed. */
   #dropped = 0;
@@ -83,7 +85,7 @@ export class Guard {
     this.#sink = sink;
     this.#patienceMs = patienceMs;
     this.#holderPrefix = lock?.holderPrefix ?? "";
-    void lock?.sweep(sink, service, () => this.#closed);
+    this.#sweeping = lock?.sweep(sink, service, this.#closing.signal);
   }
 
   /**
@@ -140,7 +142,10 @@ export class Guard {
 
   /** Waits for what the sink still has to be told. Call it after the last run has ended. */
   async close(timeoutMs = defaultPatienceMs): Promise<void> {
-    await Promise.race([Promise.all(this.#leftovers), sleep(timeoutMs, undefined, { ref: false })]);
+    this.#closing.abort();
+    // A short run must report its predecessor's permits too.
+    const told = Promise.all([this.#sweeping, ...this.#leftovers]);
+    await Promise.race([told, sleep(timeoutMs, undefined, { ref: false })]);
     this.#closed = true;
     const left = this.#leftovers.size + this.#dropped;
     if (left > 0) {

@@ -39,22 +39,22 @@ export class Lock {
   }
 
   /** Tells the sink that the holders of earlier processes have stopped sending. */
-  async sweep(sink: Sink, service: string, isClosed: () => boolean): Promise<void> {
+  async sweep(sink: Sink, service: string, stop: AbortSignal): Promise<void> {
     let hasWarned = false;
-    for (let pauseMs = firstPauseMs; !isClosed(); pauseMs = Math.min(2 * pauseMs, lastPauseMs)) {
+    for (let pauseMs = firstPauseMs; !stop.aborted; pauseMs = Math.min(2 * pauseMs, lastPauseMs)) {
       try {
         for await (const permit of this.#leftOpen(sink, service)) {
           await sink("Settle", settlement(permit, "open"));
           pauseMs = firstPauseMs;
         }
       } catch (error) {
-        if (!hasWarned && !isClosed()) {
+        if (!hasWarned) {
           warn(`could not report an earlier process's permits; trying again: ${messageOf(error)}`);
         }
         hasWarned = true;
         pauseMs = Math.min(pauseMs, pauseAfterFailureMs);
       }
-      await sleep(pauseMs, undefined, { ref: false });
+      await sleep(pauseMs, undefined, { ref: false, signal: stop }).catch(() => {});
     }
   }
 

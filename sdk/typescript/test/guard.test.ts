@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { Guard } from "../src/guard.js";
 import { type Act, NotDone, type Resolve, ResultLost, RootfenceError } from "../src/index.js";
+import { takeLock } from "../src/lock.js";
 import type { Json, Sink } from "../src/messages.js";
 import { isReason, token, told, vectors } from "./support.js";
 
@@ -159,4 +162,19 @@ test("an older root is exclusive, and keeps its upstream keys", async () => {
   });
   for (const distinct of [false, true]) await told(() => guard.run({ token, key: "k", distinct }, () => {}));
   assert.deepEqual(sent, [true, true, false, true]);
+});
+
+test("closing waits until a dead holder is reported", async (t) => {
+  const dir = mkdtempSync(`${tmpdir()}/rootfence-`);
+  t.after(() => rmSync(dir, { recursive: true }));
+  const lock = takeLock(`${dir}/lock`);
+  const settled: string[] = [];
+  const sink: Sink = async (method, request) => {
+    await new Promise(setImmediate);
+    if (method === "Settle") settled.push(`${request.permit} ${request.outcome}`);
+    const holders = { dead: `${request.holderPrefix}earlier.1~g`, own: lock.holderPrefix, other: "x~g" };
+    return { permits: Object.entries(holders).map(([permit, holder]) => ({ permit, holder })) };
+  };
+  await new Guard("mail", sink, undefined, lock).close();
+  assert.deepEqual(settled, ["dead open"]);
 });

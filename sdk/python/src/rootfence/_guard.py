@@ -12,6 +12,7 @@ import hashlib
 import inspect
 import secrets
 import threading
+import time
 from collections.abc import Callable
 from typing import Self
 
@@ -64,7 +65,8 @@ class Guard:
         self._lock, self._closing = lock, threading.Event()
         if lock:
             sweep = (sink, service, self._closing)
-            threading.Thread(target=lock.sweep, args=sweep, name="rootfence-sweep", daemon=True).start()
+            self._sweeper = threading.Thread(target=lock.sweep, args=sweep, name="rootfence-sweep", daemon=True)
+            self._sweeper.start()
 
     def run(
         self,
@@ -147,8 +149,11 @@ class Guard:
 
     def close(self, timeout: float = _PATIENCE) -> None:
         """Wait for what the sink still has to be told. Call it after the last run has returned."""
-        self._closing.set()
-        if left := self._leftovers.close(timeout):
+        deadline = time.monotonic() + timeout
+        if self._lock and self._sweeper.is_alive():  # A short run must report its predecessor's permits too.
+            self._closing.set()
+            self._sweeper.join(timeout)
+        if left := self._leftovers.close(max(deadline - time.monotonic(), 0)):
             raise Error("OUTCOME_UNKNOWN", f"the sink was not told about {left} permits; a resolver must settle them")
 
     def __enter__(self) -> Self:
