@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rootfence/rootfence/internal/base/readloop"
 )
 
 // greetingFactor is the most memory that a byte of a TLS handshake or of HTTP headers becomes while it is parsed.
@@ -18,7 +20,7 @@ type Conn struct {
 	pool *Pool
 	host string
 
-	started        atomic.Bool
+	started, lent  atomic.Bool
 	known, evicted atomic.Bool
 	// work is the part of bytes that HoldWork counts.
 	bytes, work           atomic.Int64
@@ -82,6 +84,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		if !c.pool.starts.await(c.host, c.left) {
 			return 0, net.ErrClosed
 		}
+		c.AwaitRound(readloop.Handshake, c.left)
 		c.started.Store(true)
 	}
 	if !c.handedOver.Load() {
@@ -118,7 +121,7 @@ func (c *Conn) evict() {
 		return
 	}
 	c.pool.starts.slow()
-	if socket, ok := c.Conn.(*net.TCPConn); ok {
+	if socket, ok := c.Conn.(interface{ SetLinger(int) error }); ok {
 		// Otherwise the kernel would keep what the caller has not read. It fails only on a closed socket.
 		_ = socket.SetLinger(0)
 	}

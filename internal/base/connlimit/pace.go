@@ -65,7 +65,7 @@ func (c *Conn) slowedPace() *pace {
 // call or a message that it has read ahead.
 func (c *Conn) AwaitTurn() {
 	p := c.slowedPace()
-	if p == nil {
+	if p == nil || c.Lent() {
 		return
 	}
 	select {

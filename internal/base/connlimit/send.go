@@ -73,8 +73,12 @@ func (c *Conn) Write(p []byte) (int, error) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.trying = p; q.unsent == 0 && q.err == nil && q.socket != nil {
-		q.err = q.socket.Control(q.try)
+	if q.trying = p; q.unsent == 0 && q.err == nil {
+		if socket, ok := c.Conn.(lendable); ok {
+			q.trying = p[socket.TryWrite(p):]
+		} else if q.socket != nil {
+			q.err = q.socket.Control(q.try)
+		}
 	}
 	rest := q.trying
 	if q.trying = nil; q.err != nil {

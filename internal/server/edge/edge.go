@@ -21,6 +21,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/base/priority"
+	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/edgeproxy"
 	"github.com/rootfence/rootfence/internal/server/keypair"
@@ -86,6 +87,10 @@ func Run(ctx context.Context, c *config.Edge, log *slog.Logger) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w; check that this edge is not running already, and that the address is this machine's",
 			err)
+	}
+	defer listener.Close()
+	if listener, err = readloop.Listener(ctx, listener); err != nil {
+		return err
 	}
 	e.door = intake.NewDoor(e)
 	var tasks sync.WaitGroup

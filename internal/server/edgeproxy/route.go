@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -27,6 +29,7 @@ func (p *Proxies) Handler(next http.Handler) http.Handler {
 		handler := p.find(service).handler
 		switch {
 		case handler != nil:
+			connlimit.FromContext(r.Context()).AwaitRound(readloop.Request, r.Context().Done())
 		case service == "" || !p.isExternal(service) && !p.mayBeNew(service, r):
 			handler = next
 		default:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/base/share"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/framing"
@@ -93,18 +94,20 @@ func NewDoor(backend Backend) *Door { return &Door{backend: backend} }
 // Take sees that each call is answered once. It waits only if the batch is InOrder.
 // It may change the batch, and keeps no part of it.
 func (d *Door) Take(batch *Batch) {
-	var refusals Answers
+	refusals := &batch.refusals
 	readable := batch.Calls[:0]
 	for _, call := range batch.Calls {
 		if _, err := framing.CountFields(call.Request); err != nil {
 			refusals.Refuse(&call.Ticket, err)
+		} else if batch.Pressure == readloop.Shedding && call.Op != framing.Check && !call.settles() {
+			refusals.Refuse(&call.Ticket, errFull)
 		} else {
 			call.place = d.placeFor(batch, &call)
 			readable = append(readable, call)
 		}
 	}
 	batch.Calls = readable
-	d.admit(batch.Calls)
+	d.admit(batch.Calls, batch.Pressure)
 	admitted, weight := batch.Calls[:0], 0
 	for i := range batch.Calls {
 		if call := &batch.Calls[i]; call.place.standing == outside {
@@ -123,7 +126,6 @@ func (d *Door) Take(batch *Batch) {
 var keySeed = maphash.MakeSeed()
 
 func (d *Door) placeFor(batch *Batch, call *Call) place {
-	const fieldGiveUp = 6
 	// Each call may have come with a key and a service of its own, which the backend keeps.
 	weight := framing.Weigh(len(call.Request)) + (len(batch.Key)+len(batch.Service))>>10
 	p := place{door: d, conn: batch.Conn, weight: int32(weight), standing: rooted}
@@ -132,10 +134,8 @@ func (d *Door) placeFor(batch *Batch, call *Call) place {
 		parsed, _ := token.Parse(codec.View(text)) // The backend refuses a malformed one.
 		p.root = parsed.Carrier.Birth
 	}
-	settles := call.Op == framing.Settle ||
-		call.Op == framing.Admit && framing.Peek(call.Request, fieldGiveUp).Value != 0
 	switch proven := batch.Conn.Proven(); {
-	case settles && (proven || batch.KeyIsValid):
+	case call.settles() && (proven || batch.KeyIsValid):
 		p.standing = settling
 	case !proven:
 		if p.standing = unproven; call.Op != framing.Commit && call.Op != framing.Spawn {
@@ -147,11 +147,17 @@ func (d *Door) placeFor(batch *Batch, call *Call) place {
 	return p
 }
 
+// settles reports whether the call ends a permit.
+func (c *Call) settles() bool {
+	const fieldGiveUp = 6
+	return c.Op == framing.Settle || c.Op == framing.Admit && framing.Peek(c.Request, fieldGiveUp).Value != 0
+}
+
 // admit clears the places of the calls that it refuses.
-func (d *Door) admit(calls []Call) {
+func (d *Door) admit(calls []Call, pressure readloop.Pressure) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	crowded, before := d.crowding.isCrowded(d.batches), d.batches
+	crowded, before := pressure != readloop.Calm || d.crowding.isCrowded(d.batches), d.batches
 	for i := range calls {
 		if p := &calls[i].place; !d.enter(p, crowded) {
 			*p = place{}

@@ -10,6 +10,7 @@ package intake
 
 import (
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 )
 
@@ -50,9 +51,14 @@ type Batch struct {
 	// KeyIsValid may be set if the server knows the key. That gives it room at the door, and no right.
 	KeyIsValid bool
 	Calls      []Call
+	// Pressure is that of the loop which read the batch, if one did.
+	Pressure readloop.Pressure
 	// InOrder lets a node's Take wait until it has passed the calls to their groups, so that the next batch
 	// follows them. It is for a gRPC stream, whose reader has nothing else to read.
 	InOrder bool
+
+	// refusals is the door's. A server that reuses the batch thus refuses without allocating.
+	refusals Answers
 }
 
 // Backend carries out calls.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -26,8 +27,8 @@ const (
 
 var errIdle = reason.Unavailable.Errorf("the connection has been idle; open another")
 
-// frameConn is a connection that speaks frames. It has one goroutine, which reads. Whoever has an answer writes it,
-// which never blocks. It is an intake.Caller.
+// frameConn is a connection that speaks frames. It has one goroutine, which reads, or lends the socket to a loop.
+// Whoever has an answer writes it, which never blocks. It is an intake.Caller.
 type frameConn struct {
 	server  *Server
 	conn    net.Conn
@@ -39,9 +40,14 @@ type frameConn struct {
 	// These belong to the reader.
 	header [framing.HeaderSize]byte
 	key    string
+	// unread is what a loop has read, and left to the goroutine.
+	unread []byte
+	streak streak
 
 	mu  sync.Mutex
 	out outbox
+	// gathering says that a loop is taking frames, and will send all their refusals with one write.
+	gathering bool
 	// open counts the unanswered calls of every kind. calls has those that came in Call frames.
 	open  int
 	calls map[uint32]*frameCall
@@ -68,8 +74,10 @@ func (c *frameConn) run() {
 		a := spareArrivals.Get().(*arrival)
 		whole, err := c.readBody(a)
 		if whole {
-			err = c.take(a)
+			kind, tag := framing.KindAndTag(c.header[:])
+			err = c.take(framing.Frame{Kind: kind, Tag: tag, Body: a.body}, &a.batch, readloop.Calm)
 		}
+		small := len(a.body) <= smallBody
 		if cap(a.body) <= maxOrdinary {
 			spareArrivals.Put(a)
 		}
@@ -81,11 +89,18 @@ func (c *frameConn) run() {
 		if err != nil || !whole {
 			return
 		}
+		if c.streak.add(small) {
+			c.limited.Lend(readloop.Pipelined, c.takeArrived)
+		}
 		c.limited.AwaitSent(maxUnsent)
 	}
 }
 
 func (c *frameConn) readFull(into []byte) bool {
+	ahead := copy(into, c.unread)
+	if into, c.unread = into[ahead:], c.unread[ahead:]; len(c.unread) == 0 {
+		c.unread = nil
+	}
 	for len(into) > 0 {
 		n, err := c.conn.Read(into)
 		if into = into[n:]; err != nil {
@@ -129,14 +144,15 @@ func (c *frameConn) noteProgress(midFrame bool) {
 }
 
 // take fails for a frame after which the connection cannot go on.
-func (c *frameConn) take(a *arrival) error {
-	switch kind, tag := framing.KindAndTag(c.header[:]); kind {
+func (c *frameConn) take(f framing.Frame, room *intake.Batch, pressure readloop.Pressure) error {
+	switch kind, tag := f.Kind, f.Tag; kind {
 	case framing.SinkBatch, framing.SpawnBatch:
-		return c.takeBatch(kind, a)
+		room.Pressure = pressure
+		return c.takeBatch(f, room)
 	case framing.Key:
-		return c.setKey(a.body)
+		return c.setKey(f.Body)
 	case framing.Call:
-		return c.startCall(tag, a.body)
+		return c.startCall(tag, f.Body)
 	case framing.Cancel, framing.Taken:
 		c.tellCall(kind, tag)
 	case framing.Ping:
@@ -147,10 +163,9 @@ func (c *frameConn) take(a *arrival) error {
 	return nil
 }
 
-func (c *frameConn) takeBatch(kind framing.Kind, a *arrival) error {
-	batch := &a.batch
+func (c *frameConn) takeBatch(f framing.Frame, batch *intake.Batch) error {
 	batch.Conn, batch.Service, batch.Key = c.limited, c.server.config.Service, c.key
-	if err := batch.Split(kind, a.body, c); err != nil {
+	if err := batch.Split(f.Kind, f.Body, c); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -255,7 +270,9 @@ func (c *frameConn) Leader(op framing.Op, group uint32, node uint64) {
 func (c *frameConn) Flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.flush()
+	if !c.gathering {
+		c.flush()
+	}
 }
 
 func (c *frameConn) Gone() bool { return c.life.Err() != nil }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -43,7 +45,7 @@ func newFrameRig(t *testing.T) *frameRig {
 	apiv1.RegisterSinkServer(r.server, r)
 	r.web = httptest.NewUnstartedServer(r.server)
 	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30})
-	r.web.Listener = pool.Listener(r.web.Listener)
+	r.web.Listener = pool.Listener(must.Get(readloop.Listener(t.Context(), r.web.Listener)))
 	connlimit.Watch(r.web.Config, nil)
 	r.web.StartTLS()
 	t.Cleanup(r.web.Close)
@@ -81,7 +83,13 @@ func (r *frameRig) dial() frameCaller {
 	r.Cleanup(func() { conn.NetConn().Close() })
 	must.Do(r, conn.SetDeadline(time.Now().Add(time.Minute)))
 	must.Get(framing.Upgrade(conn, "host", "first"))
-	return frameCaller{r.T, conn, framing.NewReader(conn, 1<<10, framing.MaxReply)}
+	c := frameCaller{r.T, conn, framing.NewReader(conn, 1<<10, framing.MaxReply)}
+	// A loop gets the test's first frames, and the goroutine those that the loop leaves.
+	for range lendAfter {
+		c.send(framing.Ping, 0, nil)
+		c.expect(framing.Pong)
+	}
+	return c
 }
 
 func (c frameCaller) send(kind framing.Kind, tag uint32, body []byte) {
@@ -132,6 +140,27 @@ func TestACallerThatDoesNotReadHoldsUpNoOther(t *testing.T) {
 		var got apiv1.SinkAnswers
 		if err := proto.Unmarshal(deaf.expect(framing.SinkAnswers), &got); err != nil || got.Answers[0].Id != id {
 			t.Fatalf("the queued answer %d is damaged (%v)", id, err)
+		}
+	}
+}
+
+func TestNoFrameIsLostOrRepeatedBetweenALoopAndTheGoroutine(t *testing.T) {
+	const pings = 400
+	r := newFrameRig(t)
+	var frames []byte
+	for tag := range uint32(pings) {
+		size := []int{0, 1, 900, 5, 3000, smallBody, 7, 0, 2, 40, 5 * smallBody}[tag%11]
+		frames = framing.Append(frames, framing.Ping, tag, make([]byte, size))
+	}
+	for _, part := range []int{997, smallBody, len(frames)} {
+		c := r.dial()
+		for chunk := range slices.Chunk(frames, part) {
+			must.Get(c.conn.Write(chunk))
+		}
+		for tag := range uint32(pings) {
+			if frame, err := c.frames.Next(); err != nil || frame.Kind != framing.Pong || frame.Tag != tag {
+				t.Fatalf("in parts of %d, ping %d got %v (%v)", part, tag, frame, err)
+			}
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/server/port"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
@@ -64,6 +65,9 @@ func (m *mirror) Take(batch *intake.Batch) {
 func serveMirror(t testing.TB, hot bool, held chan func()) *mirror {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
+		t.Fatal(err)
+	}
+	if listener, err = readloop.Listener(t.Context(), listener); err != nil {
 		t.Fatal(err)
 	}
 	life, m := t.Context(), &mirror{address: listener.Addr().String(), held: held}
@@ -199,6 +203,37 @@ func TestHotAnswersEqualConnects(t *testing.T) {
 	}
 	for _, last := range lastRequests {
 		sameAnswers(t, hot, cold, hotCommit+last, whole)
+	}
+}
+
+// takeTurns makes enough hot calls for a loan, and then sends the text. It returns the responses to the text.
+func (m *mirror) takeTurns(t *testing.T, text string, part int) []string {
+	conn := m.dial(t)
+	lines := bufio.NewReader(conn)
+	for range rpcserver.LendAfter + 1 {
+		fmt.Fprint(conn, hotCommit)
+		response, err := http.ReadResponse(lines, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+	}
+	for chunk := range slices.Chunk([]byte(text), part) {
+		_, _ = conn.Write(chunk) // A failure shows in the responses.
+	}
+	return responses(lines)
+}
+
+func TestALoopsAnswersEqualConnects(t *testing.T) {
+	hot, cold := serveMirror(t, true, nil), serveMirror(t, false, nil)
+	for _, other := range slices.Concat(hotRequests, coldRequests) {
+		for _, part := range []int{1 << 20, 61} {
+			text := other + hotCommit + lastRequests[0]
+			got, want := hot.takeTurns(t, text, part), cold.takeTurns(t, text, part)
+			if len(got) < 3 || !slices.Equal(got, want) {
+				t.Errorf("the answers to %.200q are\n%.600q\nand Connect's\n%.600q", other, got, want)
+			}
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -21,8 +22,8 @@ import (
 // hotBuffer is what each hot connection keeps to read into, and the longest head of a hot request.
 const hotBuffer = 4 << 10
 
-// hotConn is a connection whose last request was hot. It has one goroutine, which reads. Whoever has the answer
-// writes it, so a call wakes that goroutine only once. It is an intake.Caller.
+// hotConn is a connection whose last request was hot. It has one goroutine, which reads, or lends the socket to
+// a loop. Whoever has the answer writes it. It is an intake.Caller.
 type hotConn struct {
 	server  *Server
 	conn    net.Conn
@@ -36,6 +37,9 @@ type hotConn struct {
 	unread []byte
 	memory *connlimit.Hold
 	batch  intake.Batch
+	streak streak
+	// failure is that of the last read.
+	failure error
 
 	mu       sync.Mutex
 	answered sync.Cond
@@ -59,7 +63,10 @@ type hotRoom struct {
 var hotRooms = sync.Pool{New: func() any { return &hotRoom{lines: bufio.NewReaderSize(nil, hotBuffer)} }}
 
 func (c *hotConn) run() {
-	for c.serveNext() { //nolint:revive // The condition does the work.
+	for c.serveNext() {
+		if c.streak.add(true) {
+			c.limited.Lend(readloop.OneAtATime, c.takeArrived)
+		}
 	}
 	c.mu.Lock()
 	for c.open != nil {
@@ -83,7 +90,9 @@ func (c *hotConn) serveNext() bool {
 	// As net/http does, it waits for a few bytes, and skips the line break that old clients add to a body.
 	const few = 4
 	if !c.fill(few) {
-		c.unread = nil
+		if !c.limited.Lent() {
+			c.unread = nil
+		}
 		return false
 	}
 	if stray := few - len(bytes.TrimLeft(c.unread[:few], "\r\n")); stray > 0 {
@@ -103,7 +112,11 @@ func (c *hotConn) serveNext() bool {
 	if m == nil || !c.fill(end) {
 		return false
 	}
-	c.limited.AwaitSent(0)
+	if !c.limited.Lent() {
+		c.limited.AwaitSent(0)
+	} else if c.limited.MustWait() {
+		return false
+	}
 	room := hotRooms.Get().(*hotRoom)
 	defer hotRooms.Put(room)
 	var ok bool
@@ -153,7 +166,9 @@ func (c *hotConn) fill(size int) bool {
 		}
 		n, err := c.conn.Read(c.unread[len(c.unread):cap(c.unread)])
 		if c.unread = c.unread[:len(c.unread)+n]; err != nil {
-			c.gone.Store(!errors.Is(err, os.ErrDeadlineExceeded))
+			if c.failure = err; !errors.Is(err, readloop.ErrDrained) {
+				c.gone.Store(!errors.Is(err, os.ErrDeadlineExceeded))
+			}
 			return false
 		}
 	}
@@ -169,11 +184,15 @@ func (c *hotConn) consume(size int) {
 	c.unread = append(c.unread[:0], rest...)
 }
 
-// begin waits for the last call's answer, since HTTP answers in order. It fails if the connection is leaving.
+// begin waits for the last call's answer, since HTTP answers in order. It fails if the connection is leaving,
+// or if a loop would have to wait.
 func (c *hotConn) begin(m *single) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.open != nil {
+		if c.limited.Lent() {
+			return false
+		}
 		c.answered.Wait()
 	}
 	if !c.leaving {

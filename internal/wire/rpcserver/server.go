@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -128,13 +127,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // The caller has gone.
 	}
-	if early, _ := buffered.Peek(buffered.Reader.Buffered()); len(early) > 0 {
-		conn = readAhead{conn, io.MultiReader(bytes.NewReader(early), conn)}
-	}
+	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	limited.HandOver()
 	limited.QueueWrites(frameTimeout)
 	_, _ = io.WriteString(conn, framing.Accepted) // The reader notices a broken connection.
 	c := &frameConn{server: s, conn: conn, limited: limited, key: rpc.BearerKey(r.Header.Get(rpc.KeyHeader))}
+	c.unread = bytes.Clone(early)
 	c.life, c.hangUp = context.WithCancel(context.WithoutCancel(r.Context()))
 	s.remember(c)
 	// A new goroutine has a small stack, and lets net/http drop its buffers.
@@ -143,14 +141,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		c.run()
 	}()
 }
-
-// readAhead is a connection whose first frames came with its request.
-type readAhead struct {
-	net.Conn
-	reader io.Reader
-}
-
-func (c readAhead) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 func (s *Server) remember(c keptConn) {
 	s.mu.Lock()

@@ -1,0 +1,171 @@
+package readloop
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// readSize is the most that is read from a socket in one turn.
+	readSize = 64 << 10
+	// In a round, each line is served for up to a tick. A busy loop starts a round at each tick of the wall clock,
+	// so that one wake-up serves all loops.
+	tick = time.Millisecond
+	// A loop is busy if it has read busyReads times within busyWindow. Otherwise it reads each message at once.
+	busyReads, busyWindow = 64, 32 * time.Millisecond
+	// A line is behind once it has not been empty for that many rounds and turns. A pause of the process lasts for
+	// only one round, and a few callers take few turns.
+	behindRounds, behindTurns = 8, 512
+	// Its first socket must also have waited for behindWait. Past sheddingWait, the line gets more of each round,
+	// for refusals alone: a tick for each waitPerShedding ticks of waiting. The wait settles where that suffices.
+	behindWait, sheddingWait, waitPerShedding = 100 * time.Millisecond, 150 * time.Millisecond, 10
+)
+
+// loop reads the sockets that are lent to it.
+type loop struct {
+	poller *poller
+	guests guests
+
+	mu sync.Mutex
+	// loans has them by descriptor. It is nil once the loop has ended.
+	loans map[int]*loan
+
+	// The rest belongs to the loop's goroutine.
+	lines [lineCount]line
+	// reads counts up to busyReads, since countedFrom.
+	reads                  int
+	countedFrom, busyUntil time.Time
+}
+
+// line has the sockets with unread bytes, the longest waiting first.
+type line struct {
+	waiting []turn
+	// These count from when it was last empty.
+	rounds, turns int
+}
+
+type turn struct {
+	loan  *loan
+	since time.Time
+}
+
+func (p *loop) add(l *loan) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(l.fd)}
+	if p.loans == nil || unix.EpollCtl(p.poller.sockets, unix.EPOLL_CTL_ADD, l.fd, &event) != nil {
+		return false
+	}
+	p.loans[l.fd] = l
+	return true
+}
+
+func (p *loop) remove(l *loan) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.loans != nil {
+		_ = unix.EpollCtl(p.poller.sockets, unix.EPOLL_CTL_DEL, l.fd, nil) // It is in the set.
+		delete(p.loans, l.fd)
+	}
+}
+
+func (p *loop) run(ctx context.Context) {
+	defer p.end()
+	context.AfterFunc(ctx, p.poller.interrupt)
+	buffer := make([]byte, readSize)
+	for ctx.Err() == nil {
+		left := 0
+		for i := range p.lines {
+			left += p.serve(&p.lines[i], buffer)
+		}
+		left += p.guests.release(left > 0)
+		switch now := time.Now(); {
+		case left > 0:
+			// The answers to earlier calls go first, so that a backlog gathers here, where it is measured.
+			runtime.Gosched()
+		case now.Before(p.busyUntil):
+			time.Sleep(tick - time.Duration(now.UnixNano())%tick)
+		case !p.enqueue(p.poller.await()):
+			continue
+		}
+		for p.enqueue(p.poller.poll()) { //nolint:revive // The condition does the work.
+		}
+	}
+}
+
+// enqueue reports whether the poller may have more events.
+func (p *loop) enqueue(events []unix.EpollEvent) (more bool) {
+	now := time.Now()
+	for _, event := range events {
+		p.mu.Lock()
+		l := p.loans[int(event.Fd)]
+		p.mu.Unlock()
+		switch {
+		case l == nil:
+		case event.Events != unix.EPOLLIN:
+			l.recall() // The caller has gone, and no later event would say so.
+		case !l.queued:
+			l.queued = true
+			p.lines[l.line].waiting = append(p.lines[l.line].waiting, turn{l, now})
+		}
+	}
+	return len(events) == len(p.poller.events)
+}
+
+// serve gives a line its part of a round, and returns how many sockets still wait there.
+func (p *loop) serve(q *line, buffer []byte) (left int) {
+	began, all := time.Now(), q.waiting
+	for now := began; len(q.waiting) > 0; now = time.Now() {
+		next := q.waiting[0]
+		pressure, inTime := q.judge(now.Sub(next.since), now.Sub(began))
+		if !inTime {
+			break
+		}
+		q.waiting[0], q.waiting, q.turns = turn{}, q.waiting[1:], q.turns+1
+		if next.loan.queued = next.loan.serve(buffer, pressure); next.loan.queued {
+			q.waiting = append(q.waiting, turn{next.loan, now})
+		}
+		p.countRead(now)
+	}
+	if q.rounds++; len(q.waiting) == 0 {
+		*q = line{waiting: all[:0]}
+	}
+	return len(q.waiting)
+}
+
+// judge takes how long the line's first socket has waited, and how much of this round the line has spent.
+func (q *line) judge(waited, spent time.Duration) (_ Pressure, inTime bool) {
+	switch {
+	case q.rounds < behindRounds || q.turns < behindTurns || waited < behindWait || q.waiting[0].loan.line != Pipelined:
+		return Calm, spent < tick
+	case spent < tick:
+		return Behind, true
+	}
+	return Shedding, spent-tick < (waited-sheddingWait)/waitPerShedding
+}
+
+func (p *loop) countRead(now time.Time) {
+	if p.reads++; p.reads == busyReads {
+		if now.Sub(p.countedFrom) < busyWindow {
+			p.busyUntil = now.Add(busyWindow)
+		}
+		p.reads, p.countedFrom = 0, now
+	}
+}
+
+func (p *loop) end() {
+	p.mu.Lock()
+	loans := p.loans
+	p.loans = nil
+	p.mu.Unlock()
+	p.poller.close()
+	for p.guests.release(false) > 0 { //nolint:revive // The condition does the work.
+	}
+	for _, l := range loans {
+		l.recall()
+	}
+}
