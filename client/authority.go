@@ -199,6 +199,11 @@ func (c *Client) AbandonPermits(
 	return c.writer("").AbandonPermits(ctx, request)
 }
 
+// AttestExit says that containers have exited for good, and returns the others whose holders are silent.
+func (c *Client) AttestExit(ctx context.Context, request *apiv1.AttestExitRequest) (*apiv1.AttestExitResponse, error) {
+	return c.writer("").AttestExit(ctx, request)
+}
+
 // SettlePermit ends a permit on the word of this client's key, and returns its first settlement, whoever made that.
 func (c *Client) SettlePermit(ctx context.Context, request *apiv1.SettlePermitRequest) (*apiv1.Receipt, error) {
 	return c.writer("").SettlePermit(ctx, request)

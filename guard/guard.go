@@ -49,11 +49,14 @@ type Guard struct {
 	warnUnvoidable sync.Once
 	// nodeMark is set by NewInNode and NewEmbedded.
 	nodeMark string
+	// containerMark is "" unless the environment names a container.
+	containerMark string
 }
 
 // New returns a guard on the sink. A nil log means slog.Default. Close it before the process ends.
 func New(sink Sink, log *slog.Logger) *Guard {
 	g := &Guard{sink: sink, log: cmp.Or(log, slog.Default()), leftovers: newLeftovers()}
+	g.containerMark = containerMark(g.log)
 	g.lanes.init(sink)
 	g.heartbeat = newHeartbeat(&g.lanes.ending)
 	if named, ok := sink.(interface{ Service() string }); ok {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"log/slog"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -55,14 +56,25 @@ func HolderPrefix(lockName string) string {
 // HolderPrefix is the function of that name, for this lock.
 func (l *Lock) HolderPrefix() string { return l.name }
 
-// newHolder returns a nonce, which names the lock and this process if there is a lock.
+func containerMark(log *slog.Logger) string {
+	id := os.Getenv(ident.ContainerVariable)
+	if ident.IsContainer(id) {
+		return ident.ContainerMark(id)
+	}
+	if id != "" {
+		log.Error("nobody can attest this container's exit; give " + ident.ContainerVariable + " " + ident.ContainerRule)
+	}
+	return ""
+}
+
+// newHolder returns a nonce, which names any container, and the lock and this process if there is a lock.
 func (g *Guard) newHolder(scope KeyScope) string {
 	if l := g.lock; l != nil {
 		var digits [13]byte
 		number := strconv.AppendUint(digits[:0], l.holders.Add(1), 36)
-		return l.process + string(number) + g.nodeMark + string(scope) + ident.GuardMark
+		return l.process + string(number) + g.containerMark + g.nodeMark + string(scope) + ident.GuardMark
 	}
-	return rand.Text() + g.nodeMark + string(scope) + ident.GuardMark
+	return rand.Text() + g.containerMark + g.nodeMark + string(scope) + ident.GuardMark
 }
 
 func (l *Lock) isEarlier(holder string) bool {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 // watchedSink passes on the permit of each settlement, and lists without the sink's filters.
@@ -135,4 +137,18 @@ func TestAFollowerVoidsItsOwnAttemptsAtItsOwnPlace(t *testing.T) {
 			t.Errorf("the ledger has %v, want %v", ledger, want)
 		}
 	})
+}
+
+func TestAHolderNamesItsContainer(t *testing.T) {
+	container := strings.Repeat("c", 64)
+	t.Setenv(ident.ContainerVariable, container)
+	for _, lock := range []*guard.Lock{nil, guard.HeldLock("node")} {
+		sink := &fakeSink{}
+		g := guard.NewInNode(sink, slog.New(slog.DiscardHandler), lock, "here")
+		closeGuard(t, g)
+		leaveOpen(t, g, "k")
+		if holder := sink.attempts[0].holder; ident.ContainerOf(holder) != container || len(holder) > limits.Holder {
+			t.Errorf("the holder is %q", holder)
+		}
+	}
 }

@@ -31,3 +31,22 @@ The outcome is `not_processed`, which already frees a key and is counted in cert
 The obvious condition, that `$upstream_bytes_sent` is 0, is wrong. nginx fills that variable in when a try ends, so it is still 0 in the headers of the API's own 502. The guide's configuration also requires that nothing was received.
 
 **Tests.** `TestOnlyA502ForWhichNginxSentNothingFreesItsKey` runs that configuration in nginx. Four shared vectors cover the three languages.
+
+## An attested exit
+
+No lock helps a container whose volume is gone. Its orchestrator saw it exit, so a key with the role `attester` may say so. That marks the holder as stopped, exactly as a lock does, and ends no permit by itself.
+The partition adds the key's name to the row's declaration when it applies the settlement, since a gateway's resolver relies on a stopped holder too. The name thus reaches certificates with no new format.
+
+The container's id is a part of the holder, beside the lock's name. A field of its own would have changed the admission in frames, JSON and the log, and permits from before the upgrade's end would have had none.
+
+An admission can arrive after its container's exit was attested. Its holder never heard the answer, so it cannot act, but its permit holds a revoke.
+
+| option | verdict |
+|---|---|
+| Store the exited containers in each partition | Each pod's exit would write to every partition, and the list would need an expiry that a later admission still misses |
+| Store them in the cluster's map | Each exit would have every client fetch the map |
+| **Store nothing, and tell the attester which containers are silent** | Chosen. The same loop covers a partition that was down, and an attester that restarted. The attester must remember what has exited |
+
+Each call lists all open permits. We did not time that under load.
+
+**Tests.** `TestAnAttestedExitStartsTheDeclaredTime`, and the case `killed and restarted` of both clients' suite.

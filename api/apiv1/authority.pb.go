@@ -1276,6 +1276,123 @@ func (x *AmendOutcomeRequest) GetExternalRef() string {
 	return ""
 }
 
+type AttestExitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What their processes had in ROOTFENCE_CONTAINER. With none, the call only lists the silent ones.
+	Containers []string `protobuf:"bytes,1,rep,name=containers,proto3" json:"containers,omitempty"`
+	// How the caller knows. The audit log keeps it.
+	Note          string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestExitRequest) Reset() {
+	*x = AttestExitRequest{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestExitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestExitRequest) ProtoMessage() {}
+
+func (x *AttestExitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestExitRequest.ProtoReflect.Descriptor instead.
+func (*AttestExitRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AttestExitRequest) GetContainers() []string {
+	if x != nil {
+		return x.Containers
+	}
+	return nil
+}
+
+func (x *AttestExitRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type AttestExitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many open permits the call has marked as stopped.
+	Permits uint32 `protobuf:"varint,1,opt,name=permits,proto3" json:"permits,omitempty"`
+	// The other containers that have a permit whose holder is silent.
+	Silent []string `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`
+	// The partitions that did not answer. Their permits' containers are listed as silent once they do.
+	Unreachable   []string `protobuf:"bytes,3,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestExitResponse) Reset() {
+	*x = AttestExitResponse{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestExitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestExitResponse) ProtoMessage() {}
+
+func (x *AttestExitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestExitResponse.ProtoReflect.Descriptor instead.
+func (*AttestExitResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AttestExitResponse) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
+func (x *AttestExitResponse) GetSilent() []string {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *AttestExitResponse) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
+}
+
 type AbandonPermitsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Permits, or the ids of open attempts.
@@ -1288,7 +1405,7 @@ type AbandonPermitsRequest struct {
 
 func (x *AbandonPermitsRequest) Reset() {
 	*x = AbandonPermitsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1417,7 @@ func (x *AbandonPermitsRequest) String() string {
 func (*AbandonPermitsRequest) ProtoMessage() {}
 
 func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1430,7 @@ func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsRequest.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AbandonPermitsRequest) GetPermits() []string {
@@ -1340,7 +1457,7 @@ type AbandonPermitsResponse struct {
 
 func (x *AbandonPermitsResponse) Reset() {
 	*x = AbandonPermitsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1469,7 @@ func (x *AbandonPermitsResponse) String() string {
 func (*AbandonPermitsResponse) ProtoMessage() {}
 
 func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1482,7 @@ func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsResponse.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AbandonPermitsResponse) GetReceipts() []*commonv1.Receipt {
@@ -1390,7 +1507,7 @@ type GetCertificateResponse struct {
 
 func (x *GetCertificateResponse) Reset() {
 	*x = GetCertificateResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1519,7 @@ func (x *GetCertificateResponse) String() string {
 func (*GetCertificateResponse) ProtoMessage() {}
 
 func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1532,7 @@ func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateResponse.ProtoReflect.Descriptor instead.
 func (*GetCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetCertificateResponse) GetEnvelope() string {
@@ -1456,7 +1573,7 @@ type DescribeCertificateResponse struct {
 
 func (x *DescribeCertificateResponse) Reset() {
 	*x = DescribeCertificateResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1585,7 @@ func (x *DescribeCertificateResponse) String() string {
 func (*DescribeCertificateResponse) ProtoMessage() {}
 
 func (x *DescribeCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1598,7 @@ func (x *DescribeCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCertificateResponse.ProtoReflect.Descriptor instead.
 func (*DescribeCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DescribeCertificateResponse) GetPredicate() string {
@@ -1503,7 +1620,7 @@ type GetCertificateRevisionRequest struct {
 
 func (x *GetCertificateRevisionRequest) Reset() {
 	*x = GetCertificateRevisionRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1632,7 @@ func (x *GetCertificateRevisionRequest) String() string {
 func (*GetCertificateRevisionRequest) ProtoMessage() {}
 
 func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1645,7 @@ func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetCertificateRevisionRequest) GetRoot() string {
@@ -1562,7 +1679,7 @@ type StreamCertificatesRequest struct {
 
 func (x *StreamCertificatesRequest) Reset() {
 	*x = StreamCertificatesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1691,7 @@ func (x *StreamCertificatesRequest) String() string {
 func (*StreamCertificatesRequest) ProtoMessage() {}
 
 func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1704,7 @@ func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*StreamCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamCertificatesRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1611,7 +1728,7 @@ type StreamedCertificate struct {
 
 func (x *StreamedCertificate) Reset() {
 	*x = StreamedCertificate{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1740,7 @@ func (x *StreamedCertificate) String() string {
 func (*StreamedCertificate) ProtoMessage() {}
 
 func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1753,7 @@ func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedCertificate.ProtoReflect.Descriptor instead.
 func (*StreamedCertificate) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamedCertificate) GetRoot() string {
@@ -1687,7 +1804,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1816,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1829,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SignIndexRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1760,7 +1877,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1889,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1902,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -1806,7 +1923,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1935,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1948,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -1872,7 +1989,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2001,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2014,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
@@ -1958,7 +2075,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2087,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2100,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Root) GetRoot() string {
@@ -2092,7 +2209,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2221,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2234,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -2213,7 +2330,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2342,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2355,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -2289,7 +2406,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2418,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2431,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Carrier) GetId() string {
@@ -2382,7 +2499,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2511,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2524,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -2515,7 +2632,16 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12\x12\n" +
 	"\x04note\x18\x05 \x01(\tR\x04note\x12!\n" +
-	"\fexternal_ref\x18\x06 \x01(\tR\vexternalRef\"E\n" +
+	"\fexternal_ref\x18\x06 \x01(\tR\vexternalRef\"G\n" +
+	"\x11AttestExitRequest\x12\x1e\n" +
+	"\n" +
+	"containers\x18\x01 \x03(\tR\n" +
+	"containers\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\"h\n" +
+	"\x12AttestExitResponse\x12\x18\n" +
+	"\apermits\x18\x01 \x01(\rR\apermits\x12\x16\n" +
+	"\x06silent\x18\x02 \x03(\tR\x06silent\x12 \n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"E\n" +
 	"\x15AbandonPermitsRequest\x12\x18\n" +
 	"\apermits\x18\x01 \x03(\tR\apermits\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\"K\n" +
@@ -2612,7 +2738,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04stop\x18\x90\x03 \x01(\tR\x04stop\x12\x1b\n" +
 	"\bfinished\x18\x91\x03 \x01(\bR\bfinished\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\x9d\x16\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xee\x16\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2631,7 +2757,9 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\aSuspend\x12\x1c.rootfence.v1.SuspendRequest\x1a\x1d.rootfence.v1.SuspendResponse\x12C\n" +
 	"\x06Resume\x12\x1b.rootfence.v1.ResumeRequest\x1a\x1c.rootfence.v1.ResumeResponse\x12[\n" +
 	"\x0eAbandonPermits\x12#.rootfence.v1.AbandonPermitsRequest\x1a$.rootfence.v1.AbandonPermitsResponse\x12H\n" +
-	"\fSettlePermit\x12!.rootfence.v1.SettlePermitRequest\x1a\x15.rootfence.v1.Receipt\x12H\n" +
+	"\fSettlePermit\x12!.rootfence.v1.SettlePermitRequest\x1a\x15.rootfence.v1.Receipt\x12O\n" +
+	"\n" +
+	"AttestExit\x12\x1f.rootfence.v1.AttestExitRequest\x1a .rootfence.v1.AttestExitResponse\x12H\n" +
 	"\fAmendOutcome\x12!.rootfence.v1.AmendOutcomeRequest\x1a\x15.rootfence.v1.Receipt\x12B\n" +
 	"\rGetRevocation\x12\x17.rootfence.v1.RootEpoch\x1a\x18.rootfence.v1.Revocation\x12O\n" +
 	"\x0eGetCertificate\x12\x17.rootfence.v1.RootEpoch\x1a$.rootfence.v1.GetCertificateResponse\x12k\n" +
@@ -2665,7 +2793,7 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*CreateRootRequest)(nil),             // 0: rootfence.v1.CreateRootRequest
 	(*ReauthorizeRequest)(nil),            // 1: rootfence.v1.ReauthorizeRequest
@@ -2688,161 +2816,165 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*RevokeEvent)(nil),                   // 18: rootfence.v1.RevokeEvent
 	(*SettlePermitRequest)(nil),           // 19: rootfence.v1.SettlePermitRequest
 	(*AmendOutcomeRequest)(nil),           // 20: rootfence.v1.AmendOutcomeRequest
-	(*AbandonPermitsRequest)(nil),         // 21: rootfence.v1.AbandonPermitsRequest
-	(*AbandonPermitsResponse)(nil),        // 22: rootfence.v1.AbandonPermitsResponse
-	(*GetCertificateResponse)(nil),        // 23: rootfence.v1.GetCertificateResponse
-	(*DescribeCertificateResponse)(nil),   // 24: rootfence.v1.DescribeCertificateResponse
-	(*GetCertificateRevisionRequest)(nil), // 25: rootfence.v1.GetCertificateRevisionRequest
-	(*StreamCertificatesRequest)(nil),     // 26: rootfence.v1.StreamCertificatesRequest
-	(*StreamedCertificate)(nil),           // 27: rootfence.v1.StreamedCertificate
-	(*SignIndexRequest)(nil),              // 28: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),             // 29: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),        // 30: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil),       // 31: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                          // 32: rootfence.v1.Root
-	(*ListRootsRequest)(nil),              // 33: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),             // 34: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                       // 35: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),          // 36: rootfence.v1.ListCarriersResponse
-	nil,                                   // 37: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                                   // 38: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                                   // 39: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                                   // 40: rootfence.v1.Root.LabelsEntry
-	nil,                                   // 41: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*commonv1.Error)(nil),                // 42: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),            // 43: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),           // 44: rootfence.v1.Revocation
-	(*commonv1.Receipt)(nil),              // 45: rootfence.v1.Receipt
-	(*RenewRequest)(nil),                  // 46: rootfence.v1.RenewRequest
-	(*FinishRequest)(nil),                 // 47: rootfence.v1.FinishRequest
-	(*FinishCarrierRequest)(nil),          // 48: rootfence.v1.FinishCarrierRequest
-	(*RevokeCarrierRequest)(nil),          // 49: rootfence.v1.RevokeCarrierRequest
-	(*UnblockRequest)(nil),                // 50: rootfence.v1.UnblockRequest
-	(*SuspendRequest)(nil),                // 51: rootfence.v1.SuspendRequest
-	(*ResumeRequest)(nil),                 // 52: rootfence.v1.ResumeRequest
-	(*ListBlocksRequest)(nil),             // 53: rootfence.v1.ListBlocksRequest
-	(*commonv1.ListPermitsRequest)(nil),   // 54: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 55: rootfence.v1.GetActivityRequest
-	(*GetStopReportRequest)(nil),          // 56: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 57: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 58: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 59: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 60: rootfence.v1.RenewResponse
-	(*FinishCarrierResponse)(nil),         // 61: rootfence.v1.FinishCarrierResponse
-	(*UnblockResponse)(nil),               // 62: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 63: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 64: rootfence.v1.ResumeResponse
-	(*ListBlocksResponse)(nil),            // 65: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 66: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 67: rootfence.v1.Activity
-	(*StopReport)(nil),                    // 68: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 69: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 70: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 71: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 72: rootfence.v1.GetBundleResponse
+	(*AttestExitRequest)(nil),             // 21: rootfence.v1.AttestExitRequest
+	(*AttestExitResponse)(nil),            // 22: rootfence.v1.AttestExitResponse
+	(*AbandonPermitsRequest)(nil),         // 23: rootfence.v1.AbandonPermitsRequest
+	(*AbandonPermitsResponse)(nil),        // 24: rootfence.v1.AbandonPermitsResponse
+	(*GetCertificateResponse)(nil),        // 25: rootfence.v1.GetCertificateResponse
+	(*DescribeCertificateResponse)(nil),   // 26: rootfence.v1.DescribeCertificateResponse
+	(*GetCertificateRevisionRequest)(nil), // 27: rootfence.v1.GetCertificateRevisionRequest
+	(*StreamCertificatesRequest)(nil),     // 28: rootfence.v1.StreamCertificatesRequest
+	(*StreamedCertificate)(nil),           // 29: rootfence.v1.StreamedCertificate
+	(*SignIndexRequest)(nil),              // 30: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),             // 31: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),        // 32: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil),       // 33: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                          // 34: rootfence.v1.Root
+	(*ListRootsRequest)(nil),              // 35: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),             // 36: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                       // 37: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),          // 38: rootfence.v1.ListCarriersResponse
+	nil,                                   // 39: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                                   // 40: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                                   // 41: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                                   // 42: rootfence.v1.Root.LabelsEntry
+	nil,                                   // 43: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*commonv1.Error)(nil),                // 44: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 45: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 46: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 47: rootfence.v1.Receipt
+	(*RenewRequest)(nil),                  // 48: rootfence.v1.RenewRequest
+	(*FinishRequest)(nil),                 // 49: rootfence.v1.FinishRequest
+	(*FinishCarrierRequest)(nil),          // 50: rootfence.v1.FinishCarrierRequest
+	(*RevokeCarrierRequest)(nil),          // 51: rootfence.v1.RevokeCarrierRequest
+	(*UnblockRequest)(nil),                // 52: rootfence.v1.UnblockRequest
+	(*SuspendRequest)(nil),                // 53: rootfence.v1.SuspendRequest
+	(*ResumeRequest)(nil),                 // 54: rootfence.v1.ResumeRequest
+	(*ListBlocksRequest)(nil),             // 55: rootfence.v1.ListBlocksRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 56: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 57: rootfence.v1.GetActivityRequest
+	(*GetStopReportRequest)(nil),          // 58: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 59: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 60: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 61: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 62: rootfence.v1.RenewResponse
+	(*FinishCarrierResponse)(nil),         // 63: rootfence.v1.FinishCarrierResponse
+	(*UnblockResponse)(nil),               // 64: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 65: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 66: rootfence.v1.ResumeResponse
+	(*ListBlocksResponse)(nil),            // 67: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 68: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 69: rootfence.v1.Activity
+	(*StopReport)(nil),                    // 70: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 71: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 72: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 73: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 74: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	37, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	39, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
 	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
 	5,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
 	4,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
 	7,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
 	5,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	42, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	44, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
 	9,  // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	38, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	40, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
 	11, // 9: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
 	15, // 10: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
-	42, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
-	43, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	39, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	44, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	44, // 15: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
-	27, // 16: rootfence.v1.RevokeEvent.certificate:type_name -> rootfence.v1.StreamedCertificate
-	45, // 17: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	43, // 18: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
-	43, // 19: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	45, // 20: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	40, // 21: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	44, // 22: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	41, // 23: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	43, // 24: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
-	32, // 25: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	35, // 26: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	44, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
+	45, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	41, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	46, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	46, // 15: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
+	29, // 16: rootfence.v1.RevokeEvent.certificate:type_name -> rootfence.v1.StreamedCertificate
+	47, // 17: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	45, // 18: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
+	45, // 19: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	47, // 20: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	42, // 21: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	46, // 22: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	43, // 23: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	45, // 24: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
+	34, // 25: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	37, // 26: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
 	0,  // 27: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
 	1,  // 28: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	46, // 29: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
-	47, // 30: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
-	48, // 31: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
+	48, // 29: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
+	49, // 30: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
+	50, // 31: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
 	4,  // 32: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
 	8,  // 33: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
 	11, // 34: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
 	13, // 35: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
 	16, // 36: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
 	16, // 37: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
-	49, // 38: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
-	50, // 39: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
-	51, // 40: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
-	52, // 41: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
-	21, // 42: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	51, // 38: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
+	52, // 39: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	53, // 40: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	54, // 41: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	23, // 42: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
 	19, // 43: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	20, // 44: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	43, // 45: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	43, // 46: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	25, // 47: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	43, // 48: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
-	26, // 49: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	28, // 50: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	30, // 51: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	43, // 52: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	33, // 53: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	53, // 54: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	43, // 55: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	54, // 56: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	55, // 57: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	56, // 58: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	57, // 59: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	58, // 60: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	59, // 61: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	28, // 62: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 63: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 64: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	60, // 65: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 66: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	61, // 67: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
-	6,  // 68: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 69: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 70: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 71: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 72: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	18, // 73: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
-	17, // 74: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
-	62, // 75: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	63, // 76: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	64, // 77: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	22, // 78: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	45, // 79: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	45, // 80: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	44, // 81: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	23, // 82: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	23, // 83: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	24, // 84: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
-	27, // 85: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	29, // 86: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	31, // 87: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	32, // 88: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	34, // 89: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	65, // 90: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	36, // 91: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	66, // 92: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	67, // 93: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	68, // 94: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	69, // 95: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	70, // 96: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	71, // 97: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	72, // 98: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	63, // [63:99] is the sub-list for method output_type
-	27, // [27:63] is the sub-list for method input_type
+	21, // 44: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
+	20, // 45: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	45, // 46: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	45, // 47: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	27, // 48: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	45, // 49: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
+	28, // 50: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	30, // 51: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	32, // 52: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	45, // 53: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	35, // 54: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	55, // 55: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	45, // 56: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	56, // 57: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	57, // 58: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	58, // 59: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	59, // 60: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	60, // 61: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	61, // 62: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	30, // 63: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 64: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 65: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	62, // 66: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 67: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	63, // 68: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
+	6,  // 69: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 70: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 71: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 72: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 73: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	18, // 74: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
+	17, // 75: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
+	64, // 76: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	65, // 77: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	66, // 78: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	24, // 79: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	47, // 80: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	22, // 81: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
+	47, // 82: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	46, // 83: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	25, // 84: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 85: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	26, // 86: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	29, // 87: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	31, // 88: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	33, // 89: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	34, // 90: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	36, // 91: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	67, // 92: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	38, // 93: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	68, // 94: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	69, // 95: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	70, // 96: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	71, // 97: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	72, // 98: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	73, // 99: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	74, // 100: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	64, // [64:101] is the sub-list for method output_type
+	27, // [27:64] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2862,7 +2994,7 @@ func file_rootfence_v1_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	Authority_Resume_FullMethodName                 = "/rootfence.v1.Authority/Resume"
 	Authority_AbandonPermits_FullMethodName         = "/rootfence.v1.Authority/AbandonPermits"
 	Authority_SettlePermit_FullMethodName           = "/rootfence.v1.Authority/SettlePermit"
+	Authority_AttestExit_FullMethodName             = "/rootfence.v1.Authority/AttestExit"
 	Authority_AmendOutcome_FullMethodName           = "/rootfence.v1.Authority/AmendOutcome"
 	Authority_GetRevocation_FullMethodName          = "/rootfence.v1.Authority/GetRevocation"
 	Authority_GetCertificate_FullMethodName         = "/rootfence.v1.Authority/GetCertificate"
@@ -99,6 +100,8 @@ type AuthorityClient interface {
 	AbandonPermits(ctx context.Context, in *AbandonPermitsRequest, opts ...grpc.CallOption) (*AbandonPermitsResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
 	SettlePermit(ctx context.Context, in *SettlePermitRequest, opts ...grpc.CallOption) (*commonv1.Receipt, error)
+	// Says that containers have exited, so that the holders in them have stopped. It needs the attester role.
+	AttestExit(ctx context.Context, in *AttestExitRequest, opts ...grpc.CallOption) (*AttestExitResponse, error)
 	// Says, on a person's word, what became of an effect whose outcome is unknown. Needs the revoker role.
 	AmendOutcome(ctx context.Context, in *AmendOutcomeRequest, opts ...grpc.CallOption) (*commonv1.Receipt, error)
 	// The calls below need the auditor or the revoker role.
@@ -315,6 +318,16 @@ func (c *authorityClient) SettlePermit(ctx context.Context, in *SettlePermitRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(commonv1.Receipt)
 	err := c.cc.Invoke(ctx, Authority_SettlePermit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) AttestExit(ctx context.Context, in *AttestExitRequest, opts ...grpc.CallOption) (*AttestExitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AttestExitResponse)
+	err := c.cc.Invoke(ctx, Authority_AttestExit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -561,6 +574,8 @@ type AuthorityServer interface {
 	AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
 	SettlePermit(context.Context, *SettlePermitRequest) (*commonv1.Receipt, error)
+	// Says that containers have exited, so that the holders in them have stopped. It needs the attester role.
+	AttestExit(context.Context, *AttestExitRequest) (*AttestExitResponse, error)
 	// Says, on a person's word, what became of an effect whose outcome is unknown. Needs the revoker role.
 	AmendOutcome(context.Context, *AmendOutcomeRequest) (*commonv1.Receipt, error)
 	// The calls below need the auditor or the revoker role.
@@ -651,6 +666,9 @@ func (UnimplementedAuthorityServer) AbandonPermits(context.Context, *AbandonPerm
 }
 func (UnimplementedAuthorityServer) SettlePermit(context.Context, *SettlePermitRequest) (*commonv1.Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method SettlePermit not implemented")
+}
+func (UnimplementedAuthorityServer) AttestExit(context.Context, *AttestExitRequest) (*AttestExitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AttestExit not implemented")
 }
 func (UnimplementedAuthorityServer) AmendOutcome(context.Context, *AmendOutcomeRequest) (*commonv1.Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method AmendOutcome not implemented")
@@ -1014,6 +1032,24 @@ func _Authority_SettlePermit_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AuthorityServer).SettlePermit(ctx, req.(*SettlePermitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_AttestExit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AttestExitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).AttestExit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_AttestExit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).AttestExit(ctx, req.(*AttestExitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1419,6 +1455,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SettlePermit",
 			Handler:    _Authority_SettlePermit_Handler,
+		},
+		{
+			MethodName: "AttestExit",
+			Handler:    _Authority_AttestExit_Handler,
 		},
 		{
 			MethodName: "AmendOutcome",

@@ -22,7 +22,7 @@ func newPermitCommand() *cobra.Command {
 	command := newParentCommand("permit", "Admit, check and settle external effects; list, abandon and amend them")
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(newAdmitCommand(cluster, output), newCheckPermitCommand(cluster, output),
-		newSettleCommand(cluster, output),
+		newSettleCommand(cluster, output), newAttestCommand(cluster, output),
 		newPermitListCommand(cluster, output), newAbandonCommand(cluster, output), newAmendCommand(cluster, output))
 	return command
 }

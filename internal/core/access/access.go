@@ -24,6 +24,8 @@ const (
 	Revoker  Role = "revoker"
 	Auditor  Role = "auditor"
 	Operator Role = "operator"
+	// Attester may only say that a container has exited.
+	Attester Role = "attester"
 	// LimitedRevoker stands for every role revoker:KEY. A call that accepts it must keep to Authorizer.RevokesOnly.
 	LimitedRevoker Role = revokerPrefix + "KEY"
 )

@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -56,7 +57,8 @@ func (d *draft) createKey(wanted *pb.StoredKey) (*apiv1.AuditEvent, error) {
 
 // checkRoles returns a new key's roles, sorted and distinct. An issuer may be the revoker of its own roots.
 func (d *draft) checkRoles(key string, roles []string) ([]string, error) {
-	const choices = "operator, issuer, issuer:KEY, revoker, revoker:KEY, auditor, service:NAME, edge or edge:NAME"
+	const choices = "operator, issuer, issuer:KEY, revoker, revoker:KEY, auditor, attester, " +
+		"service:NAME, edge or edge:NAME"
 	if len(roles) == 0 {
 		return nil, reason.Invalid.Errorf("the key has no role; give it %s", choices)
 	}
@@ -66,6 +68,10 @@ func (d *draft) checkRoles(key string, roles []string) ([]string, error) {
 	for _, text := range roles {
 		switch role := access.Role(text); role {
 		case access.Operator, access.Issuer, access.Revoker, access.Auditor, access.Edge:
+		case access.Attester:
+			if err := d.clusterVersion().Require(topology.SixthVersion, "the role attester"); err != nil {
+				return nil, err
+			}
 		default:
 			name, namesKey := role.IssuerFor()
 			if issuer, ok := role.RevokerFor(); ok {

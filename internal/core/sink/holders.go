@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
@@ -68,7 +69,7 @@ func (r *role) checkFreesKey(op *Op) Status {
 // That no helper runs says nothing of one that the call has yet to start, and a fenced root gets no other hold.
 // A call is admitted before its hold has to cover it, and never opens again, so the log need not check this.
 func (r *role) checkEndsHold(op *Op) Status {
-	if op.Kind != Settle || op.Outcome == ident.Abandoned || len(op.SettledBy) == 0 {
+	if op.Kind != Settle || op.Outcome == ident.Abandoned || op.Outcome == ident.Open || len(op.SettledBy) == 0 {
 		return 0
 	}
 	open := r.permits.find(op.Carrier, op.Key)
@@ -84,4 +85,24 @@ func (r *role) checkEndsHold(op *Op) Status {
 		return callIsOpen
 	}
 	return 0
+}
+
+// isAttested reports a stop that an attester has reported. Only cluster version 6 has such stops.
+func (p *permit) isAttested() bool { return p.stop != nil && len(p.stop.SettledBy) > 0 }
+
+// grounds returns what the permit's row relies on. However it ends, that may rest on its holder having stopped.
+func (p *permit) grounds(declaration []byte) []byte {
+	if !p.isAttested() {
+		return declaration
+	}
+	return []byte(declared.WithAttester(string(declaration), string(p.stop.SettledBy)))
+}
+
+// auditAttestation comes before the stop is recorded, so that a repeat adds nothing.
+func (m *machine) auditAttestation(p *permit, stop *Op, at stamp) {
+	if p.stop == nil && len(stop.SettledBy) > 0 {
+		row := p.rowAs(ident.Open, at.timeMs)
+		detail := ident.ContainerOf(string(p.admit().Holder)) + ": " + string(stop.Note)
+		m.auditAttempt("attest-exit", &row, stop.SettledBy, detail)
+	}
 }

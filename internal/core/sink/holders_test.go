@@ -44,3 +44,25 @@ func TestAPersonSettlesAHoldOnlyAfterItsCarriersCalls(t *testing.T) {
 	w.Permit(c, "later", ident.Committed)
 	w.Expect(settled, sink.Replayed)
 }
+
+// A gateway's resolver ends a hold because its holder has stopped, with no declared time.
+func TestAnAttestedExitIsNamedWhoeverEndsThePermit(t *testing.T) {
+	w := coretest.NewWorld(t)
+	c := w.Carrier(w.Root("root", 0, "mail"), "c", "mail")
+	w.Permit(c, "call", ident.Committed)
+	hold, read := coretest.Admit(c, "hold", "gateway"), coretest.Admit(c, "read", "gateway")
+	hold.Voidable, hold.VoidScope = true, []byte("mcp/helpers private:hold=empty")
+	read.Declaration = []byte("no-effects=tool:read")
+	for want, admit := range map[string]sink.Op{
+		"exit-attested-by=kubernetes": hold, "no-effects=tool:read": read,
+	} {
+		attempt := w.Expect(admit, sink.Permitted).Row.Attempt
+		settle := sink.Op{Kind: sink.Settle, Carrier: c, Key: admit.Key, Attempt: attempt, Outcome: ident.Committed}
+		attest := settle
+		attest.Outcome, attest.SettledBy, attest.Note = ident.Open, []byte("kubernetes"), []byte("it has exited")
+		w.Expect(attest, sink.Recorded)
+		row := w.Do(settle).Row
+		w.Check(string(row.Declaration) == want && len(row.SettledBy) == 0,
+			"the row relies on %q and the word of %q, want %q", row.Declaration, row.SettledBy, want)
+	}
+}

@@ -44,10 +44,12 @@ func (m *machine) fileReads(root ident.Root, only *pb.Subset) {
 // nothing is left to land. Only an answer that is no failure is kept for replays.
 func (p *permit) asRead(op *Op, at stamp) *Op {
 	mayHaveActed := op.Outcome == ident.Committed || op.Outcome == ident.Unknown || op.Outcome == ident.Open
-	if !p.hasNoEffects() || !mayHaveActed && op.Outcome != ident.Read || len(op.SettledBy) > 0 {
+	byAPerson := len(op.SettledBy) > 0 && op.Outcome != ident.Open
+	if !p.hasNoEffects() || !mayHaveActed && op.Outcome != ident.Read || byAPerson {
 		return op
 	}
 	read := *op
+	read.SettledBy, read.Note = nil, nil // It does not rest on an attester's word.
 	read.Outcome, read.Declaration, read.ExternalRef = ident.Read, p.admit().Declaration, nil
 	workerFailed := at.version >= topology.FifthVersion && op.leftBehind() == traits.NextRun
 	if op.Outcome == ident.Unknown || workerFailed {

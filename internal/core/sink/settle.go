@@ -19,6 +19,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 		return noSuchPermit
 	}
 	if op = open.asRead(op, at); op.Outcome == ident.Open {
+		m.auditAttestation(open, op, at)
 		m.permits.markStopped(open, op, at.version)
 		m.noteOpen(open)
 		m.result.Root, m.result.Row = open.root, open.row()
@@ -35,7 +36,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 	if len(op.ExternalRef) > 0 {
 		row.ExternalRef = op.ExternalRef
 	}
-	row.Declaration, row.SettledBy, row.Note = op.Declaration, op.SettledBy, op.Note
+	row.Declaration, row.SettledBy, row.Note = open.grounds(op.Declaration), op.SettledBy, op.Note
 	switch {
 	case op.Outcome == ident.Abandoned:
 		person, note := op.SettledBy, op.Note

@@ -77,6 +77,11 @@ func NeedsFourthVersion(d *apiv1.Declarations) bool {
 // FinishedWithin returns the name of the declaration that a request is delivered and finished within this long.
 func FinishedWithin(d time.Duration) string { return AnyTime + "=" + d.String() }
 
+// WithAttester adds to a name, which may be "", the key on whose word the holder's container has exited.
+func WithAttester(name, key string) string {
+	return strings.TrimSpace(name + " exit-attested-by=" + key)
+}
+
 // Time returns the declared time, or 0.
 func Time(d *apiv1.Declarations) time.Duration {
 	return time.Duration(d.GetFinishedWithinMs()) * time.Millisecond

@@ -74,6 +74,7 @@ export class Guard {
   readonly #holderPrefix: string;
   readonly #sweeping: Promise<void> | undefined;
   readonly #closing = new AbortController();
+  readonly #containerMark = containerMark();
   readonly #leftovers = new Set<Promise<unknown>>();
   /** How many of those were given up, because the guard was closed. */
   #dropped = 0;
@@ -112,7 +113,11 @@ export class Guard {
       voidScope,
     };
     for (let round = 0; round < maxRounds; round++) {
-      const admitted = await this.#admit({ ...request, holder: this.#holderPrefix + randomUUID() + mark });
+      const nonce = randomUUID().replaceAll("-", ""); // A holder has at most 128 bytes.
+      const admitted = await this.#admit({
+        ...request,
+        holder: this.#holderPrefix + nonce + this.#containerMark + mark,
+      });
       let receipt: Receipt | undefined;
       if ("permit" in admitted) {
         if (!admitted.proceed) receipt = await this.#check(admitted.permit);
@@ -300,6 +305,14 @@ export class Guard {
       .finally(() => this.#leftovers.delete(call));
     this.#leftovers.add(call);
   }
+}
+
+/** Returns the part of a holder by which an attester can say that its container has exited. */
+function containerMark(): string {
+  const container = process.env.ROOTFENCE_CONTAINER ?? "";
+  if (/^[\w.-]{0,64}$/.test(container)) return container && `(${container})`;
+  const message = "ROOTFENCE_CONTAINER must have 1 to 64 letters, digits, dots, hyphens and underscores";
+  throw new RootfenceError("INVALID", message);
 }
 
 function observeError(error: unknown): Observation {

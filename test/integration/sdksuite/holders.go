@@ -3,12 +3,15 @@
 package sdksuite
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -20,6 +23,7 @@ func (w *world) declareTime() {
 
 func killedAndRestarted(w *world) {
 	w.declareTime()
+	container := strings.Repeat("c", 64)
 	lock := filepath.Join(w.t.TempDir(), "lock")
 	holder := w.agent(lock)
 	w.upstream.catch(holder, w.guarded("k"), "/before")
@@ -29,7 +33,19 @@ func killedAndRestarted(w *world) {
 	}
 	must.Do(w.t, os.WriteFile(lock+".copy", must.Get(os.ReadFile(lock)), 0o600))
 	w.expect(w.agent(lock+".copy").decide(w.guarded("under a copy")), "committed")
+	w.driver = append(Driver{"env", "ROOTFENCE_CONTAINER=" + container}, w.driver...)
+	contained := w.agent(lock + ".lost")
+	w.upstream.catch(contained, w.guarded("in a container"), "/before")
 	w.cut()
+	contained.signal(syscall.SIGKILL)
+	localtest.Eventually(w.t, func() error {
+		request := &apiv1.AttestExitRequest{Containers: []string{container}, Note: "it was killed"}
+		answer, err := w.operator.AttestExit(w.t.Context(), request)
+		if len(answer.GetUnreachable()) > 0 {
+			return errors.New("a partition did not answer")
+		}
+		return err
+	})
 
 	holder.signal(syscall.SIGKILL)
 	must.Do(w.t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
@@ -38,5 +54,5 @@ func killedAndRestarted(w *world) {
 	must.Do(w.t, os.Chown(lock, os.Getuid(), os.Getgid()))
 	w.agent(lock)
 	w.revoke()
-	w.expectKeys("the ledger", w.ledger(externalService), "k", "under a copy")
+	w.expectKeys("the ledger", w.ledger(externalService), "in a container", "k", "under a copy")
 }

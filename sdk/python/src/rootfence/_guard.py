@@ -10,6 +10,8 @@ import contextlib
 import dataclasses
 import hashlib
 import inspect
+import os
+import re
 import secrets
 import threading
 import time
@@ -62,6 +64,7 @@ class Guard:
         self._pulse = Pulse(sink)
         self._leftovers = Leftovers(sink)
         self._has_resolver = False
+        self._container_mark = _container_mark()
         self._lock, self._closing = lock, threading.Event()
         if lock:
             sweep = (sink, service, self._closing)
@@ -112,7 +115,7 @@ class Guard:
         prefix = self._lock.holder_prefix() if self._lock else ""
         for _ in range(_MAX_ROUNDS):
             # "~g" marks a guard's permit, which nobody who finds it in a list can settle as its holder.
-            holder = f"{prefix}{secrets.token_urlsafe(16)}{scope}~g"
+            holder = f"{prefix}{secrets.token_urlsafe(16)}{self._container_mark}{scope}~g"
             admitted = self._admit({**effect, "holder": holder})
             if isinstance(admitted, Receipt):
                 receipt = admitted
@@ -280,6 +283,14 @@ class Guard:
                 raise
             what = f"the sink did not confirm that {subject} is {request['outcome']}"
             raise _failure("OUTCOME_UNKNOWN", what, error) from error
+
+
+def _container_mark() -> str:
+    """Return the part of a holder by which an attester can say that its container has exited."""
+    container = os.environ.get("ROOTFENCE_CONTAINER", "")
+    if not re.fullmatch(r"[\w.-]{0,64}", container, re.ASCII):
+        raise Error("INVALID", "ROOTFENCE_CONTAINER must have 1 to 64 letters, digits, dots, hyphens and underscores")
+    return container and f"({container})"
 
 
 def _is_understood(result: object) -> bool:
