@@ -67,3 +67,17 @@ func (n *Node) RecoveredBeforeOpening(group topology.GroupID) (held int) {
 func (n *Node) NearReserve(group topology.GroupID) bool {
 	return n.replica(group).leadership.NearReserve()
 }
+
+// GrantsPass reports whether a frame is a pass.
+func GrantsPass(frame []byte) bool {
+	_, kind, _ := frames.ReadHeader(&codec.Reader{Rest: frame})
+	return kind == frames.GrantPass
+}
+
+// AsksForVote reports whether a frame is a candidate's request for a real vote.
+func AsksForVote(frame []byte) bool {
+	body := &codec.Reader{Rest: frame}
+	_, kind, _ := frames.ReadHeader(body)
+	readEnvelope(body)
+	return kind == frames.Raft && raftpb.MessageType(body.Uvarint()) == raftpb.MsgVote
+}

@@ -49,6 +49,8 @@ type leadership struct {
 	// changeIndex is the last change of members that this leadership proposed.
 	changeIndex                    uint64
 	recentCommit, nextRecentCommit uint64
+
+	passes map[topology.NodeID]promisedPass
 }
 
 type confirmedReads struct {
@@ -61,6 +63,7 @@ func (r *replica) beginLeadership() {
 	for _, p := range r.restart.peers {
 		p.fitSince = 0
 	}
+	l.passes = map[topology.NodeID]promisedPass{}
 	l.role = r.machine.Lead(l)
 	r.leadership = l
 	r.publish()

@@ -289,6 +289,7 @@ func TestAStartHoldsNothingOfTheLogThatTheStoreHas(t *testing.T) {
 func TestACleanStopDoesNotWaitForALearnerThatIsDown(t *testing.T) {
 	w := newWorld(t, 1, 4, A, B, C)
 	w.crash(D)
+	w.carry = dropPasses // So only the farewell can let B join.
 	w.setMap(newMap(2, 4, A, B, D), w.everyone()...)
 	w.await("the learner", func() bool { return len(w.node(B).status().Learners) == 1 })
 	w.node(B).SayFarewell()

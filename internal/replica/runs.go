@@ -92,13 +92,22 @@ func (r *replica) beginFrame(kind frames.Kind, to topology.NodeID, bodySize int)
 	return envelope{r.restart.own, p.run, h}.appendTo(frames.New(kind, r.id, bodySize))
 }
 
-// admit reports whether a frame passed between the present runs.
-func (r *replica) admit(from topology.NodeID, e envelope) bool {
+// isBetweenPresentRuns also has the peer polled if the frame is not.
+func (r *replica) isBetweenPresentRuns(from topology.NodeID, e envelope) bool {
 	p := r.peer(from)
 	if e.fromRun != p.run || e.toRun != r.restart.own {
 		p.needsPoll = true
 		return false
 	}
+	return true
+}
+
+// admit reports whether a frame passed between the present runs, and then counts its sender as heard.
+func (r *replica) admit(from topology.NodeID, e envelope) bool {
+	if !r.isBetweenPresentRuns(from, e) {
+		return false
+	}
+	p := r.peer(from)
 	p.heard, p.heardAt, p.health = r.now, r.ticks, e.health
 	return true
 }

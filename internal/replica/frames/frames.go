@@ -31,6 +31,8 @@ const (
 	Echo
 	PassOn
 	Passed
+	AskPass
+	GrantPass
 )
 
 // HeaderRoom is more than the fixed fields of any frame need.

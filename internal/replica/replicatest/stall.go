@@ -8,7 +8,7 @@ import (
 )
 
 // NeedsEmptying reports the one stall that replicas must not end by themselves, so that a test may empty the node's
-// disk. Its log has lost an entry that no node has. So many others have restarted, and wait for its answer, that the
+// disk. Its log has lost an entry that no voter has. So many others have restarted, and wait for its answer, that the
 // rest can elect no leader. Those may have confirmed the entry, and forgotten it.
 //
 // all has the status of each running replica of the group, and members are the map's.
@@ -21,6 +21,8 @@ func NeedsEmptying(node topology.NodeID, members []topology.NodeID, all map[topo
 	waiting, free := 0, 0
 	for id, s := range all {
 		switch {
+		case id != node && slices.Contains(s.Learners, id) && s.Commit < own.Lost.Index:
+			// A learner cannot lead, so it reports only what it knows to be committed.
 		case !s.Last.Before(own.Lost):
 			return false
 		case id == node || s.Role == "" || !slices.Contains(voters, id):
