@@ -248,7 +248,9 @@ type ClusterMap struct {
 	ClusterVersion uint32          `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Retired        *RetiredSecrets `protobuf:"bytes,20,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The generations that this one was restored from, oldest first.
-	Restored      []*Restored `protobuf:"bytes,200,rep,name=restored,proto3" json:"restored,omitempty"`
+	Restored []*Restored `protobuf:"bytes,200,rep,name=restored,proto3" json:"restored,omitempty"`
+	// From cluster version 6. Unset means the defaults.
+	Repair        *RepairSettings `protobuf:"bytes,300,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,112 @@ func (x *ClusterMap) GetRestored() []*Restored {
 	return nil
 }
 
+func (x *ClusterMap) GetRepair() *RepairSettings {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+// Says when the cluster moves replicas by itself.
+type RepairSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Off   bool                   `protobuf:"varint,1,opt,name=off,proto3" json:"off,omitempty"`
+	// How long a node must be silent before its replicas move, and must answer before it gets a share. 0 means 3 minutes.
+	AfterMs       uint32 `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairSettings) Reset() {
+	*x = RepairSettings{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairSettings) ProtoMessage() {}
+
+func (x *RepairSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairSettings.ProtoReflect.Descriptor instead.
+func (*RepairSettings) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RepairSettings) GetOff() bool {
+	if x != nil {
+		return x.Off
+	}
+	return false
+}
+
+func (x *RepairSettings) GetAfterMs() uint32 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+// Replaces the settings.
+type SetRepairRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repair        *RepairSettings        `protobuf:"bytes,1,opt,name=repair,proto3" json:"repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRepairRequest) Reset() {
+	*x = SetRepairRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRepairRequest) ProtoMessage() {}
+
+func (x *SetRepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRepairRequest.ProtoReflect.Descriptor instead.
+func (*SetRepairRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetRepairRequest) GetRepair() *RepairSettings {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
 // What a restore knew to be missing of a lost generation's rows.
 type Restored struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -373,7 +481,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +493,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[5]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +506,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restored) GetGeneration() uint32 {
@@ -438,7 +546,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +558,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[6]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +571,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gap) GetGroup() uint32 {
@@ -509,7 +617,7 @@ type RetiredSecrets struct {
 
 func (x *RetiredSecrets) Reset() {
 	*x = RetiredSecrets{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +629,7 @@ func (x *RetiredSecrets) String() string {
 func (*RetiredSecrets) ProtoMessage() {}
 
 func (x *RetiredSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[7]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +642,7 @@ func (x *RetiredSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredSecrets.ProtoReflect.Descriptor instead.
 func (*RetiredSecrets) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetiredSecrets) GetRevision() uint64 {
@@ -567,14 +675,17 @@ type Node struct {
 	PeerAddress string `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Zone        string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	// It has left every group for good.
-	Removed       bool `protobuf:"varint,6,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,6,opt,name=removed,proto3" json:"removed,omitempty"`
+	// From cluster version 6. The cluster moves replicas and leaders to it from nodes that have more. It is set when the
+	// node is added or is repaired around, and cleared when an operator moves a replica off it.
+	TakesShare    bool `protobuf:"varint,300,opt,name=takes_share,json=takesShare,proto3" json:"takes_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +697,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[8]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +710,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetId() uint64 {
@@ -644,6 +755,13 @@ func (x *Node) GetRemoved() bool {
 	return false
 }
 
+func (x *Node) GetTakesShare() bool {
+	if x != nil {
+		return x.TakesShare
+	}
+	return false
+}
+
 type Service struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -661,7 +779,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +791,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[9]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +804,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Service) GetName() string {
@@ -754,7 +872,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +884,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[10]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +897,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Group) GetId() uint32 {
@@ -875,7 +993,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1005,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[11]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1018,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -951,7 +1069,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1081,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[12]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1094,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListAuditEventsRequest) GetActor() string {
@@ -1020,7 +1138,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1150,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1163,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -1077,7 +1195,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1207,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1220,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 // What one node says of itself.
@@ -1156,7 +1274,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1286,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1299,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetCaller() string {
@@ -1390,7 +1508,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1520,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1533,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1534,7 +1652,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1664,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1677,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1584,7 +1702,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1714,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1727,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type Health struct {
@@ -1628,14 +1746,16 @@ type Health struct {
 	// As restore_point, and unset before cluster version 6.
 	Scrub *ScrubHealth `protobuf:"bytes,210,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	// What RegisterKeys last recorded, if anything.
-	Fingerprints  *KeyFingerprints `protobuf:"bytes,211,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	Fingerprints *KeyFingerprints `protobuf:"bytes,211,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// What automatic repair will do about each silent node, or why it cannot, in words.
+	Repairs       []string `protobuf:"bytes,300,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1767,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1780,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Health) GetClusterId() string {
@@ -1733,6 +1853,13 @@ func (x *Health) GetFingerprints() *KeyFingerprints {
 	return nil
 }
 
+func (x *Health) GetRepairs() []string {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
 // Says what the cluster has found by reading its archive through, again and again.
 type ScrubHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1747,7 +1874,7 @@ type ScrubHealth struct {
 
 func (x *ScrubHealth) Reset() {
 	*x = ScrubHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1886,7 @@ func (x *ScrubHealth) String() string {
 func (*ScrubHealth) ProtoMessage() {}
 
 func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1899,7 @@ func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubHealth.ProtoReflect.Descriptor instead.
 func (*ScrubHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScrubHealth) GetPasses() uint64 {
@@ -1808,7 +1935,7 @@ type KeyFingerprints struct {
 
 func (x *KeyFingerprints) Reset() {
 	*x = KeyFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1947,7 @@ func (x *KeyFingerprints) String() string {
 func (*KeyFingerprints) ProtoMessage() {}
 
 func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1960,7 @@ func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyFingerprints) GetRevision() uint64 {
@@ -1862,7 +1989,7 @@ type KeyListFingerprints struct {
 
 func (x *KeyListFingerprints) Reset() {
 	*x = KeyListFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2001,7 @@ func (x *KeyListFingerprints) String() string {
 func (*KeyListFingerprints) ProtoMessage() {}
 
 func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2014,7 @@ func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyListFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyListFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyListFingerprints) GetWhole() []byte {
@@ -1916,7 +2043,7 @@ type RegisterKeysRequest struct {
 
 func (x *RegisterKeysRequest) Reset() {
 	*x = RegisterKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2055,7 @@ func (x *RegisterKeysRequest) String() string {
 func (*RegisterKeysRequest) ProtoMessage() {}
 
 func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2068,7 @@ func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterKeysRequest.ProtoReflect.Descriptor instead.
 func (*RegisterKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RegisterKeysRequest) GetBefore() *KeyFingerprints {
@@ -1975,7 +2102,7 @@ type RestorePointHealth struct {
 
 func (x *RestorePointHealth) Reset() {
 	*x = RestorePointHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2114,7 @@ func (x *RestorePointHealth) String() string {
 func (*RestorePointHealth) ProtoMessage() {}
 
 func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2127,7 @@ func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePointHealth.ProtoReflect.Descriptor instead.
 func (*RestorePointHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RestorePointHealth) GetNumber() uint64 {
@@ -2042,7 +2169,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2181,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2194,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeHealth) GetNode() *Node {
@@ -2105,7 +2232,7 @@ type ArchiveHealth struct {
 
 func (x *ArchiveHealth) Reset() {
 	*x = ArchiveHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2244,7 @@ func (x *ArchiveHealth) String() string {
 func (*ArchiveHealth) ProtoMessage() {}
 
 func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2257,7 @@ func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveHealth.ProtoReflect.Descriptor instead.
 func (*ArchiveHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ArchiveHealth) GetLagMs() uint64 {
@@ -2226,7 +2353,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2365,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2378,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -2438,7 +2565,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2577,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2590,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -2484,7 +2611,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2623,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2636,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -2541,7 +2668,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2680,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2693,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -2602,7 +2729,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2741,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2754,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -2654,7 +2781,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2793,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2806,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -2700,7 +2827,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2839,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2852,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -2762,7 +2889,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2901,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2914,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -2815,14 +2942,16 @@ func (x *ReplaceNodeRequest) GetDead() bool {
 type SetAddressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its name and its addresses.
-	Node          *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// As in RemoveNodeRequest.
+	Stopped       bool `protobuf:"varint,300,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2963,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2976,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -2855,6 +2984,13 @@ func (x *SetAddressRequest) GetNode() *Node {
 		return x.Node
 	}
 	return nil
+}
+
+func (x *SetAddressRequest) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 type RetireSecretsRequest struct {
@@ -2866,7 +3002,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +3014,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3027,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -2902,15 +3038,18 @@ func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The operator knows that the node, if it is silent, has stopped and is not only paused or cut off.
+	// Otherwise the change is refused while a permit is open that one of its proxies may hold.
+	Stopped       bool `protobuf:"varint,300,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3061,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3074,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2943,6 +3082,13 @@ func (x *RemoveNodeRequest) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 // Adds a service and its partitions. They start once their nodes have been bootstrapped for them.
@@ -2964,7 +3110,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3122,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3135,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -3036,7 +3182,7 @@ type RemoveServiceRequest struct {
 
 func (x *RemoveServiceRequest) Reset() {
 	*x = RemoveServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3194,7 @@ func (x *RemoveServiceRequest) String() string {
 func (*RemoveServiceRequest) ProtoMessage() {}
 
 func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3207,7 @@ func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServiceRequest.ProtoReflect.Descriptor instead.
 func (*RemoveServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RemoveServiceRequest) GetService() string {
@@ -3085,7 +3231,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3243,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3256,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -3147,7 +3293,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3305,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3318,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -3208,7 +3354,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3366,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3379,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -3264,7 +3410,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3422,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3435,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -3325,7 +3471,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3483,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3496,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -3385,7 +3531,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3543,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3556,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Key) GetName() string {
@@ -3468,7 +3614,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3626,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3639,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -3530,7 +3676,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3688,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3701,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -3587,7 +3733,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3745,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3758,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 type ListKeysResponse struct {
@@ -3624,7 +3770,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3782,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3795,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3668,7 +3814,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3826,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3839,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -3721,7 +3867,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10added_partitions\x18F \x03(\v2\x13.rootfence.v1.GroupR\x0faddedPartitions\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc7\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3737,7 +3883,13 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0emanifest_limit\x18\b \x01(\rR\rmanifestLimit\x12'\n" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x126\n" +
 	"\aretired\x18\x14 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\aretired\x123\n" +
-	"\brestored\x18\xc8\x01 \x03(\v2\x16.rootfence.v1.RestoredR\brestored\"p\n" +
+	"\brestored\x18\xc8\x01 \x03(\v2\x16.rootfence.v1.RestoredR\brestored\x125\n" +
+	"\x06repair\x18\xac\x02 \x01(\v2\x1c.rootfence.v1.RepairSettingsR\x06repair\"=\n" +
+	"\x0eRepairSettings\x12\x10\n" +
+	"\x03off\x18\x01 \x01(\bR\x03off\x12\x19\n" +
+	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"H\n" +
+	"\x10SetRepairRequest\x124\n" +
+	"\x06repair\x18\x01 \x01(\v2\x1c.rootfence.v1.RepairSettingsR\x06repair\"p\n" +
 	"\bRestored\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -3753,14 +3905,16 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0eRetiredSecrets\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x10oldest_token_key\x18\x02 \x01(\rR\x0eoldestTokenKey\x12 \n" +
-	"\vauthorities\x18\x03 \x03(\tR\vauthorities\"\x8d\x01\n" +
+	"\vauthorities\x18\x03 \x03(\tR\vauthorities\"\xaf\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\"\xa9\x01\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\x12 \n" +
+	"\vtakes_share\x18\xac\x02 \x01(\bR\n" +
+	"takesShare\"\xa9\x01\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
@@ -3851,7 +4005,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x12\n" +
-	"\x10GetHealthRequest\"\xca\x03\n" +
+	"\x10GetHealthRequest\"\xe5\x03\n" +
 	"\x06Health\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3864,7 +4018,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x12F\n" +
 	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\x120\n" +
 	"\x05scrub\x18\xd2\x01 \x01(\v2\x19.rootfence.v1.ScrubHealthR\x05scrub\x12B\n" +
-	"\ffingerprints\x18\xd3\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\"\\\n" +
+	"\ffingerprints\x18\xd3\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x12\x19\n" +
+	"\arepairs\x18\xac\x02 \x03(\tR\arepairs\"\\\n" +
 	"\vScrubHealth\x12\x16\n" +
 	"\x06passes\x18\x01 \x01(\x04R\x06passes\x12\x19\n" +
 	"\bended_ms\x18\x02 \x01(\x03R\aendedMs\x12\x1a\n" +
@@ -3957,13 +4112,15 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04dead\x18\x03 \x01(\bR\x04dead\";\n" +
+	"\x04dead\x18\x03 \x01(\bR\x04dead\"V\n" +
 	"\x11SetAddressRequest\x12&\n" +
-	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\"L\n" +
+	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x12\x19\n" +
+	"\astopped\x18\xac\x02 \x01(\bR\astopped\"L\n" +
 	"\x14RetireSecretsRequest\x124\n" +
-	"\x06retire\x18\x01 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\x06retire\"'\n" +
+	"\x06retire\x18\x01 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\x06retire\"B\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xaf\x01\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x19\n" +
+	"\astopped\x18\xac\x02 \x01(\bR\astopped\"\xaf\x01\n" +
 	"\x11AddServiceRequest\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.rootfence.v1.ServiceR\aservice\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1e\n" +
@@ -4018,7 +4175,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xaf\x11\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xf5\x11\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -4033,7 +4190,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x1f.rootfence.v1.RemoveNodeRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
-	"SetAddress\x12\x1f.rootfence.v1.SetAddressRequest\x1a\x17.rootfence.v1.MapChange\x12L\n" +
+	"SetAddress\x12\x1f.rootfence.v1.SetAddressRequest\x1a\x17.rootfence.v1.MapChange\x12D\n" +
+	"\tSetRepair\x12\x1e.rootfence.v1.SetRepairRequest\x1a\x17.rootfence.v1.MapChange\x12L\n" +
 	"\rRetireSecrets\x12\".rootfence.v1.RetireSecretsRequest\x1a\x17.rootfence.v1.MapChange\x12J\n" +
 	"\fRegisterKeys\x12!.rootfence.v1.RegisterKeysRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
@@ -4068,179 +4226,185 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*EndSecretsRequest)(nil),       // 0: rootfence.v1.EndSecretsRequest
 	(*EndSecretsResponse)(nil),      // 1: rootfence.v1.EndSecretsResponse
 	(*GetMapRequest)(nil),           // 2: rootfence.v1.GetMapRequest
 	(*GetMapResponse)(nil),          // 3: rootfence.v1.GetMapResponse
 	(*ClusterMap)(nil),              // 4: rootfence.v1.ClusterMap
-	(*Restored)(nil),                // 5: rootfence.v1.Restored
-	(*Gap)(nil),                     // 6: rootfence.v1.Gap
-	(*RetiredSecrets)(nil),          // 7: rootfence.v1.RetiredSecrets
-	(*Node)(nil),                    // 8: rootfence.v1.Node
-	(*Service)(nil),                 // 9: rootfence.v1.Service
-	(*Group)(nil),                   // 10: rootfence.v1.Group
-	(*AuditEvent)(nil),              // 11: rootfence.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 12: rootfence.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 13: rootfence.v1.ListAuditEventsResponse
-	(*GetNodeStatusRequest)(nil),    // 14: rootfence.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 15: rootfence.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 16: rootfence.v1.ReplicaStatus
-	(*LogPosition)(nil),             // 17: rootfence.v1.LogPosition
-	(*GetHealthRequest)(nil),        // 18: rootfence.v1.GetHealthRequest
-	(*Health)(nil),                  // 19: rootfence.v1.Health
-	(*ScrubHealth)(nil),             // 20: rootfence.v1.ScrubHealth
-	(*KeyFingerprints)(nil),         // 21: rootfence.v1.KeyFingerprints
-	(*KeyListFingerprints)(nil),     // 22: rootfence.v1.KeyListFingerprints
-	(*RegisterKeysRequest)(nil),     // 23: rootfence.v1.RegisterKeysRequest
-	(*RestorePointHealth)(nil),      // 24: rootfence.v1.RestorePointHealth
-	(*NodeHealth)(nil),              // 25: rootfence.v1.NodeHealth
-	(*ArchiveHealth)(nil),           // 26: rootfence.v1.ArchiveHealth
-	(*GroupHealth)(nil),             // 27: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 28: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 29: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 30: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 31: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 32: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 33: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 34: rootfence.v1.ReplaceNodeRequest
-	(*SetAddressRequest)(nil),       // 35: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 36: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 37: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 38: rootfence.v1.AddServiceRequest
-	(*RemoveServiceRequest)(nil),    // 39: rootfence.v1.RemoveServiceRequest
-	(*GrowServiceRequest)(nil),      // 40: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 41: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 42: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 43: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 44: rootfence.v1.MapChange
-	(*Key)(nil),                     // 45: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 46: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 47: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 48: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 49: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 50: rootfence.v1.RevokeKeyRequest
-	nil,                             // 51: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 52: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	nil,                             // 53: rootfence.v1.KeyFingerprints.ListsEntry
-	nil,                             // 54: rootfence.v1.KeyListFingerprints.KeysEntry
-	(*commonv1.Declarations)(nil),   // 55: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 56: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 57: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 58: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 59: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 60: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 61: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 62: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 63: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 64: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 65: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 66: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 67: rootfence.v1.ListProvidersResponse
+	(*RepairSettings)(nil),          // 5: rootfence.v1.RepairSettings
+	(*SetRepairRequest)(nil),        // 6: rootfence.v1.SetRepairRequest
+	(*Restored)(nil),                // 7: rootfence.v1.Restored
+	(*Gap)(nil),                     // 8: rootfence.v1.Gap
+	(*RetiredSecrets)(nil),          // 9: rootfence.v1.RetiredSecrets
+	(*Node)(nil),                    // 10: rootfence.v1.Node
+	(*Service)(nil),                 // 11: rootfence.v1.Service
+	(*Group)(nil),                   // 12: rootfence.v1.Group
+	(*AuditEvent)(nil),              // 13: rootfence.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),  // 14: rootfence.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil), // 15: rootfence.v1.ListAuditEventsResponse
+	(*GetNodeStatusRequest)(nil),    // 16: rootfence.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 17: rootfence.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 18: rootfence.v1.ReplicaStatus
+	(*LogPosition)(nil),             // 19: rootfence.v1.LogPosition
+	(*GetHealthRequest)(nil),        // 20: rootfence.v1.GetHealthRequest
+	(*Health)(nil),                  // 21: rootfence.v1.Health
+	(*ScrubHealth)(nil),             // 22: rootfence.v1.ScrubHealth
+	(*KeyFingerprints)(nil),         // 23: rootfence.v1.KeyFingerprints
+	(*KeyListFingerprints)(nil),     // 24: rootfence.v1.KeyListFingerprints
+	(*RegisterKeysRequest)(nil),     // 25: rootfence.v1.RegisterKeysRequest
+	(*RestorePointHealth)(nil),      // 26: rootfence.v1.RestorePointHealth
+	(*NodeHealth)(nil),              // 27: rootfence.v1.NodeHealth
+	(*ArchiveHealth)(nil),           // 28: rootfence.v1.ArchiveHealth
+	(*GroupHealth)(nil),             // 29: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 30: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 31: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 32: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 33: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 34: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 35: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 36: rootfence.v1.ReplaceNodeRequest
+	(*SetAddressRequest)(nil),       // 37: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 38: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 39: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 40: rootfence.v1.AddServiceRequest
+	(*RemoveServiceRequest)(nil),    // 41: rootfence.v1.RemoveServiceRequest
+	(*GrowServiceRequest)(nil),      // 42: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 43: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 44: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 45: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 46: rootfence.v1.MapChange
+	(*Key)(nil),                     // 47: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 48: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 49: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 50: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 51: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 52: rootfence.v1.RevokeKeyRequest
+	nil,                             // 53: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 54: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	nil,                             // 55: rootfence.v1.KeyFingerprints.ListsEntry
+	nil,                             // 56: rootfence.v1.KeyListFingerprints.KeysEntry
+	(*commonv1.Declarations)(nil),   // 57: rootfence.v1.Declarations
+	(*SetServiceRequest)(nil),       // 58: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 59: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 60: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 61: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 62: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 63: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 64: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 65: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 66: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 67: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 68: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 69: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	51, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
-	10, // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
-	8,  // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
-	9,  // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
-	10, // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
-	7,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
-	5,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
-	6,  // 8: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	55, // 9: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
-	11, // 10: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
-	16, // 11: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	52, // 12: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	21, // 13: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	17, // 14: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
-	17, // 15: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
-	25, // 16: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	27, // 17: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	24, // 18: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	20, // 19: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
-	21, // 20: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	53, // 21: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	54, // 22: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
-	21, // 23: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
-	21, // 24: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
-	8,  // 25: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	15, // 26: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	16, // 27: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	26, // 28: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	8,  // 29: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	8,  // 30: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	7,  // 31: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	9,  // 32: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	55, // 33: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	4,  // 34: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	45, // 35: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	45, // 36: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	22, // 37: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
-	2,  // 38: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	14, // 39: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	18, // 40: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	28, // 41: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	48, // 42: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	12, // 43: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	30, // 44: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	32, // 45: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	33, // 46: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	34, // 47: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	37, // 48: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	35, // 49: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	36, // 50: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	23, // 51: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
-	38, // 52: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	40, // 53: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	39, // 54: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
-	41, // 55: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	56, // 56: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	46, // 57: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	50, // 58: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	57, // 59: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	58, // 60: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	59, // 61: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	60, // 62: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	61, // 63: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	62, // 64: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	42, // 65: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	0,  // 66: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	3,  // 67: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	15, // 68: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	19, // 69: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	29, // 70: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	49, // 71: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	13, // 72: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	31, // 73: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	44, // 74: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	44, // 75: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	44, // 76: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	44, // 77: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	44, // 78: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	44, // 79: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	44, // 80: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	44, // 81: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	44, // 82: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	44, // 83: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
-	44, // 84: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	63, // 85: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	47, // 86: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	47, // 87: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	64, // 88: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	64, // 89: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	65, // 90: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	66, // 91: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	66, // 92: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	67, // 93: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	43, // 94: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 95: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	67, // [67:96] is the sub-list for method output_type
-	38, // [38:67] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	53, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	12, // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
+	10, // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
+	11, // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
+	12, // 5: rootfence.v1.ClusterMap.groups:type_name -> rootfence.v1.Group
+	9,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
+	7,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
+	5,  // 8: rootfence.v1.ClusterMap.repair:type_name -> rootfence.v1.RepairSettings
+	5,  // 9: rootfence.v1.SetRepairRequest.repair:type_name -> rootfence.v1.RepairSettings
+	8,  // 10: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
+	57, // 11: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	13, // 12: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
+	18, // 13: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
+	54, // 14: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	23, // 15: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	19, // 16: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
+	19, // 17: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
+	27, // 18: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	29, // 19: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	26, // 20: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	22, // 21: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
+	23, // 22: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	55, // 23: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	56, // 24: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	23, // 25: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
+	23, // 26: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
+	10, // 27: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	17, // 28: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	18, // 29: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	28, // 30: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	10, // 31: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	10, // 32: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	9,  // 33: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	11, // 34: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	57, // 35: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	4,  // 36: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	47, // 37: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	47, // 38: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	24, // 39: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
+	2,  // 40: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	16, // 41: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	20, // 42: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	30, // 43: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	50, // 44: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	14, // 45: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	32, // 46: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	34, // 47: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	35, // 48: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	36, // 49: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	39, // 50: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	37, // 51: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	6,  // 52: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
+	38, // 53: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	25, // 54: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	40, // 55: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	42, // 56: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	41, // 57: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
+	43, // 58: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	58, // 59: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	48, // 60: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	52, // 61: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	59, // 62: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	60, // 63: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	61, // 64: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	62, // 65: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	63, // 66: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	64, // 67: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	44, // 68: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 69: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	3,  // 70: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	17, // 71: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	21, // 72: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	31, // 73: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	51, // 74: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	15, // 75: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	33, // 76: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	46, // 77: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	46, // 78: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	46, // 79: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	46, // 80: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	46, // 81: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	46, // 82: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
+	46, // 83: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	46, // 84: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	46, // 85: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	46, // 86: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	46, // 87: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
+	46, // 88: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	65, // 89: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	49, // 90: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	49, // 91: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	66, // 92: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	66, // 93: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	67, // 94: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	68, // 95: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	68, // 96: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	69, // 97: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	45, // 98: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 99: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	70, // [70:100] is the sub-list for method output_type
+	40, // [40:70] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -4251,15 +4415,15 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_providers_proto_init()
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
-	file_rootfence_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	Cluster_ReplaceNode_FullMethodName     = "/rootfence.v1.Cluster/ReplaceNode"
 	Cluster_RemoveNode_FullMethodName      = "/rootfence.v1.Cluster/RemoveNode"
 	Cluster_SetAddress_FullMethodName      = "/rootfence.v1.Cluster/SetAddress"
+	Cluster_SetRepair_FullMethodName       = "/rootfence.v1.Cluster/SetRepair"
 	Cluster_RetireSecrets_FullMethodName   = "/rootfence.v1.Cluster/RetireSecrets"
 	Cluster_RegisterKeys_FullMethodName    = "/rootfence.v1.Cluster/RegisterKeys"
 	Cluster_AddService_FullMethodName      = "/rootfence.v1.Cluster/AddService"
@@ -73,6 +74,8 @@ type ClusterClient interface {
 	ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*MapChange, error)
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*MapChange, error)
 	SetAddress(ctx context.Context, in *SetAddressRequest, opts ...grpc.CallOption) (*MapChange, error)
+	// From cluster version 6.
+	SetRepair(ctx context.Context, in *SetRepairRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// Has every node refuse old token keys and CAs, without a restart.
 	RetireSecrets(ctx context.Context, in *RetireSecretsRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// Records which keys are the cluster's, before any node is given them. From cluster version 6.
@@ -222,6 +225,16 @@ func (c *clusterClient) SetAddress(ctx context.Context, in *SetAddressRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MapChange)
 	err := c.cc.Invoke(ctx, Cluster_SetAddress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) SetRepair(ctx context.Context, in *SetRepairRequest, opts ...grpc.CallOption) (*MapChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapChange)
+	err := c.cc.Invoke(ctx, Cluster_SetRepair_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -421,6 +434,8 @@ type ClusterServer interface {
 	ReplaceNode(context.Context, *ReplaceNodeRequest) (*MapChange, error)
 	RemoveNode(context.Context, *RemoveNodeRequest) (*MapChange, error)
 	SetAddress(context.Context, *SetAddressRequest) (*MapChange, error)
+	// From cluster version 6.
+	SetRepair(context.Context, *SetRepairRequest) (*MapChange, error)
 	// Has every node refuse old token keys and CAs, without a restart.
 	RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error)
 	// Records which keys are the cluster's, before any node is given them. From cluster version 6.
@@ -491,6 +506,9 @@ func (UnimplementedClusterServer) RemoveNode(context.Context, *RemoveNodeRequest
 }
 func (UnimplementedClusterServer) SetAddress(context.Context, *SetAddressRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetAddress not implemented")
+}
+func (UnimplementedClusterServer) SetRepair(context.Context, *SetRepairRequest) (*MapChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRepair not implemented")
 }
 func (UnimplementedClusterServer) RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireSecrets not implemented")
@@ -776,6 +794,24 @@ func _Cluster_SetAddress_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).SetAddress(ctx, req.(*SetAddressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_SetRepair_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRepairRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetRepair(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetRepair_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetRepair(ctx, req.(*SetRepairRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1140,6 +1176,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetAddress",
 			Handler:    _Cluster_SetAddress_Handler,
+		},
+		{
+			MethodName: "SetRepair",
+			Handler:    _Cluster_SetRepair_Handler,
 		},
 		{
 			MethodName: "RetireSecrets",

@@ -27,7 +27,7 @@ var auditActions = []string{
 	"block", "create-key", "create-root", "declare", "end-secrets",
 	"grow-service", "hold-requests", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind",
 	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-service", "remove-webhook",
-	"replace-node", "restore",
+	"repair-replica", "replace-node", "restore", "set-repair", "spread-leader", "spread-replica",
 	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-provider", "set-service", "set-webhook",
 	"settle", "signal-missed", "signal-revoked", "stop", "suspend", "tool-server", "unblock", "use-root", "vouch",
 }

@@ -16,7 +16,7 @@ func newNodeCommand() *cobra.Command {
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	for _, newCommand := range []func(*clusterFlags, *outputFlags) *cobra.Command{
 		newNodeAddCommand, newNodeMoveCommand, newNodeReplaceCommand, newNodeRemoveCommand,
-		newSetAddressCommand, newSafeToRestartCommand, newVouchCommand,
+		newSetAddressCommand, newSafeToRestartCommand, newVouchCommand, newNodeRepairCommand,
 	} {
 		command.AddCommand(newCommand(cluster, output))
 	}
@@ -43,8 +43,9 @@ func newNodeAddCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comman
 		Short: "Add an empty node that can hold what another holds",
 		Long: `Add an empty node that can hold what another holds, and write its configuration and keys
 beside the cluster file. It gets the settings in the other's node.json there, and the files that
-those name. Start it with "rootfence serve", and never bootstrap it. Then give it replicas with
-"rootfence node replace" or "rootfence node move".`,
+those name. Start it with "rootfence serve", and never bootstrap it. After three minutes the
+cluster gives it a share of the replicas and leaders, as far as its zone allows. To choose them
+yourself, use "rootfence node replace" or "rootfence node move".`,
 		Example: "  rootfence node add sink-3 --like sink-0 --host 10.0.0.7 --zone east",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -98,6 +99,9 @@ func beginReplace(
 	if err != nil {
 		return nil, err
 	}
+	if err := makeWayForReplace(ctx, cluster, before, request); err != nil {
+		return nil, err
+	}
 	change, err := callCluster(ctx, cluster, apiv1.ClusterClient.ReplaceNode, request)
 	if err != nil {
 		return nil, err
@@ -115,6 +119,33 @@ func beginReplace(
 			"name the old node first, or use `rootfence node remove`", request.From, request.To)
 	}
 	return change, err
+}
+
+// makeWayForReplace is for the groups in which the new node has already taken a third node's place, as its share.
+// That third node gets the old one's replica, so the group ends as if the replacement had come first.
+func makeWayForReplace(
+	ctx context.Context, cluster *clusterFlags, health *apiv1.Health, request *apiv1.ReplaceNodeRequest,
+) error {
+	for _, g := range groupsOn(health, request.From) {
+		if !slices.Contains(g.Members, request.To) || g.Log != "" && g.Log != g.Name {
+			continue
+		}
+		move := &apiv1.MoveReplicaRequest{Group: g.Name, From: request.From}
+		wasSpread, err := wasAudited(ctx, cluster, control.SpreadAction, func(e *apiv1.AuditEvent) bool {
+			var cameHere bool
+			move.To, cameHere = strings.CutSuffix(e.Detail, " to "+request.To)
+			isUp := func(n *apiv1.NodeHealth) bool { return n.Node.Name == move.To && n.Status != nil }
+			return e.Target == g.Name && cameHere && !slices.Contains(g.Members, move.To) &&
+				slices.ContainsFunc(health.Nodes, isUp)
+		})
+		if wasSpread {
+			_, err = callCluster(ctx, cluster, apiv1.ClusterClient.MoveReplica, move)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func checkRepeatedMove(ctx context.Context, cluster *clusterFlags, request *apiv1.MoveReplicaRequest) error {

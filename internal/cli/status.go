@@ -92,6 +92,9 @@ func writeHealth(w io.Writer, health *apiv1.Health, edges []edgeHealth) error {
 				g.Name, count(int(g.NearlyFullRoots), "root"), g.FullestRoot)
 		}
 	}
+	for _, line := range health.Repairs {
+		say(w, "Repair: %s.", line)
+	}
 	say(w, "The cluster version is %d.", health.ClusterVersion)
 	if len(health.Problems) == 0 {
 		say(w, "Cluster %s is healthy.", health.ClusterId)

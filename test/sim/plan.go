@@ -60,6 +60,8 @@ type plan struct {
 	steps bool
 	// stops has carriers stopped and finished.
 	stops bool
+	// repairAfter, if set, gives each node a zone, and has the cluster move replicas by itself.
+	repairAfter time.Duration
 	// addedService joins the services during the storm.
 	addedService string
 	// addsBeside puts it on the nodes of the first service, and not on new ones.
@@ -156,6 +158,9 @@ func (p *plan) clusterMap() *apiv1.ClusterMap {
 		}
 		m.Services = append(m.Services, listed)
 		add(service, topology.KindSink, service, p.partitions[service]...)
+	}
+	if p.repairAfter != 0 {
+		p.prepareForRepair(m)
 	}
 	if p.sharesLogs {
 		shareLogs(m.Groups)

@@ -87,3 +87,11 @@ func TestSeedsAtTheLowestVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestSeedsThatRepair(t *testing.T) {
+	runSeeds(t, FirstRepairingSeed, fixedSeeds/4, map[string]int{
+		"moved by itself: KIND_REPAIR": 200, "moved by itself: KIND_SPREAD": 30, "moved by itself: KIND_LEAD": 1,
+		"log: the group has committed an entry since this start": 100, "revoke: acknowledged": 200,
+		"disk: empty": 1, "disk: rolled back": 1,
+	})
+}

@@ -56,6 +56,8 @@ func Run(seed uint64, log io.Writer) Report {
 	switch {
 	case seed >= FirstSharingSeed:
 		drawSharing(&p, random)
+	case seed >= FirstRepairingSeed:
+		drawRepair(&p, random)
 	case seed >= FirstMovingSeed:
 		drawMoves(&p, random)
 	case seed >= FirstSteppingSeed:
@@ -213,6 +215,10 @@ func (w *world) storm() {
 	}
 	if w.plan.grows {
 		w.spawn(w.growServices)
+	}
+	if w.plan.repairAfter != 0 {
+		w.repairWhile(func() bool { return w.stormy })
+		w.spawn(w.causeLongOutages)
 	}
 	w.sleep(w.plan.storm)
 }

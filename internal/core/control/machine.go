@@ -71,6 +71,9 @@ func (m *machine) Apply(committed replica.Entry) any {
 	if entry.Event != nil {
 		m.audit.Append(entry.Event)
 	}
+	for _, event := range entry.Moves {
+		m.audit.Append(event)
+	}
 	return nil
 }
 

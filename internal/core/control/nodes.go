@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -52,10 +53,10 @@ func (d *draft) addNode(n *apiv1.Node) (*apiv1.AuditEvent, error) {
 	if err := limits.Count("nodes", len(d.Map.Nodes)+1, limits.Nodes); err != nil {
 		return nil, err
 	}
-	d.Map.Nodes = append(
-		d.Map.Nodes,
-		&apiv1.Node{Id: lastID + 1, Name: n.Name, Url: n.Url, PeerAddress: n.PeerAddress, Zone: n.Zone},
-	)
+	d.Map.Nodes = append(d.Map.Nodes, &apiv1.Node{
+		Id: lastID + 1, Name: n.Name, Url: n.Url, PeerAddress: n.PeerAddress, Zone: n.Zone,
+		TakesShare: d.clusterVersion() >= topology.SixthVersion,
+	})
 	return &apiv1.AuditEvent{Action: "add-node", Target: n.Name, Detail: n.Url}, nil
 }
 
@@ -144,6 +145,7 @@ func (d *draft) moveReplica(move *apiv1.MoveReplicaRequest) (*apiv1.AuditEvent, 
 		if len(tenants) > 1 {
 			event.Detail += fmt.Sprintf(", with all %d partitions of its log", len(tenants))
 		}
+		from.TakesShare = false
 		return event, swap(tenants, from, to)
 	case slices.Contains(g.Members, to.Id) && slices.Contains(g.FormerMembers, from.Id): // It is a repeat.
 		return nil, nil
@@ -189,6 +191,7 @@ func (d *draft) replaceNode(replace *apiv1.ReplaceNodeRequest) (*apiv1.AuditEven
 	if err := swap(groups, from, to); err != nil {
 		return nil, err
 	}
+	from.TakesShare = false
 	detail := fmt.Sprintf("by %s in %d groups", to.Name, len(groups))
 	if replace.Dead && !from.Removed {
 		from.Removed = true

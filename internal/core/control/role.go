@@ -46,6 +46,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.change(request, replica.AnswerTo(request, reply))
 	case *pb.RaiseVersion:
 		r.raiseVersion(request, replica.AnswerTo(request, reply))
+	case *pb.Repair:
+		r.repair(request, replica.AnswerTo(request, reply))
 	case *pb.Founded:
 		r.founded(request, replica.AnswerTo(request, reply))
 	case *pb.ConfiguredHeaders:

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/core/repair"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -47,7 +48,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	health := &apiv1.Health{
 		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.RecordedVersion()),
 		Groups: c.groups, Observed: observedServices(s.config.Cache.State()),
-		Fingerprints: s.config.Cache.State().Fingerprints,
+		Fingerprints: s.config.Cache.State().Fingerprints, Repairs: repair.Outlook(m, s.viewOf(m, c)),
 	}
 	for _, n := range m.Proto.Nodes {
 		if !n.Removed {

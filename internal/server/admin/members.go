@@ -155,7 +155,7 @@ func (c *cluster) checkMove(from, to string, dead bool, moves func(*apiv1.GroupH
 		if !moves(g) {
 			continue
 		}
-		if !canHold(c.nodes[to], g) {
+		if !canHold(c.nodes[to], g.Kind, g.Service) {
 			return reason.Invalid.Errorf("node %s lacks the configuration and keys for %s; add a node like %s, "+
 				"and move to that", to, g.Name, from)
 		}
@@ -180,9 +180,9 @@ func (c *cluster) waitsOnlyFor(g *apiv1.GroupHealth, node string) bool {
 	})
 }
 
-func canHold(n *apiv1.NodeStatus, g *apiv1.GroupHealth) bool {
-	if g.Kind == topology.KindSink {
-		return slices.Contains(n.Services, g.Service)
+func canHold(n *apiv1.NodeStatus, kind, service string) bool {
+	if kind == topology.KindSink {
+		return slices.Contains(n.Services, service)
 	}
 	return n.Authority
 }

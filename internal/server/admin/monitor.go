@@ -3,11 +3,13 @@ package admin
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/core/repair"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -15,13 +17,20 @@ import (
 const monitorInterval = 2 * time.Second
 
 // monitor has the node that leads the control group look at all the others now and then, until ctx ends.
+// The group's other members only note who answers, so that a change of leader does not put off a repair.
 func (s *Server) monitor(ctx context.Context) {
+	var attendance repair.Attendance
 	pause.Every(ctx, monitorInterval, func() {
-		if s.config.Host.LeaderOf(topology.Control) == s.config.Self {
-			m := s.config.Cache.Map()
-			answers := s.survey(ctx, nil)
+		m, leads := s.config.Cache.Map(), s.config.Host.LeaderOf(topology.Control) == s.config.Self
+		if !leads && !slices.Contains(m.Group(topology.Control).Members, s.config.Self) {
+			return
+		}
+		answers := s.survey(ctx, nil)
+		attendance.Note(time.Now(), m, func(id topology.NodeID) bool { return answers[id] != nil })
+		if leads {
 			s.informSilent(answers)
 			s.raiseVersion(ctx, m, answers)
+			s.repair(ctx, m, answers, &attendance)
 		}
 	})
 }

@@ -20,8 +20,11 @@ const (
 )
 
 // OpenFilesNeeded returns the least limit at which the node starts: four times what its groups and peers always need.
-func OpenFilesNeeded(m *topology.Map, node topology.NodeID) uint64 {
-	fixed := filesPerPeer * len(m.Proto.Nodes)
+func OpenFilesNeeded(m *topology.Map, node topology.NodeID) uint64 { return openFilesWith(m, node, 0) }
+
+// openFilesWith is OpenFilesNeeded for a node that is to get more replicas.
+func openFilesWith(m *topology.Map, node topology.NodeID, more int) uint64 {
+	fixed := filesPerPeer*len(m.Proto.Nodes) + filesPerStore*more
 	for _, g := range m.Groups {
 		if g.Log() == g.ID && slices.Contains(g.Members, node) {
 			fixed += filesPerStore

@@ -22,6 +22,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RepairMove_Kind int32
+
+const (
+	RepairMove_KIND_UNSPECIFIED RepairMove_Kind = 0
+	// The replica's node has been silent for too long.
+	RepairMove_KIND_REPAIR RepairMove_Kind = 1
+	// The replica goes to a node that has less than its share.
+	RepairMove_KIND_SPREAD RepairMove_Kind = 2
+	// Both nodes are members, and only the preferred leader changes.
+	RepairMove_KIND_LEAD RepairMove_Kind = 3
+)
+
+// Enum value maps for RepairMove_Kind.
+var (
+	RepairMove_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_REPAIR",
+		2: "KIND_SPREAD",
+		3: "KIND_LEAD",
+	}
+	RepairMove_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_REPAIR":      1,
+		"KIND_SPREAD":      2,
+		"KIND_LEAD":        3,
+	}
+)
+
+func (x RepairMove_Kind) Enum() *RepairMove_Kind {
+	p := new(RepairMove_Kind)
+	*p = x
+	return p
+}
+
+func (x RepairMove_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RepairMove_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_rootfence_internal_v1_control_proto_enumTypes[0].Descriptor()
+}
+
+func (RepairMove_Kind) Type() protoreflect.EnumType {
+	return &file_rootfence_internal_v1_control_proto_enumTypes[0]
+}
+
+func (x RepairMove_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RepairMove_Kind.Descriptor instead.
+func (RepairMove_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18, 0}
+}
+
 // What the control group replicates, and every node caches.
 type ControlState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1009,6 +1064,7 @@ type ChangeControl struct {
 	//	*ChangeControl_RemoveNode
 	//	*ChangeControl_AddService
 	//	*ChangeControl_SetAddress
+	//	*ChangeControl_SetRepair
 	//	*ChangeControl_RetireSecrets
 	//	*ChangeControl_RegisterKeys
 	//	*ChangeControl_CreateKey
@@ -1126,6 +1182,15 @@ func (x *ChangeControl) GetSetAddress() *apiv1.SetAddressRequest {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeControl_SetAddress); ok {
 			return x.SetAddress
+		}
+	}
+	return nil
+}
+
+func (x *ChangeControl) GetSetRepair() *apiv1.SetRepairRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_SetRepair); ok {
+			return x.SetRepair
 		}
 	}
 	return nil
@@ -1308,6 +1373,10 @@ type ChangeControl_SetAddress struct {
 	SetAddress *apiv1.SetAddressRequest `protobuf:"bytes,20,opt,name=set_address,json=setAddress,proto3,oneof"`
 }
 
+type ChangeControl_SetRepair struct {
+	SetRepair *apiv1.SetRepairRequest `protobuf:"bytes,300,opt,name=set_repair,json=setRepair,proto3,oneof"`
+}
+
 type ChangeControl_RetireSecrets struct {
 	RetireSecrets *apiv1.RetireSecretsRequest `protobuf:"bytes,21,opt,name=retire_secrets,json=retireSecrets,proto3,oneof"`
 }
@@ -1379,6 +1448,8 @@ func (*ChangeControl_RemoveNode) isChangeControl_Change() {}
 func (*ChangeControl_AddService) isChangeControl_Change() {}
 
 func (*ChangeControl_SetAddress) isChangeControl_Change() {}
+
+func (*ChangeControl_SetRepair) isChangeControl_Change() {}
 
 func (*ChangeControl_RetireSecrets) isChangeControl_Change() {}
 
@@ -1463,6 +1534,128 @@ func (x *RaiseVersion) GetMapVersion() uint64 {
 	return 0
 }
 
+// From version 6. Makes the moves that an authority node has chosen against one map. Reply: ControlState.
+type Repair struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Moves         []*RepairMove          `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Repair) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Repair) GetMoves() []*RepairMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+type RepairMove struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  RepairMove_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=rootfence.internal.v1.RepairMove_Kind" json:"kind,omitempty"`
+	// A group with a log of its own, or the first tenant of a shared one.
+	Log           uint32 `protobuf:"varint,2,opt,name=log,proto3" json:"log,omitempty"`
+	From          uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairMove) Reset() {
+	*x = RepairMove{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairMove) ProtoMessage() {}
+
+func (x *RepairMove) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairMove.ProtoReflect.Descriptor instead.
+func (*RepairMove) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RepairMove) GetKind() RepairMove_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return RepairMove_KIND_UNSPECIFIED
+}
+
+func (x *RepairMove) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *RepairMove) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RepairMove) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // Says that an added partition has had a leader, so that the map drops its founders. Reply: Empty.
 type Founded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1473,7 +1666,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1678,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1691,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -1520,7 +1713,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1725,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1738,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -1570,14 +1763,16 @@ type ControlEntry struct {
 	Event   *apiv1.AuditEvent      `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
 	EventId string                 `protobuf:"bytes,4,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
 	// From version 6.
-	Scrub         *Scrub `protobuf:"bytes,210,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	Scrub *Scrub `protobuf:"bytes,210,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	// From version 6. The events of a Repair.
+	Moves         []*apiv1.AuditEvent `protobuf:"bytes,300,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1784,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1797,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -1640,6 +1835,13 @@ func (x *ControlEntry) GetScrub() *Scrub {
 	return nil
 }
 
+func (x *ControlEntry) GetMoves() []*apiv1.AuditEvent {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
 // A question from one node to another, or its answer. A state counts only from an authority node.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1659,14 +1861,16 @@ type Probe struct {
 	// Asks the node to try its disk, and its links to these nodes, before it answers.
 	Examination *Examination `protobuf:"bytes,40,opt,name=examination,proto3" json:"examination,omitempty"`
 	// From an authority node to the others. One that does not know the field passes over it.
-	Owed          *OwedBound `protobuf:"bytes,60,opt,name=owed,proto3" json:"owed,omitempty"`
+	Owed *OwedBound `protobuf:"bytes,60,opt,name=owed,proto3" json:"owed,omitempty"`
+	// From an authority node to one that it is about to cut off. One that does not know the field passes over it.
+	Drain         *Drain `protobuf:"bytes,300,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1882,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1895,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1764,6 +1968,67 @@ func (x *Probe) GetOwed() *OwedBound {
 	return nil
 }
 
+func (x *Probe) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+// Has a node's proxies take no new call for a while.
+type Drain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Ends the drain with this id early.
+	Over          bool `protobuf:"varint,2,opt,name=over,proto3" json:"over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drain) Reset() {
+	*x = Drain{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drain) ProtoMessage() {}
+
+func (x *Drain) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drain.ProtoReflect.Descriptor instead.
+func (*Drain) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Drain) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Drain) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
 // A signal that some shards could not be told of.
 type OwedBound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1778,7 +2043,7 @@ type OwedBound struct {
 
 func (x *OwedBound) Reset() {
 	*x = OwedBound{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2055,7 @@ func (x *OwedBound) String() string {
 func (*OwedBound) ProtoMessage() {}
 
 func (x *OwedBound) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2068,7 @@ func (x *OwedBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedBound.ProtoReflect.Descriptor instead.
 func (*OwedBound) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OwedBound) GetDigest() []byte {
@@ -1838,7 +2103,7 @@ type Examination struct {
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2115,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2128,7 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Examination) GetPeers() []uint64 {
@@ -1892,7 +2157,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2169,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2182,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -1954,7 +2219,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2231,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2244,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -2073,7 +2338,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x125\n" +
-	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\x92\f\n" +
+	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xd4\f\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -2084,7 +2349,9 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\vadd_service\x18\x06 \x01(\v2\x1f.rootfence.v1.AddServiceRequestH\x00R\n" +
 	"addService\x12B\n" +
 	"\vset_address\x18\x14 \x01(\v2\x1f.rootfence.v1.SetAddressRequestH\x00R\n" +
-	"setAddress\x12K\n" +
+	"setAddress\x12@\n" +
+	"\n" +
+	"set_repair\x18\xac\x02 \x01(\v2\x1e.rootfence.v1.SetRepairRequestH\x00R\tsetRepair\x12K\n" +
 	"\x0eretire_secrets\x18\x15 \x01(\v2\".rootfence.v1.RetireSecretsRequestH\x00R\rretireSecrets\x12I\n" +
 	"\rregister_keys\x18\xd2\x01 \x01(\v2!.rootfence.v1.RegisterKeysRequestH\x00R\fregisterKeys\x12A\n" +
 	"\n" +
@@ -2112,18 +2379,34 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fRaiseVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"\x1f\n" +
+	"mapVersion\"b\n" +
+	"\x06Repair\x12\x1f\n" +
+	"\vmap_version\x18\x01 \x01(\x04R\n" +
+	"mapVersion\x127\n" +
+	"\x05moves\x18\x02 \x03(\v2!.rootfence.internal.v1.RepairMoveR\x05moves\"\xcd\x01\n" +
+	"\n" +
+	"RepairMove\x12:\n" +
+	"\x04kind\x18\x01 \x01(\x0e2&.rootfence.internal.v1.RepairMove.KindR\x04kind\x12\x10\n" +
+	"\x03log\x18\x02 \x01(\rR\x03log\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x04R\x02to\"M\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_REPAIR\x10\x01\x12\x0f\n" +
+	"\vKIND_SPREAD\x10\x02\x12\r\n" +
+	"\tKIND_LEAD\x10\x03\"\x1f\n" +
 	"\aFounded\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"M\n" +
 	"\vRecordEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\x05event\x18\x02 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\"\xe1\x01\n" +
+	"\x05event\x18\x02 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\"\x92\x02\n" +
 	"\fControlEntry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\x05state\x18\x02 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x12.\n" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
 	"\bevent_id\x18\x04 \x01(\tR\aeventId\x123\n" +
-	"\x05scrub\x18\xd2\x01 \x01(\v2\x1c.rootfence.internal.v1.ScrubR\x05scrub\"\xef\x03\n" +
+	"\x05scrub\x18\xd2\x01 \x01(\v2\x1c.rootfence.internal.v1.ScrubR\x05scrub\x12/\n" +
+	"\x05moves\x18\xac\x02 \x03(\v2\x18.rootfence.v1.AuditEventR\x05moves\"\xa4\x04\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
@@ -2134,7 +2417,11 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04note\x18\a \x01(\v2\".rootfence.internal.v1.ServiceNoteR\x04note\x12=\n" +
 	"\x05proxy\x18\x96\x01 \x01(\v2&.rootfence.internal.v1.ConfiguredProxyR\x05proxy\x12D\n" +
 	"\vexamination\x18( \x01(\v2\".rootfence.internal.v1.ExaminationR\vexamination\x124\n" +
-	"\x04owed\x18< \x01(\v2 .rootfence.internal.v1.OwedBoundR\x04owed\"\x80\x01\n" +
+	"\x04owed\x18< \x01(\v2 .rootfence.internal.v1.OwedBoundR\x04owed\x123\n" +
+	"\x05drain\x18\xac\x02 \x01(\v2\x1c.rootfence.internal.v1.DrainR\x05drain\"+\n" +
+	"\x05Drain\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04over\x18\x02 \x01(\bR\x04over\"\x80\x01\n" +
 	"\tOwedBound\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12C\n" +
@@ -2166,124 +2453,135 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_control_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_rootfence_internal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
-	(*ControlState)(nil),                // 0: rootfence.internal.v1.ControlState
-	(*EdgeHolder)(nil),                  // 1: rootfence.internal.v1.EdgeHolder
-	(*FindEdgesBehind)(nil),             // 2: rootfence.internal.v1.FindEdgesBehind
-	(*EdgesBehind)(nil),                 // 3: rootfence.internal.v1.EdgesBehind
-	(*ServiceHold)(nil),                 // 4: rootfence.internal.v1.ServiceHold
-	(*ToolServers)(nil),                 // 5: rootfence.internal.v1.ToolServers
-	(*UpstreamSecrets)(nil),             // 6: rootfence.internal.v1.UpstreamSecrets
-	(*NoteSecrets)(nil),                 // 7: rootfence.internal.v1.NoteSecrets
-	(*NoteToolServer)(nil),              // 8: rootfence.internal.v1.NoteToolServer
-	(*FirstUpstream)(nil),               // 9: rootfence.internal.v1.FirstUpstream
-	(*ConfiguredHeaders)(nil),           // 10: rootfence.internal.v1.ConfiguredHeaders
-	(*ConfiguredProxy)(nil),             // 11: rootfence.internal.v1.ConfiguredProxy
-	(*ServiceSettings)(nil),             // 12: rootfence.internal.v1.ServiceSettings
-	(*StoredKey)(nil),                   // 13: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 14: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 15: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 16: rootfence.internal.v1.RaiseVersion
-	(*Founded)(nil),                     // 17: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 18: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 19: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 20: rootfence.internal.v1.Probe
-	(*OwedBound)(nil),                   // 21: rootfence.internal.v1.OwedBound
-	(*Examination)(nil),                 // 22: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 23: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 24: rootfence.internal.v1.AuditCursor
-	nil,                                 // 25: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 26: rootfence.v1.ClusterMap
-	(*apiv1.KeyFingerprints)(nil),       // 27: rootfence.v1.KeyFingerprints
-	(*apiv1.Webhook)(nil),               // 28: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 29: rootfence.v1.Provider
-	(*Observation)(nil),                 // 30: rootfence.internal.v1.Observation
-	(*apiv1.NoteSecretsRequest)(nil),    // 31: rootfence.v1.NoteSecretsRequest
-	(*apiv1.ProxySettings)(nil),         // 32: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 33: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 34: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 35: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 36: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 37: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 38: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 39: rootfence.v1.SetAddressRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 40: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 41: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 42: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 43: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 44: rootfence.v1.GrowServiceRequest
-	(*apiv1.RemoveServiceRequest)(nil),  // 45: rootfence.v1.RemoveServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 46: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 47: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 48: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 49: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 50: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 51: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 52: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 53: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 54: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 55: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 56: rootfence.internal.v1.UncheckedEvent
+	(RepairMove_Kind)(0),                // 0: rootfence.internal.v1.RepairMove.Kind
+	(*ControlState)(nil),                // 1: rootfence.internal.v1.ControlState
+	(*EdgeHolder)(nil),                  // 2: rootfence.internal.v1.EdgeHolder
+	(*FindEdgesBehind)(nil),             // 3: rootfence.internal.v1.FindEdgesBehind
+	(*EdgesBehind)(nil),                 // 4: rootfence.internal.v1.EdgesBehind
+	(*ServiceHold)(nil),                 // 5: rootfence.internal.v1.ServiceHold
+	(*ToolServers)(nil),                 // 6: rootfence.internal.v1.ToolServers
+	(*UpstreamSecrets)(nil),             // 7: rootfence.internal.v1.UpstreamSecrets
+	(*NoteSecrets)(nil),                 // 8: rootfence.internal.v1.NoteSecrets
+	(*NoteToolServer)(nil),              // 9: rootfence.internal.v1.NoteToolServer
+	(*FirstUpstream)(nil),               // 10: rootfence.internal.v1.FirstUpstream
+	(*ConfiguredHeaders)(nil),           // 11: rootfence.internal.v1.ConfiguredHeaders
+	(*ConfiguredProxy)(nil),             // 12: rootfence.internal.v1.ConfiguredProxy
+	(*ServiceSettings)(nil),             // 13: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 14: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 15: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 16: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 17: rootfence.internal.v1.RaiseVersion
+	(*Repair)(nil),                      // 18: rootfence.internal.v1.Repair
+	(*RepairMove)(nil),                  // 19: rootfence.internal.v1.RepairMove
+	(*Founded)(nil),                     // 20: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 21: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 22: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 23: rootfence.internal.v1.Probe
+	(*Drain)(nil),                       // 24: rootfence.internal.v1.Drain
+	(*OwedBound)(nil),                   // 25: rootfence.internal.v1.OwedBound
+	(*Examination)(nil),                 // 26: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 27: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 28: rootfence.internal.v1.AuditCursor
+	nil,                                 // 29: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 30: rootfence.v1.ClusterMap
+	(*apiv1.KeyFingerprints)(nil),       // 31: rootfence.v1.KeyFingerprints
+	(*apiv1.Webhook)(nil),               // 32: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 33: rootfence.v1.Provider
+	(*Observation)(nil),                 // 34: rootfence.internal.v1.Observation
+	(*apiv1.NoteSecretsRequest)(nil),    // 35: rootfence.v1.NoteSecretsRequest
+	(*apiv1.ProxySettings)(nil),         // 36: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 37: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 38: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 39: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 40: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 41: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 42: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 43: rootfence.v1.SetAddressRequest
+	(*apiv1.SetRepairRequest)(nil),      // 44: rootfence.v1.SetRepairRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 45: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 46: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 47: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 48: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 49: rootfence.v1.GrowServiceRequest
+	(*apiv1.RemoveServiceRequest)(nil),  // 50: rootfence.v1.RemoveServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 51: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 52: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 53: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 54: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 55: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 56: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 57: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 58: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 59: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 60: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 61: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	26, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	13, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	27, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	28, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	29, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	30, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	12, // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
-	6,  // 7: rootfence.internal.v1.ControlState.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
-	9,  // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
-	5,  // 9: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
-	4,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
-	1,  // 11: rootfence.internal.v1.ControlState.edges:type_name -> rootfence.internal.v1.EdgeHolder
-	31, // 12: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
-	9,  // 13: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	10, // 14: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	32, // 15: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	33, // 16: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	1,  // 17: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
-	34, // 18: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	35, // 19: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	36, // 20: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	37, // 21: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	38, // 22: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	39, // 23: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	40, // 24: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	41, // 25: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
-	13, // 26: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	42, // 27: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	43, // 28: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	44, // 29: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	45, // 30: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
-	46, // 31: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	47, // 32: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	48, // 33: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	49, // 34: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	50, // 35: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	51, // 36: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	52, // 37: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	4,  // 38: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	53, // 39: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	0,  // 40: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	53, // 41: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	54, // 42: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	0,  // 43: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	55, // 44: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	12, // 45: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	23, // 46: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	11, // 47: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	22, // 48: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	21, // 49: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	56, // 50: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	25, // 51: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	30, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	14, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	31, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	32, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	33, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	34, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	13, // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	7,  // 7: rootfence.internal.v1.ControlState.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
+	10, // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
+	6,  // 9: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
+	5,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
+	2,  // 11: rootfence.internal.v1.ControlState.edges:type_name -> rootfence.internal.v1.EdgeHolder
+	35, // 12: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
+	10, // 13: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	11, // 14: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	36, // 15: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	37, // 16: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	2,  // 17: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
+	38, // 18: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	39, // 19: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	40, // 20: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	41, // 21: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	42, // 22: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	43, // 23: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	44, // 24: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
+	45, // 25: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	46, // 26: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	14, // 27: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	47, // 28: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	48, // 29: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	49, // 30: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	50, // 31: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
+	51, // 32: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	52, // 33: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	53, // 34: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	54, // 35: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	55, // 36: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	56, // 37: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	57, // 38: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	5,  // 39: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	19, // 40: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
+	0,  // 41: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
+	58, // 42: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	1,  // 43: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	58, // 44: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	59, // 45: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	58, // 46: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
+	1,  // 47: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	60, // 48: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	13, // 49: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	27, // 50: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	12, // 51: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	26, // 52: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	25, // 53: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	24, // 54: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	61, // 55: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	29, // 56: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2301,6 +2599,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_RemoveNode)(nil),
 		(*ChangeControl_AddService)(nil),
 		(*ChangeControl_SetAddress)(nil),
+		(*ChangeControl_SetRepair)(nil),
 		(*ChangeControl_RetireSecrets)(nil),
 		(*ChangeControl_RegisterKeys)(nil),
 		(*ChangeControl_CreateKey)(nil),
@@ -2322,13 +2621,14 @@ func file_rootfence_internal_v1_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   26,
+			NumEnums:      1,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_rootfence_internal_v1_control_proto_goTypes,
 		DependencyIndexes: file_rootfence_internal_v1_control_proto_depIdxs,
+		EnumInfos:         file_rootfence_internal_v1_control_proto_enumTypes,
 		MessageInfos:      file_rootfence_internal_v1_control_proto_msgTypes,
 	}.Build()
 	File_rootfence_internal_v1_control_proto = out.File

@@ -10,6 +10,7 @@ import "github.com/rootfence/rootfence/api/apiv1"
 func (*WatchControl) ReplyType() *ControlState  { return nil }
 func (*ChangeControl) ReplyType() *ControlState { return nil }
 func (*RaiseVersion) ReplyType() *ControlState  { return nil }
+func (*Repair) ReplyType() *ControlState        { return nil }
 func (*Founded) ReplyType() *Empty              { return nil }
 func (*FirstUpstream) ReplyType() *Empty        { return nil }
 func (*ConfiguredHeaders) ReplyType() *Empty    { return nil }

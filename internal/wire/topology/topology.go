@@ -234,9 +234,9 @@ func (m *Map) NodeName(id NodeID) string {
 // HasHosted reports whether the node is or was a member of a group of the owner: a service, or KindAuthority.
 func (m *Map) HasHosted(node NodeID, owner string) bool { return m.hostings[hosting{node, owner}] }
 
-// IsEmptied reports a node that has hosted the service, and whose replicas have all been moved, as before its removal.
+// IsEmptied reports a node that has hosted the service, and whose replicas an operator has moved, as before a removal.
 func (m *Map) IsEmptied(node NodeID, service string) bool {
-	return m.HasHosted(node, service) && !m.members[node]
+	return m.HasHosted(node, service) && !m.members[node] && !m.nodes[node].GetTakesShare()
 }
 
 // Shard returns the authority shard that owns the slot.

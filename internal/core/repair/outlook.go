@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// Outlook says, for `rootfence status`, what repair will do about each silent node.
+func Outlook(m *topology.Map, view View) (lines []string) {
+	if m.Proto.Repair.GetOff() {
+		return []string{"it is off, so nothing replaces a lost node; `rootfence node repair on` turns it on"}
+	}
+	if !m.Repairs() {
+		return nil
+	}
+	p := newPlanner(m, view)
+	for _, id := range liveNodes(m) {
+		if line := p.outlookOf(id); line != "" {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+func (p *planner) outlookOf(id topology.NodeID) string {
+	if p.Answers(id) {
+		return ""
+	}
+	name, holds, held := p.m.NodeName(id), false, false
+	for _, g := range p.m.Groups {
+		switch held = held || g.HasHad(id); {
+		case g.Log() != g.ID || !slices.Contains(g.Members, id):
+		case !slices.Contains(p.logs, g):
+			return fmt.Sprintf("%s cannot move off %s until it has a leader and most of its members", g.Name, name)
+		case len(p.heirs(g, id)) == 0:
+			return fmt.Sprintf("no node in a free zone is fit to take %s from %[2]s; "+
+				"add one with `rootfence node add NAME --like %[2]s --host HOST`", g.Name, name)
+		default:
+			holds = true
+		}
+	}
+	switch {
+	case holds:
+		return fmt.Sprintf("the replicas of %s move once it has been silent for %v", name, p.m.RepairAfter())
+	case held:
+		return fmt.Sprintf("other nodes have taken the replicas of %s; "+
+			"if it is gone for good, run `rootfence node remove %[1]s`", name)
+	}
+	return ""
+}

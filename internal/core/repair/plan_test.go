@@ -1,0 +1,167 @@
+package repair_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/repair"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+type ids = []topology.NodeID
+
+// scene is a cluster of shards, whose nodes have been as they are for some time.
+type scene struct {
+	// zones has a letter for each node, and groups a digit for each member.
+	zones, groups        string
+	silent, unfit, added ids
+	// voters, if set, are those of the first group.
+	voters  ids
+	minutes int
+	edit    func(*apiv1.ClusterMap)
+}
+
+func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
+	p := &apiv1.ClusterMap{ClusterVersion: uint32(topology.SixthVersion)}
+	for i, zone := range s.zones {
+		p.Nodes = append(p.Nodes, &apiv1.Node{
+			Id: uint64(i + 1), Name: fmt.Sprint("n", i+1), Zone: string(zone),
+			TakesShare: slices.Contains(s.added, topology.NodeID(i+1)),
+		})
+	}
+	groups := strings.Fields(s.groups)
+	for i, members := range groups {
+		first, last := topology.Range(i, len(groups))
+		g := &apiv1.Group{
+			Id: uint32(i + 1), Name: fmt.Sprint("g", i+1), Kind: topology.KindAuthority,
+			FirstSlot: uint32(first), LastSlot: uint32(last),
+		}
+		for _, digit := range members {
+			g.Members = append(g.Members, uint64(digit-'0'))
+		}
+		p.Groups = append(p.Groups, g)
+	}
+	if s.edit != nil {
+		s.edit(p)
+	}
+	m := must.Get(topology.New(p))
+	isSilent := func(id topology.NodeID) bool { return slices.Contains(s.silent, id) }
+	view := repair.View{
+		Answers: func(id topology.NodeID) bool { return !isSilent(id) },
+		Accepts: func(id topology.NodeID, _ *topology.Group) bool {
+			return !isSilent(id) && !slices.Contains(s.unfit, id)
+		},
+		Groups: map[topology.GroupID]repair.Standing{},
+	}
+	for i, g := range m.Groups {
+		standing := repair.Standing{Voters: g.Members, Ready: slices.DeleteFunc(slices.Clone(g.Members), isSilent)}
+		if i == 0 && s.voters != nil {
+			standing.Voters = s.voters
+		}
+		view.Groups[g.ID] = standing
+	}
+	attendance := &repair.Attendance{}
+	for second := range 60*s.minutes + 1 {
+		attendance.Note(time.Unix(int64(second), 0), m, view.Answers)
+	}
+	return m, view, attendance
+}
+
+func TestPlan(t *testing.T) {
+	for name, c := range map[string]struct {
+		scene
+		want string
+	}{
+		"a lost node":         {scene{zones: "abcc", groups: "123", silent: ids{3}, minutes: 3}, "g1:3>4"},
+		"a reboot":            {scene{zones: "abcc", groups: "123", silent: ids{3}, minutes: 2}, ""},
+		"no free zone":        {scene{zones: "abca", groups: "123", silent: ids{3}, minutes: 3}, ""},
+		"one zone":            {scene{zones: "aaaa", groups: "123", silent: ids{3}, minutes: 3}, ""},
+		"no majority":         {scene{zones: "abcde", groups: "123", silent: ids{2, 3}, minutes: 3}, ""},
+		"the emptiest":        {scene{zones: "abcde", groups: "123 124", silent: ids{3}, minutes: 3}, "g1:3>5"},
+		"two of five":         {scene{zones: "abcdefg", groups: "12345", silent: ids{1, 2}, minutes: 3}, "g1:1>6"},
+		"five in three zones": {scene{zones: "aabbcab", groups: "12345", silent: ids{3}, minutes: 3}, "g1:3>7"},
+		"five in two zones":   {scene{zones: "aabbcab", groups: "12345", silent: ids{5}, minutes: 3}, ""},
+		"not set up":          {scene{zones: "abcd", groups: "123", silent: ids{3}, unfit: ids{4}, minutes: 3}, ""},
+		"a few at a time": {
+			scene{zones: "abcd", groups: "123 231 312", silent: ids{3}, minutes: 3}, "g1:3>4 g2:3>4",
+		},
+		"one is still being copied": {
+			scene{zones: "abcd", groups: "124 231 312", voters: ids{1, 2, 3}, silent: ids{3}, minutes: 3}, "g2:3>4",
+		},
+		"another member is arriving": {
+			scene{zones: "abcde", groups: "124", voters: ids{1, 2, 3}, silent: ids{2}, minutes: 3}, "",
+		},
+		"the newcomer is lost, and the old member is back": {
+			scene{zones: "abcde", groups: "124", voters: ids{1, 2, 5}, silent: ids{4}, minutes: 3}, "g1:4>5",
+		},
+		"off": {scene{zones: "abcd", groups: "123", silent: ids{3}, minutes: 3, edit: func(m *apiv1.ClusterMap) {
+			m.Repair = &apiv1.RepairSettings{Off: true}
+		}}, ""},
+		"version 5": {scene{zones: "abcd", groups: "123", silent: ids{3}, minutes: 3, edit: func(m *apiv1.ClusterMap) {
+			m.ClusterVersion--
+		}}, ""},
+		"an added node":       {scene{zones: "abcc", groups: "123 231", added: ids{4}, minutes: 3}, "g1:3>4"},
+		"it has just started": {scene{zones: "abcc", groups: "123 231", added: ids{4}, minutes: 2}, ""},
+		"an emptied node":     {scene{zones: "abcc", groups: "123 231", minutes: 3}, ""},
+		"no share of a group that lacks a member": {
+			scene{zones: "abcc", groups: "123 231", added: ids{4}, silent: ids{1}, minutes: 3}, "",
+		},
+	} {
+		var got []string
+		for _, move := range repair.Plan(c.build()) {
+			got = append(got, fmt.Sprintf("g%d:%d>%d", move.Log, move.From, move.To))
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestAPauseOfTheAskerIsNoSilence(t *testing.T) {
+	m, view, attendance := scene{zones: "abcd", groups: "123", silent: ids{3}}.build()
+	attendance.Note(time.Unix(3600, 0), m, view.Answers)
+	if moves := repair.Plan(m, view, attendance); moves != nil {
+		t.Fatal(moves)
+	}
+}
+
+func TestSpreadingEndsWithEvenShares(t *testing.T) {
+	groups := strings.Fields(strings.Repeat("123 231 312 ", 4))
+	for rounds := 0; ; rounds++ {
+		s := scene{zones: "abcabc", groups: strings.Join(groups, " "), added: ids{4, 5, 6}, minutes: 3}
+		moves := repair.Plan(s.build())
+		if moves == nil {
+			break
+		}
+		if rounds > 12 {
+			t.Fatalf("it still makes the moves %v", moves)
+		}
+		for _, move := range moves {
+			from, to := fmt.Sprint(move.From), fmt.Sprint(move.To)
+			groups[move.Log-1] = strings.NewReplacer(from, to, to, from).Replace(groups[move.Log-1])
+		}
+	}
+	all := " " + strings.Join(groups, " ")
+	for _, node := range "123456" {
+		if strings.Count(all, string(node)) != 6 || strings.Count(all, " "+string(node)) != 2 {
+			t.Errorf("node %c lacks its share of%s", node, all)
+		}
+	}
+}
+
+func TestOutlook(t *testing.T) {
+	for want, s := range map[string]scene{
+		"once it has been silent for 3m0s": {zones: "abcd", groups: "123", silent: ids{3}},
+		"no node in a free zone":           {zones: "abca", groups: "123", silent: ids{3}},
+		"most of its members":              {zones: "abcd", groups: "123", silent: ids{2, 3}},
+	} {
+		if m, view, _ := s.build(); !strings.Contains(strings.Join(repair.Outlook(m, view), "\n"), want) {
+			t.Errorf("got %q, want %q", repair.Outlook(m, view), want)
+		}
+	}
+}
