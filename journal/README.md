@@ -41,6 +41,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [Replication is actors behind one small interface](actors.md)
 - [Every start is suspect](restart-rule.md)
 - [A clean stop leaves a farewell with its peers](farewell.md)
+- [A pass from the leader takes the place of a silent member's answer](a-pass-from-the-leader.md)
+- [The cluster replaces a silent node by itself](repair-without-a-person.md)
 - [After a restart of a whole group, only cuts go on until the store answers](rollback-without-the-store.md)
 - [One log for all of a node's groups](shared-log.md)
 - [The store is Pebble with no log of its own](store.md)

@@ -16,7 +16,7 @@ import (
 
 func newSetAddressCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	var site config.Site
-	var offline bool
+	var offline, stopped bool
 	command := &cobra.Command{
 		Use:   "set-address NODE --host HOST",
 		Short: "Give a node a new host or new ports, and keep its data",
@@ -44,8 +44,8 @@ the same commands again without --offline.`,
 			}
 			var change *apiv1.MapChange
 			if !offline {
-				request := &apiv1.SetAddressRequest{Node: relocation.Entry}
-				if change, err = callCluster(
+				request := &apiv1.SetAddressRequest{Node: relocation.Entry, Stopped: stopped}
+				if change, err = changeService(
 					command.Context(),
 					cluster,
 					apiv1.ClusterClient.SetAddress,
@@ -70,6 +70,7 @@ the same commands again without --offline.`,
 	command.Flags().IntVar(&site.OperatorPort, "operator-port", 0,
 		"an authority node's port for operators (default: the one it has, or with --port the last of its ports)")
 	command.Flags().BoolVar(&offline, "offline", false, "only write files, because the authority is out of reach")
+	addStoppedFlag(command, &stopped)
 	return command
 }
 

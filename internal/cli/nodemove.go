@@ -80,7 +80,7 @@ If you interrupt it, run it again.`,
 			if err := awaitMoves(command, cluster, change.Map, request.To); err != nil {
 				return err
 			}
-			return removeNode(command, cluster, output, request.From)
+			return removeNode(command, cluster, output, request.From, false)
 		},
 	}
 	command.Flags().BoolVar(&request.Dead, "dead", false, "the old node is gone for good, "+
@@ -183,7 +183,8 @@ func wasAudited(
 }
 
 func newNodeRemoveCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
-	return &cobra.Command{
+	var stopped bool
+	command := &cobra.Command{
 		Use:     "remove NODE",
 		Short:   "Remove a node that holds no replica, for good",
 		Example: "  rootfence node remove sink-0",
@@ -192,17 +193,24 @@ func newNodeRemoveCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 			if err := cluster.checkPlanEditable(); err != nil {
 				return err
 			}
-			return removeNode(command, cluster, output, args[0])
+			return removeNode(command, cluster, output, args[0], stopped)
 		},
 	}
+	addStoppedFlag(command, &stopped)
+	return command
 }
 
-func removeNode(command *cobra.Command, cluster *clusterFlags, output *outputFlags, node string) error {
-	change, err := callCluster(
+func addStoppedFlag(command *cobra.Command, stopped *bool) {
+	command.Flags().BoolVar(stopped, "stopped", false,
+		"the node has stopped and is not only paused, so do not wait to see whether its proxies have calls")
+}
+
+func removeNode(command *cobra.Command, cluster *clusterFlags, output *outputFlags, node string, stopped bool) error {
+	change, err := changeService(
 		command.Context(),
 		cluster,
 		apiv1.ClusterClient.RemoveNode,
-		&apiv1.RemoveNodeRequest{Node: node},
+		&apiv1.RemoveNodeRequest{Node: node, Stopped: stopped},
 	)
 	if err != nil {
 		return err

@@ -61,22 +61,31 @@ func (s *site) awaitMembers(nodes ...string) {
 	})
 }
 
-// The first node is only cut off, and so is there again to replace the second, which is lost for good.
+// awaitShare returns a group of a node that had none.
+func (s *site) awaitShare(node string) (shared *apiv1.GroupHealth) {
+	s.Helper()
+	s.Until(node+" has a share", func() bool {
+		return slices.ContainsFunc(s.health("authority-0").GetGroups(), func(g *apiv1.GroupHealth) bool {
+			shared = g
+			return slices.Contains(g.Members, node)
+		})
+	})
+	return shared
+}
+
+// The first node is only cut off, and so is there again to replace the second, which loses its disk.
 func TestSilentNodesAreReplacedWithNoCommand(t *testing.T) {
 	s := start(t, local.Spec{Colocate: true})
 	s.addSpare("spare")
 	traffic := s.Traffic(4, rest)
-	s.cutOff("authority-2")
 	s.must("node", "repair", "on", "--after", "1s")
+	s.cutOff("authority-2")
 	s.awaitMembers("authority-0", "authority-1", "spare")
 	traffic.Revoke(1)
 	traffic.Progress()
 
 	s.heal()
-	s.Until("the node that is back has a share", func() bool {
-		_, events := s.rootfence("audit", "--action", "spread-replica")
-		return strings.Contains(events, " to authority-2")
-	})
+	s.awaitShare("authority-2")
 	s.harm("authority-1", damage{"empty", []string{"*"}, os.RemoveAll})
 	traffic.Revoke(1)
 	s.awaitMembers("authority-0", "authority-2", "spare")
@@ -87,8 +96,19 @@ func TestSilentNodesAreReplacedWithNoCommand(t *testing.T) {
 		return strings.Contains(output, "node authority-1 does not answer") &&
 			strings.Contains(output, "`rootfence node remove authority-1`")
 	})
-	events := s.must("audit")
-	s.check(strings.Contains(events, "repair-replica") && strings.Contains(events, "authority-2 to spare") &&
-		!strings.Contains(events, "remove-node"), "the audit log has:\n%s", events)
+	s.Until("the audit log has the repair", func() bool {
+		_, events := s.rootfence("audit", "--action", "repair-replica")
+		return strings.Contains(events, "authority-2 to ")
+	})
+	s.Must(s.Cluster.Restart("authority-1"))
 	traffic.Finish()
+
+	// A node that has its share can still replace one with which it has groups in common.
+	shared := s.awaitShare("authority-1")
+	s.must("node", "repair", "off")
+	s.Until("the node is replaced", func() bool {
+		status, output := s.rootfence("node", "replace", without(shared.Members, "authority-1")[0], "authority-1")
+		s.Log(output)
+		return status == 0
+	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 // A node that answers may still be of no use to its groups. An idle follower writes nothing, and sends nothing to the
@@ -133,7 +132,7 @@ func (s *Server) onceSureOfSilence(ctx context.Context, name string, check func(
 		answers := s.collect(ctx, []topology.NodeID{topology.NodeID(node.Id)}, probe, examinationTime)
 		switch hidden := <-heard; {
 		case len(answers) > 0:
-			return reason.Unavailable.Errorf("node %s answers only now and then; try again, or stop it first", name)
+			return errFitful(name)
 		case hidden:
 			c.hidden[name] = s.config.Cache.Map().NodeName(s.config.Self)
 			return check(c)

@@ -32,9 +32,9 @@ func (s *Server) AddNode(ctx context.Context, request *apiv1.AddNodeRequest) (*a
 func (s *Server) SetAddress(ctx context.Context, request *apiv1.SetAddressRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetAddress{SetAddress: request}}
 	node := request.GetNode().GetName()
-	return s.changeMap(ctx, change, s.onceSureOfSilence(ctx, node, func(c *cluster) error {
+	return s.cutOff(ctx, change, node, request.Stopped, func(c *cluster) error {
 		return cmp.Or(c.checkGroupsOutlast(node), c.checkHasNoCalls(node))
-	}))
+	})
 }
 
 // AddService implements apiv1.ClusterServer.
@@ -72,9 +72,9 @@ func (s *Server) ReplaceNode(ctx context.Context, request *apiv1.ReplaceNodeRequ
 // RemoveNode implements apiv1.ClusterServer.
 func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_RemoveNode{RemoveNode: request}}
-	return s.changeMap(ctx, change, s.onceSureOfSilence(ctx, request.Node, func(c *cluster) error {
+	return s.cutOff(ctx, change, request.Node, request.Stopped, func(c *cluster) error {
 		return c.checkRemove(request.Node, s.config.Cache.Map().Proto.Version)
-	}))
+	})
 }
 
 // changeMap commits a change. The check, which may be nil, is skipped for a retry,

@@ -96,6 +96,9 @@ func (s *Server) answerQuestions(ctx context.Context) {
 				s.testify(q)
 			} else if q.probe.Examination == nil {
 				s.takeDebt(q.from, q.probe.Owed)
+				if q.probe.Drain != nil && s.config.Peers.IsAuthority(q.from) {
+					s.drains.take(q.probe.Drain)
+				}
 				answer := s.answer(q.probe)
 				answer.Note = s.hear(q.from, q.probe.Note)
 				s.send(q.from, answer)

@@ -97,12 +97,13 @@ func (n *node) holderLock() *guard.Lock {
 	return nil
 }
 
-var errEmptied = reason.StaleView.Errorf("this node has given up its replicas, and takes no call; try another node")
+var errEmptied = reason.StaleView.Errorf("this node is being moved or has given up its replicas, " +
+	"and takes no call; try another node")
 
-// beginServiceCall counts a call, unless the node could be removed during it.
-// The second look follows the count, so a status that has the newer map misses no call.
+// beginServiceCall counts a call, unless the node could be cut off during it.
+// The second look follows the count, so a status that has the newer map, or the drain, misses no call.
 func (n *node) beginServiceCall(service string) bool {
-	isEmptied := func() bool { return n.cache.Map().IsEmptied(n.config.ID, service) }
+	isEmptied := func() bool { return n.admin.IsDraining() || n.cache.Map().IsEmptied(n.config.ID, service) }
 	if isEmptied() {
 		return false
 	}

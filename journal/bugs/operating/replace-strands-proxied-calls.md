@@ -1,6 +1,6 @@
 # Replacing a running sink stranded its proxied calls
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of the operator's tools. The API answered three calls with 200, and their permits stayed open for a person.
 
@@ -13,10 +13,10 @@ Two testers saw permits stranded on a busy proxy, in 4 of 15 runs and in 3 of 4.
 
 **Cost.** `node replace` must be run again if a call outlasts the move. A node that `node move` has emptied serves no service any more, not even a replay.
 
-**What is left.** `set-address` has no such step before it, so a call can begin just after the check. The guide says to stop the node first. Nodes of an earlier release report no calls.
+**What is left.** Nodes of an earlier release report no calls.
 
 **Test.** `TestANodeIsNotRemovedDuringItsProxysCalls` in guard/httpguard.
 
 A tester then found that an emptied node still said that it was ready, so a balancer kept sending it calls. `/readyz` is now 503 there, if the node has a port for the service. `status` does not mention it.
 
-test/cases/proxy/call-races-set-address.py shows a call that begins just as `set-address` moves its node, which is still open.
+A call could also begin just as `set-address` moved its node. The command now [drains the node first](../../repair-without-a-person.md#draining-a-node-before-it-is-cut-off), which `TestANewAddressStrandsNoCall` checks.
