@@ -13,7 +13,7 @@ import (
 )
 
 // FirstRepairingSeed is the lowest seed in whose run the cluster moves replicas by itself.
-const FirstRepairingSeed = 8_500_000_000
+const FirstRepairingSeed = 8_700_000_000
 
 // drawRepair makes repair so impatient that most of the nodes which it gives up soon return.
 func drawRepair(p *plan, random *rand.Rand) {
