@@ -194,9 +194,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A busy node was taken for stopped, and cut off from its calls](operating/busy-node-taken-for-stopped.md) | fixed in part |
-| [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed in part |
 | [`status` and `safe-to-restart` took a node that answers for fit](operating/answering-is-not-fitness.md) | fixed |
+| [A busy node was taken for stopped, and cut off from its calls](operating/busy-node-taken-for-stopped.md) | fixed |
 | [Four commands left something out](operating/commands-leave-things-unsaid.md) | fixed |
 | [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed |
 | [dev deleted the operator's new key](operating/dev-forgets-new-operator-key.md) | fixed |
@@ -220,6 +219,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A refused `service add` used up the service's name](operating/refused-service-add-burns-name.md) | fixed |
 | [A repeated `service add` made another key under the same id](operating/repeated-service-add-makes-other-key.md) | fixed |
 | [A repeated `service add` made another key while the service had no leader](operating/repeated-service-add-without-leader.md) | fixed |
+| [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed |
 | [A node that was replaced during a move left its packs behind](operating/replaced-node-skips-move.md) | fixed |
 | [A key was reported retired while it was still the active one](operating/retire-without-use.md) | fixed |
 | [A retired signing key stayed in the operator's directory](operating/retired-signing-key-stays-in-directory.md) | fixed |
