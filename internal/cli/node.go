@@ -96,8 +96,8 @@ func newSafeToRestartCommand(cluster *clusterFlags, output *outputFlags) *cobra.
 	return &cobra.Command{
 		Use:   "safe-to-restart NODE",
 		Short: "Check that a node's groups go on without it, and that it can rejoin them",
-		Long: `Check that a node's groups go on without it, and that it can rejoin them. A replica that
-starts takes no part until it has heard from every other member, so all must be up.
+		Long: `Check that a node's groups go on without it, and that it can rejoin them. In a group of
+three, both other members must be sound. In a group of five, three must be.
 
 It exits 0 if it is safe, 3 if it is not, and 1 if it could not ask.`,
 		Example: `  until rootfence node safe-to-restart mail-1; do sleep 1; done

@@ -77,7 +77,7 @@ func (d *draft) leastBusy(service string, nodes []uint64) (members []uint64) {
 			holds[id]++
 		}
 	}
-	for left := slices.Clone(nodes); len(left) > 0 && len(members) < replicas; {
+	for left := slices.Clone(nodes); len(left) > 0 && len(members) < d.replicas(); {
 		best := slices.MinFunc(left, func(a, b uint64) int {
 			return cmp.Or(taken[zones[a]]-taken[zones[b]], holds[a]-holds[b], leads[a]-leads[b])
 		})

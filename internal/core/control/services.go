@@ -15,8 +15,13 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-// replicas is the size of a new group.
-const replicas = 3
+const minReplicas = 3
+
+// replicas returns the size of a new group, which is that of the cluster's first.
+func (d *draft) replicas() int {
+	first := find(d.Map.Groups, func(g *apiv1.Group) bool { return g.Kind == topology.KindControl })
+	return max(minReplicas, len(first.GetMembers()))
+}
 
 // service returns nil for one that was removed.
 func (d *draft) service(name string) *apiv1.Service {
@@ -113,9 +118,9 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 func (d *draft) clusterVersion() topology.Version { return topology.Version(d.Map.ClusterVersion) }
 
 func (d *draft) distinctNodes(names []string) ([]uint64, error) {
-	if len(names) < replicas {
-		return nil, reason.Invalid.Errorf("a service needs at least %d nodes to survive the loss of one, "+
-			"and %d were named; name more", replicas, len(names))
+	if len(names) < d.replicas() {
+		return nil, reason.Invalid.Errorf("a service needs at least %d nodes, one for each replica, "+
+			"and %d were named; name more", d.replicas(), len(names))
 	}
 	var ids []uint64
 	for _, name := range names {
@@ -155,7 +160,7 @@ func (d *draft) newPartitions(service string, count int, nodes []uint64) []*apiv
 // acrossZones takes the first nodes for a partition, and passes over one whose zone it has if there is another.
 func (d *draft) acrossZones(nodes []uint64) (members []uint64) {
 	zones, taken := d.zones(), map[string]int{}
-	for len(members) < replicas {
+	for len(members) < d.replicas() {
 		best := slices.MinFunc(nodes, func(a, b uint64) int { return taken[zones[a]] - taken[zones[b]] })
 		taken[zones[best]]++
 		members, nodes = append(members, best), slices.DeleteFunc(nodes, func(id uint64) bool { return id == best })

@@ -34,7 +34,7 @@ type Spec struct {
 	Services []Service
 	// Partitions is for each service that does not set its own.
 	Shards, Partitions, SinksPerService int
-	AuthorityNodes                      int
+	AuthorityNodes, Replicas            int
 	// Edges is how many edges the services share, at least. Each isolated service gets as many. They run Binary.
 	Edges int
 	// Colocate has three processes host every group.
@@ -126,7 +126,7 @@ func (s *Service) needsUpstream() bool {
 func (s *Spec) ports() int {
 	// A sink has at most this many for each service, and an authority node with Colocate one more.
 	const perNode = 4
-	authorityNodes := max(config.Replicas, s.AuthorityNodes)
+	authorityNodes := max(config.Replicas, s.Replicas, s.AuthorityNodes)
 	ports, shared := perNode*authorityNodes+s.Edges, 0
 	for _, service := range s.Services {
 		isPlain := service.Command == nil && !service.Isolated && !service.Listener
@@ -136,7 +136,7 @@ func (s *Spec) ports() int {
 				continue
 			}
 		}
-		ports += 1 + authorityNodes + s.Edges + perNode*max(config.Replicas, s.SinksPerService)
+		ports += 1 + authorityNodes + s.Edges + perNode*max(config.Replicas, s.Replicas, s.SinksPerService)
 	}
 	return ports
 }
@@ -152,6 +152,7 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		TLS:             s.TLS,
 		PeerProxy:       s.PeerProxy,
 		Shards:          s.Shards,
+		Replicas:        s.Replicas,
 		AuthorityNodes:  s.AuthorityNodes,
 		Colocate:        s.Colocate,
 		LeaseMs:         int(s.Lease.Milliseconds()),
@@ -181,7 +182,7 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		}
 		// Earlier releases know isolation only as a count of nodes, and have no other layout.
 		isolated := s.Isolate || service.Isolated || service.Command != nil
-		switch sinks := max(config.Replicas, s.SinksPerService); {
+		switch sinks := max(config.Replicas, s.Replicas, s.SinksPerService); {
 		case s.Colocate:
 			described.Isolated = s.Isolate
 		case isolated || s.Release != "" && sinks > config.Replicas:
@@ -202,6 +203,7 @@ func (s *Spec) checkAgainst(have *config.Description) error {
 	note := func(err error) { problem = cmp.Or(problem, err) }
 	note(differs("number of shards", want.Shards, have.Shards))
 	note(differs("number of authority nodes", want.AuthorityNodes, have.AuthorityNodes))
+	note(differs("number of replicas", want.Replicas, cmp.Or(have.Replicas, config.Replicas)))
 	note(differs("lease in ms", want.LeaseMs, have.LeaseMs))
 	note(differs("manifest limit", want.ManifestLimit, have.ManifestLimit))
 	note(differs("ledger memory in MiB", want.LedgerMemoryMiB, have.LedgerMemoryMiB))

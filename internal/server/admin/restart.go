@@ -26,8 +26,8 @@ func (s *Server) CheckRestart(
 	return &apiv1.CheckRestartResponse{Safe: len(obstacles) == 0, Obstacles: obstacles}, nil
 }
 
-// restartObstacles asks for more than a majority: a starting replica takes no part
-// until it has heard from every other member. The node also needs the control group, for its keys.
+// restartObstacles asks that the other members of each group serve, and let the node rejoin.
+// The node also needs the control group, for its keys.
 func (c *cluster) restartObstacles(node string) (obstacles []string) {
 	for _, g := range c.groups {
 		if !involves(g, node) {
@@ -41,12 +41,19 @@ func (c *cluster) restartObstacles(node string) (obstacles []string) {
 			obstacles = append(obstacles, fmt.Sprintf("%s has fewer than three members, so it stops without this one",
 				g.Name))
 		}
-		obstacles = append(obstacles, unsettled(g)...)
-		for _, member := range g.Members {
-			if member != node {
-				obstacles = append(obstacles, c.memberProblems(g, member)...)
-			}
-		}
+		obstacles = slices.Concat(obstacles, unsettled(g), c.rejoinObstacles(g, node))
+	}
+	return obstacles
+}
+
+// rejoinObstacles is empty if all the other members are sound, or so many that they can give the node a pass.
+func (c *cluster) rejoinObstacles(g *apiv1.GroupHealth, node string) (obstacles []string) {
+	others := slices.DeleteFunc(slices.Clone(g.Members), func(member string) bool { return member == node })
+	for _, member := range others {
+		obstacles = append(obstacles, c.memberProblems(g, member)...)
+	}
+	if 2*(len(others)-len(obstacles)) > len(g.Members) && leaderOf(g).GetVersion() >= uint32(topology.SixthVersion) {
+		return nil
 	}
 	return obstacles
 }

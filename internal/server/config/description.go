@@ -12,8 +12,14 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// Replicas is the number of members of every group.
-const Replicas = 3
+// Every group has Replicas members, or MoreReplicas if the description says so.
+const (
+	Replicas     = 3
+	MoreReplicas = 5
+)
+
+// minZones is how many zones it takes to outlive one.
+const minZones = 3
 
 // The defaults of a Description.
 const (
@@ -46,6 +52,11 @@ type Description struct {
 	// TLS protects client ports on loopback too. Others always have it.
 	TLS       bool   `json:"tls,omitzero"`
 	PeerProxy string `json:"peerProxy,omitempty"`
+
+	// Replicas is the number of members of every group. With five, a group serves with two members gone, and with one
+	// gone a second may lose its power or its disk. It is three by default, since five need five machines, and two
+	// thirds more disk and replication. Choose five where nobody is on call. See journal/a-pass-from-the-leader.md.
+	Replicas int `json:"replicas,omitzero"`
 
 	AuthorityNodes int                  `json:"authorityNodes,omitzero"`
 	Shards         int                  `json:"shards,omitzero"`
@@ -115,6 +126,8 @@ func (s ServiceDescription) hosted() Service {
 	}
 }
 
+func (d *Description) replicas() int { return cmp.Or(d.Replicas, Replicas) }
+
 // withDefaults returns a copy in which nothing is left to a default.
 func (d Description) withDefaults() Description {
 	d.Version = Version
@@ -141,16 +154,19 @@ func (d *Description) defaultAuthorityNodes() (nodes int) {
 			nodes++
 		}
 	}
-	return max(min(nodes, cmp.Or(d.Shards, maxDefaultAuthority)), Replicas)
+	return max(min(nodes, cmp.Or(d.Shards, maxDefaultAuthority)), d.replicas())
 }
 
 func (d *Description) check() error {
 	if d.DataDir == "" || len(d.Machines) == 0 || len(d.Services) == 0 {
 		return errors.New("dataDir, machines or services is missing; set all three")
 	}
+	if d.replicas() != Replicas && d.replicas() != MoreReplicas {
+		return fmt.Errorf("replicas is %d; set it to %d or %d", d.Replicas, Replicas, MoreReplicas)
+	}
 	problems := []error{
 		checkRange("firstPort", d.FirstPort, 1, lastPort),
-		checkRange("authorityNodes", d.AuthorityNodes, Replicas, maxNodes),
+		checkRange("authorityNodes", d.AuthorityNodes, d.replicas(), maxNodes),
 		checkRange("shards", d.Shards, 1, maxShards),
 		checkRange("leaseMs", d.LeaseMs, 200, 60_000),
 		checkRange("manifestLimit", d.ManifestLimit, 1, maxManifest),
@@ -164,7 +180,7 @@ func (d *Description) check() error {
 	var names []string
 	nodes := d.AuthorityNodes + d.SinkNodes
 	if slices.ContainsFunc(d.Services, ServiceDescription.Shared) {
-		problems = append(problems, checkRange("sinkNodes", d.SinkNodes, Replicas, maxNodes))
+		problems = append(problems, checkRange("sinkNodes", d.SinkNodes, d.replicas(), maxNodes))
 	} else if d.SinkNodes != 0 {
 		problems = append(problems, errors.New("sinkNodes is set, and no service would run on them; leave it out"))
 	}
@@ -174,7 +190,7 @@ func (d *Description) check() error {
 		problems = append(problems, badDeclarations)
 		problems = append(problems,
 			s.hosted().checkSpelling(), s.checkHandler(),
-			checkRange(fmt.Sprintf("nodes of %q", s.Name), cmp.Or(s.Nodes, Replicas), Replicas, maxNodes),
+			checkRange(fmt.Sprintf("nodes of %q", s.Name), cmp.Or(s.Nodes, d.replicas()), d.replicas(), maxNodes),
 			checkRange(fmt.Sprintf("partitions of %q", s.Name), s.Partitions, 1, limits.PartitionsPerService))
 		switch {
 		case s.Name == topology.KindSink && !s.Shared() && d.SinkNodes != 0:

@@ -125,18 +125,19 @@ func (p *Plan) AddService(s ServiceDescription, hosts []string, firstPort int) (
 		onHost[host]++
 		nodes, zones[node.Entry.Zone] = append(nodes, node), true
 	}
-	if len(nodes) < Replicas || len(p.Description.Machines) > 1 && len(zones) < Replicas {
-		return nil, fmt.Errorf("a service needs %[1]d nodes, in %[1]d zones unless the cluster has one machine, "+
-			"and these hosts give %[2]d in %[3]d; name a host for each node", Replicas, len(nodes), len(zones))
+	if len(nodes) < p.Description.replicas() || len(p.Description.Machines) > 1 && len(zones) < minZones {
+		return nil, fmt.Errorf("a service needs %d nodes, in %d zones unless the cluster has one machine, "+
+			"and these hosts give %d in %d; name a host for each node",
+			p.Description.replicas(), minZones, len(nodes), len(zones))
 	}
-	return nodes, nil
+	return nodes, p.Description.checkSpread(s.Name, hosts)
 }
 
 // authorityHosts returns the hosts of the first authority nodes, which are in different zones if any are.
 func (p *Plan) authorityHosts() []string {
 	var hosts []string
 	for _, n := range p.Nodes {
-		if n.Authority && len(hosts) < Replicas {
+		if n.Authority && len(hosts) < p.Description.replicas() {
 			hosts = append(hosts, n.Host)
 		}
 	}

@@ -50,7 +50,7 @@ func (p *Plan) place() error {
 	}
 	// The control group is nearly idle, so it counts towards no load,
 	// and the node that leads the fewest shards leads it.
-	control := slices.Clone(authority[:Replicas])
+	control := slices.Clone(authority[:d.replicas()])
 	slices.Reverse(control)
 	placer.addGroup(&apiv1.Group{Name: topology.KindControl, Kind: topology.KindControl}, control)
 	placer.addGroups(topology.KindAuthority, "", d.Shards, authority)
@@ -58,12 +58,40 @@ func (p *Plan) place() error {
 	if err := placer.addServices(authority); err != nil {
 		return err
 	}
+	for _, g := range p.Map.Groups {
+		var hosts []string
+		for _, id := range g.Members {
+			hosts = append(hosts, p.Nodes[id-1].Host)
+		}
+		if err := d.checkSpread(g.Name, hosts); err != nil {
+			return err
+		}
+	}
 	p.shareLogs()
 	for _, node := range p.Nodes {
 		node.Runtime = Runtime{TimerSlackMicros: timerSlackMicros, HugePages: len(node.Services) >= hugeHeapServices}
 		if err := node.check(); err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
 		}
+	}
+	return nil
+}
+
+// checkSpread refuses five replicas that would not outlive two machines, or one zone.
+func (d *Description) checkSpread(owner string, hosts []string) error {
+	if d.replicas() == Replicas || len(d.Machines) == 1 {
+		return nil
+	}
+	places, inZone := 0, map[string]int{}
+	for _, m := range d.Machines {
+		if slices.Contains(hosts, m.Host) && inZone[m.Zone] < d.replicas()/2 {
+			inZone[m.Zone]++
+			places++
+		}
+	}
+	if places < d.replicas() {
+		return fmt.Errorf("the %d replicas of %s need as many machines, at most %d in a zone, and have %d; "+
+			"add machines, or leave replicas out", d.replicas(), owner, d.replicas()/2, places)
 	}
 	return nil
 }
@@ -107,6 +135,10 @@ func (p *placer) addNodes(name, owner string, count int) ([]*nodeLoad, error) {
 	inZone, onMachine := map[string]int{}, map[*machineLoad]int{}
 	for i := range count {
 		m := slices.MinFunc(allowed, func(a, b *machineLoad) int {
+			// Past three zones, the rest of one group's worth needs machines of its own more than it needs even zones.
+			if len(inZone) >= minZones && i < p.Description.replicas() && onMachine[a] != onMachine[b] {
+				return onMachine[a] - onMachine[b]
+			}
 			return cmp.Or(
 				inZone[a.Zone]-inZone[b.Zone],
 				onMachine[a]-onMachine[b],
@@ -120,10 +152,10 @@ func (p *placer) addNodes(name, owner string, count int) ([]*nodeLoad, error) {
 		pool = append(pool, node)
 	}
 	// A cluster on one machine is only a trial. One on several must really survive the loss of a zone.
-	if len(p.machines) > 1 && len(inZone) < Replicas {
+	if len(p.machines) > 1 && len(inZone) < minZones {
 		return nil, fmt.Errorf("the machines that run %s are in only %d of the %d zones that it takes to outlive "+
 			"one; add machines, or leave out the zones so that each machine is its own",
-			owner, len(inZone), Replicas)
+			owner, len(inZone), minZones)
 	}
 	return pool, nil
 }
@@ -196,7 +228,7 @@ func (p *placer) addGroups(kind, service string, count int, pool []*nodeLoad) {
 		leaders[i] = p.chooseLeader(pool)
 	}
 	for i, leader := range leaders {
-		p.addGroup(groupOf(kind, service, i, count), chooseMembers(leader, pool))
+		p.addGroup(groupOf(kind, service, i, count), p.chooseMembers(leader, pool))
 	}
 }
 
@@ -215,15 +247,18 @@ func (p *placer) chooseLeader(pool []*nodeLoad) *nodeLoad {
 	return leader
 }
 
-// chooseMembers returns the leader, and then the least busy nodes of other zones.
-func chooseMembers(leader *nodeLoad, pool []*nodeLoad) []*nodeLoad {
+// chooseMembers returns the leader, and then the least busy nodes of other machines and zones.
+func (p *placer) chooseMembers(leader *nodeLoad, pool []*nodeLoad) []*nodeLoad {
 	members, rest, inZone := []*nodeLoad{leader}, slices.Clone(pool), map[string]int{}
-	for len(members) < Replicas {
+	onMachine := map[*machineLoad]int{}
+	for len(members) < p.Description.replicas() {
 		newest := members[len(members)-1]
 		inZone[newest.machine.Zone]++
+		onMachine[newest.machine]++
 		rest = slices.DeleteFunc(rest, func(n *nodeLoad) bool { return n == newest })
 		next := slices.MinFunc(rest, func(a, b *nodeLoad) int {
-			return cmp.Or(inZone[a.machine.Zone]-inZone[b.machine.Zone], a.replicas-b.replicas)
+			return cmp.Or(onMachine[a.machine]-onMachine[b.machine],
+				inZone[a.machine.Zone]-inZone[b.machine.Zone], a.replicas-b.replicas)
 		})
 		next.replicas++
 		members = append(members, next)

@@ -47,7 +47,7 @@ func (d *Description) fillInServices() {
 		return slices.ContainsFunc(machines, func(m Machine) bool { return !m.mayRun(name) })
 	})
 	if len(sharing) > 0 {
-		d.SinkNodes = cmp.Or(d.SinkNodes, max(Replicas, len(machines)))
+		d.SinkNodes = cmp.Or(d.SinkNodes, max(d.replicas(), len(machines)))
 	}
 	perTrio := PartitionsPerTrio
 	if len(sharing) == 1 {
@@ -55,13 +55,13 @@ func (d *Description) fillInServices() {
 	}
 	for i := range d.Services {
 		s := &d.Services[i]
-		partitions := min(perTrio*trios(d.SinkNodes), limits.PartitionsPerService)
+		partitions := min(perTrio*d.replicas()/Replicas*d.trios(d.SinkNodes), limits.PartitionsPerService)
 		if !slices.Contains(sharing, s.Name) {
 			if d.Colocate {
 				s.Nodes = cmp.Or(s.Nodes, d.AuthorityNodes)
 			}
-			s.Nodes = cmp.Or(s.Nodes, Replicas)
-			partitions = trios(s.Nodes)
+			s.Nodes = cmp.Or(s.Nodes, d.replicas())
+			partitions = d.trios(s.Nodes)
 		}
 		if s.ownCode() && !s.External {
 			partitions = 1 // Its roots may share state, which a second partition would not see.
@@ -71,7 +71,8 @@ func (d *Description) fillInServices() {
 }
 
 // trios returns the fewest groups that give each of the nodes a replica.
-func trios(nodes int) int { return max(1, (nodes+Replicas-1)/Replicas) }
+// With five replicas, a "trio" has five nodes, and as many more partitions.
+func (d *Description) trios(nodes int) int { return max(1, (nodes+d.replicas()-1)/d.replicas()) }
 
 // sharedNodes are the sink nodes that host several services. Each trio has the same slots of every service, so
 // the machines' loads are even whatever the services' are, and all the fences of a revoke go to one trio.
@@ -89,30 +90,30 @@ func (p *placer) addSharedNodes(service string) (*sharedNodes, error) {
 	if err != nil {
 		return nil, err
 	}
-	shared := &sharedNodes{nodes: nodes, nextLeader: make([]int, trios(len(nodes)))}
+	shared := &sharedNodes{nodes: nodes, nextLeader: make([]int, p.Description.trios(len(nodes)))}
 	for range shared.nextLeader {
 		first := slices.MinFunc(nodes, func(a, b *nodeLoad) int { return a.replicas - b.replicas })
 		first.replicas++
-		shared.trios = append(shared.trios, chooseMembers(first, nodes))
+		shared.trios = append(shared.trios, p.chooseMembers(first, nodes))
 	}
 	return shared, nil
 }
 
 // addSharedGroups places a service's partitions on the trios, in the order of their slots.
 func (p *placer) addSharedGroups(s ServiceDescription, shared *sharedNodes) {
-	count := len(shared.trios)
+	count, replicas := len(shared.trios), p.Description.replicas()
 	firstTrio := 0
 	if s.Partitions < count {
 		firstTrio = shared.nextTrio
 		shared.nextTrio++
 	}
 	// Where every node can lead equally many, one node leads a slot's partitions of all services.
-	even := s.Partitions%(count*Replicas) == 0
+	even := s.Partitions%(count*replicas) == 0
 	for i := range s.Partitions {
 		at := (firstTrio + i*count/s.Partitions) % count
-		trio, leader := shared.trios[at], i%Replicas
+		trio, leader := shared.trios[at], i%replicas
 		if !even {
-			leader = shared.nextLeader[at] % Replicas
+			leader = shared.nextLeader[at] % replicas
 			shared.nextLeader[at]++
 		}
 		p.addGroup(groupOf(topology.KindSink, s.Name, i, s.Partitions), slices.Concat(trio[leader:], trio[:leader]))
