@@ -55,5 +55,6 @@ func TestRepairOnlyMovesOneMemberToAFreeZone(t *testing.T) {
 		t.Error("a node that an operator has emptied would be filled again")
 	}
 	off := &pb.ChangeControl_SetRepair{SetRepair: &apiv1.SetRepairRequest{Repair: &apiv1.RepairSettings{Off: true}}}
-	refused(reason.Unavailable, ask(t, g, &pb.ChangeControl{Secret: operatorKey, Change: off}).Map.Version, repair(2, 6))
+	version = ask(t, g, &pb.ChangeControl{Secret: operatorKey, Change: off}).Map.Version
+	refused(reason.Unavailable, version, repair(2, 6))
 }

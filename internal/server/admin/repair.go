@@ -67,7 +67,9 @@ func (s *Server) viewOf(m *topology.Map, c *cluster) repair.View {
 	}
 	fit := c.fitForRepair(m, s.config.Cache.State().Fingerprints)
 	view := repair.View{
-		Answers: func(id topology.NodeID) bool { return c.nodes[m.NodeName(id)] != nil || c.hidden[m.NodeName(id)] != "" },
+		Answers: func(id topology.NodeID) bool {
+			return c.nodes[m.NodeName(id)] != nil || c.hidden[m.NodeName(id)] != ""
+		},
 		Accepts: func(id topology.NodeID, g *topology.Group) bool {
 			return fit[id] && canHold(c.nodes[m.NodeName(id)], g.Kind, g.Service)
 		},

@@ -32,8 +32,8 @@ func TestFiveReplicasOutliveTwoMachinesOrAZone(t *testing.T) {
 				t.Errorf("%s: %s is on %v", zones, g.Name, hosts)
 			}
 		}
-		added := must.Get(plan.AddService(config.ServiceDescription{Name: "crm", External: true, Partitions: 1}, nil, 0))
-		if len(added) != 5 {
+		crm := config.ServiceDescription{Name: "crm", External: true, Partitions: 1}
+		if added := must.Get(plan.AddService(crm, nil, 0)); len(added) != 5 {
 			t.Errorf("%s: an added service has %d nodes", zones, len(added))
 		}
 	}
