@@ -65,6 +65,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [Recovery is one table of named states](recovery-states.md)
 - [What a restore cannot have](restore-lacks-last-seconds.md)
 - [A restore looks before it claims](restore-looks-first.md)
+- [A leader whose process has ended is not waited for](quick-failover.md)
+- [A leader with slow links hands over, and timeouts follow the round trips](slow-links.md)
+- [One setting orders the leaders' zones](leader-zones.md)
 - [The scrubber](scrubber.md)
 - [An archived root has one index](archive-index.md)
 

@@ -247,6 +247,8 @@ type ClusterMap struct {
 	// The rules that the cluster follows. It rises once every node runs a program that knows them. 0 means 2.
 	ClusterVersion uint32          `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Retired        *RetiredSecrets `protobuf:"bytes,20,opt,name=retired,proto3" json:"retired,omitempty"`
+	// From version 6. The zones in which leaders should run, the best first.
+	LeaderZones []string `protobuf:"bytes,40,rep,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
 	// The generations that this one was restored from, oldest first.
 	Restored []*Restored `protobuf:"bytes,200,rep,name=restored,proto3" json:"restored,omitempty"`
 	// From cluster version 6. Unset means the defaults.
@@ -351,6 +353,13 @@ func (x *ClusterMap) GetClusterVersion() uint32 {
 func (x *ClusterMap) GetRetired() *RetiredSecrets {
 	if x != nil {
 		return x.Retired
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetLeaderZones() []string {
+	if x != nil {
+		return x.LeaderZones
 	}
 	return nil
 }
@@ -2938,6 +2947,51 @@ func (x *ReplaceNodeRequest) GetDead() bool {
 	return false
 }
 
+// Replaces the map's leader zones. With none, the leaders are spread over all zones.
+type SetLeaderZonesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zones         []string               `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLeaderZonesRequest) Reset() {
+	*x = SetLeaderZonesRequest{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLeaderZonesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLeaderZonesRequest) ProtoMessage() {}
+
+func (x *SetLeaderZonesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLeaderZonesRequest.ProtoReflect.Descriptor instead.
+func (*SetLeaderZonesRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *SetLeaderZonesRequest) GetZones() []string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
 // Gives a node new addresses. It keeps its id and its data, and its zone unless another is given.
 type SetAddressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2951,7 +3005,7 @@ type SetAddressRequest struct {
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3017,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3030,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -3002,7 +3056,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3068,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3081,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -3049,7 +3103,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3115,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3128,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -3110,7 +3164,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3176,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3189,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -3182,7 +3236,7 @@ type RemoveServiceRequest struct {
 
 func (x *RemoveServiceRequest) Reset() {
 	*x = RemoveServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3248,7 @@ func (x *RemoveServiceRequest) String() string {
 func (*RemoveServiceRequest) ProtoMessage() {}
 
 func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3261,7 @@ func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServiceRequest.ProtoReflect.Descriptor instead.
 func (*RemoveServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RemoveServiceRequest) GetService() string {
@@ -3231,7 +3285,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3297,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3310,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -3293,7 +3347,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3359,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3372,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -3354,7 +3408,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3420,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3433,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -3410,7 +3464,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3476,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3489,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -3471,7 +3525,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3537,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3550,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -3531,7 +3585,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3597,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3610,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Key) GetName() string {
@@ -3614,7 +3668,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3680,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3693,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -3676,7 +3730,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +3742,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +3755,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -3733,7 +3787,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3799,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3812,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 type ListKeysResponse struct {
@@ -3770,7 +3824,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3836,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3849,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3814,7 +3868,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3880,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3893,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -3867,7 +3921,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10added_partitions\x18F \x03(\v2\x13.rootfence.v1.GroupR\x0faddedPartitions\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x04\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3882,7 +3936,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\blease_ms\x18\a \x01(\rR\aleaseMs\x12%\n" +
 	"\x0emanifest_limit\x18\b \x01(\rR\rmanifestLimit\x12'\n" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x126\n" +
-	"\aretired\x18\x14 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\aretired\x123\n" +
+	"\aretired\x18\x14 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\aretired\x12!\n" +
+	"\fleader_zones\x18( \x03(\tR\vleaderZones\x123\n" +
 	"\brestored\x18\xc8\x01 \x03(\v2\x16.rootfence.v1.RestoredR\brestored\x125\n" +
 	"\x06repair\x18\xac\x02 \x01(\v2\x1c.rootfence.v1.RepairSettingsR\x06repair\"=\n" +
 	"\x0eRepairSettings\x12\x10\n" +
@@ -4112,7 +4167,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04dead\x18\x03 \x01(\bR\x04dead\"V\n" +
+	"\x04dead\x18\x03 \x01(\bR\x04dead\"-\n" +
+	"\x15SetLeaderZonesRequest\x12\x14\n" +
+	"\x05zones\x18\x01 \x03(\tR\x05zones\"V\n" +
 	"\x11SetAddressRequest\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x12\x19\n" +
 	"\astopped\x18\xac\x02 \x01(\bR\astopped\"L\n" +
@@ -4175,7 +4232,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xf5\x11\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xc5\x12\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -4191,7 +4248,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"RemoveNode\x12\x1f.rootfence.v1.RemoveNodeRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
 	"SetAddress\x12\x1f.rootfence.v1.SetAddressRequest\x1a\x17.rootfence.v1.MapChange\x12D\n" +
-	"\tSetRepair\x12\x1e.rootfence.v1.SetRepairRequest\x1a\x17.rootfence.v1.MapChange\x12L\n" +
+	"\tSetRepair\x12\x1e.rootfence.v1.SetRepairRequest\x1a\x17.rootfence.v1.MapChange\x12N\n" +
+	"\x0eSetLeaderZones\x12#.rootfence.v1.SetLeaderZonesRequest\x1a\x17.rootfence.v1.MapChange\x12L\n" +
 	"\rRetireSecrets\x12\".rootfence.v1.RetireSecretsRequest\x1a\x17.rootfence.v1.MapChange\x12J\n" +
 	"\fRegisterKeys\x12!.rootfence.v1.RegisterKeysRequest\x1a\x17.rootfence.v1.MapChange\x12F\n" +
 	"\n" +
@@ -4226,7 +4284,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*EndSecretsRequest)(nil),       // 0: rootfence.v1.EndSecretsRequest
 	(*EndSecretsResponse)(nil),      // 1: rootfence.v1.EndSecretsResponse
@@ -4265,43 +4323,44 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*AddNodeRequest)(nil),          // 34: rootfence.v1.AddNodeRequest
 	(*MoveReplicaRequest)(nil),      // 35: rootfence.v1.MoveReplicaRequest
 	(*ReplaceNodeRequest)(nil),      // 36: rootfence.v1.ReplaceNodeRequest
-	(*SetAddressRequest)(nil),       // 37: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 38: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 39: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 40: rootfence.v1.AddServiceRequest
-	(*RemoveServiceRequest)(nil),    // 41: rootfence.v1.RemoveServiceRequest
-	(*GrowServiceRequest)(nil),      // 42: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 43: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 44: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 45: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 46: rootfence.v1.MapChange
-	(*Key)(nil),                     // 47: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 48: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 49: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 50: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 51: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 52: rootfence.v1.RevokeKeyRequest
-	nil,                             // 53: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 54: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	nil,                             // 55: rootfence.v1.KeyFingerprints.ListsEntry
-	nil,                             // 56: rootfence.v1.KeyListFingerprints.KeysEntry
-	(*commonv1.Declarations)(nil),   // 57: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 58: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 59: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 60: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 61: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 62: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 63: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 64: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 65: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 66: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 67: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 68: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 69: rootfence.v1.ListProvidersResponse
+	(*SetLeaderZonesRequest)(nil),   // 37: rootfence.v1.SetLeaderZonesRequest
+	(*SetAddressRequest)(nil),       // 38: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 39: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 40: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 41: rootfence.v1.AddServiceRequest
+	(*RemoveServiceRequest)(nil),    // 42: rootfence.v1.RemoveServiceRequest
+	(*GrowServiceRequest)(nil),      // 43: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 44: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 45: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 46: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 47: rootfence.v1.MapChange
+	(*Key)(nil),                     // 48: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 49: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 50: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 51: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 52: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 53: rootfence.v1.RevokeKeyRequest
+	nil,                             // 54: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 55: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	nil,                             // 56: rootfence.v1.KeyFingerprints.ListsEntry
+	nil,                             // 57: rootfence.v1.KeyListFingerprints.KeysEntry
+	(*commonv1.Declarations)(nil),   // 58: rootfence.v1.Declarations
+	(*SetServiceRequest)(nil),       // 59: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 60: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 61: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 62: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 63: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 64: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 65: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 66: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 67: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 68: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 69: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 70: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	53, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	54, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	12, // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	10, // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	11, // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
@@ -4311,10 +4370,10 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	5,  // 8: rootfence.v1.ClusterMap.repair:type_name -> rootfence.v1.RepairSettings
 	5,  // 9: rootfence.v1.SetRepairRequest.repair:type_name -> rootfence.v1.RepairSettings
 	8,  // 10: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	57, // 11: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	58, // 11: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
 	13, // 12: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	18, // 13: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	54, // 14: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	55, // 14: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
 	23, // 15: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
 	19, // 16: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
 	19, // 17: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
@@ -4323,8 +4382,8 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	26, // 20: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
 	22, // 21: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
 	23, // 22: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	55, // 23: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	56, // 24: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	56, // 23: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	57, // 24: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
 	23, // 25: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
 	23, // 26: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
 	10, // 27: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
@@ -4335,73 +4394,75 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	10, // 32: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
 	9,  // 33: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
 	11, // 34: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	57, // 35: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	58, // 35: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
 	4,  // 36: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	47, // 37: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	47, // 38: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	48, // 37: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	48, // 38: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
 	24, // 39: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
 	2,  // 40: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
 	16, // 41: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
 	20, // 42: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
 	30, // 43: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	50, // 44: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	51, // 44: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
 	14, // 45: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
 	32, // 46: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
 	34, // 47: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
 	35, // 48: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
 	36, // 49: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	39, // 50: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	37, // 51: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	40, // 50: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	38, // 51: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
 	6,  // 52: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
-	38, // 53: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	25, // 54: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
-	40, // 55: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	42, // 56: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	41, // 57: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
-	43, // 58: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	58, // 59: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	48, // 60: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	52, // 61: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	59, // 62: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	60, // 63: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	61, // 64: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	62, // 65: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	63, // 66: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	64, // 67: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	44, // 68: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	0,  // 69: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	3,  // 70: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	17, // 71: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	21, // 72: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	31, // 73: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	51, // 74: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	15, // 75: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	33, // 76: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	46, // 77: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	46, // 78: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	46, // 79: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	46, // 80: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	46, // 81: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	46, // 82: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
-	46, // 83: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	46, // 84: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	46, // 85: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	46, // 86: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	46, // 87: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
-	46, // 88: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	65, // 89: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	49, // 90: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	49, // 91: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	66, // 92: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	66, // 93: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	67, // 94: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	68, // 95: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	68, // 96: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	69, // 97: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	45, // 98: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 99: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	70, // [70:100] is the sub-list for method output_type
-	40, // [40:70] is the sub-list for method input_type
+	37, // 53: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
+	39, // 54: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	25, // 55: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	41, // 56: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	43, // 57: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	42, // 58: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
+	44, // 59: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	59, // 60: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	49, // 61: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	53, // 62: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	60, // 63: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	61, // 64: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	62, // 65: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	63, // 66: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	64, // 67: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	65, // 68: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	45, // 69: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 70: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	3,  // 71: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	17, // 72: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	21, // 73: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	31, // 74: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	52, // 75: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	15, // 76: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	33, // 77: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	47, // 78: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	47, // 79: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	47, // 80: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	47, // 81: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	47, // 82: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	47, // 83: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
+	47, // 84: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
+	47, // 85: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	47, // 86: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	47, // 87: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	47, // 88: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	47, // 89: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
+	47, // 90: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	66, // 91: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	50, // 92: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	50, // 93: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	67, // 94: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	67, // 95: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	68, // 96: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	69, // 97: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	69, // 98: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	70, // 99: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	46, // 100: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 101: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	71, // [71:102] is the sub-list for method output_type
+	40, // [40:71] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -4416,14 +4477,14 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
 	file_rootfence_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[44].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Cluster_RemoveNode_FullMethodName      = "/rootfence.v1.Cluster/RemoveNode"
 	Cluster_SetAddress_FullMethodName      = "/rootfence.v1.Cluster/SetAddress"
 	Cluster_SetRepair_FullMethodName       = "/rootfence.v1.Cluster/SetRepair"
+	Cluster_SetLeaderZones_FullMethodName  = "/rootfence.v1.Cluster/SetLeaderZones"
 	Cluster_RetireSecrets_FullMethodName   = "/rootfence.v1.Cluster/RetireSecrets"
 	Cluster_RegisterKeys_FullMethodName    = "/rootfence.v1.Cluster/RegisterKeys"
 	Cluster_AddService_FullMethodName      = "/rootfence.v1.Cluster/AddService"
@@ -76,6 +77,7 @@ type ClusterClient interface {
 	SetAddress(ctx context.Context, in *SetAddressRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// From cluster version 6.
 	SetRepair(ctx context.Context, in *SetRepairRequest, opts ...grpc.CallOption) (*MapChange, error)
+	SetLeaderZones(ctx context.Context, in *SetLeaderZonesRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// Has every node refuse old token keys and CAs, without a restart.
 	RetireSecrets(ctx context.Context, in *RetireSecretsRequest, opts ...grpc.CallOption) (*MapChange, error)
 	// Records which keys are the cluster's, before any node is given them. From cluster version 6.
@@ -235,6 +237,16 @@ func (c *clusterClient) SetRepair(ctx context.Context, in *SetRepairRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MapChange)
 	err := c.cc.Invoke(ctx, Cluster_SetRepair_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) SetLeaderZones(ctx context.Context, in *SetLeaderZonesRequest, opts ...grpc.CallOption) (*MapChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapChange)
+	err := c.cc.Invoke(ctx, Cluster_SetLeaderZones_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -436,6 +448,7 @@ type ClusterServer interface {
 	SetAddress(context.Context, *SetAddressRequest) (*MapChange, error)
 	// From cluster version 6.
 	SetRepair(context.Context, *SetRepairRequest) (*MapChange, error)
+	SetLeaderZones(context.Context, *SetLeaderZonesRequest) (*MapChange, error)
 	// Has every node refuse old token keys and CAs, without a restart.
 	RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error)
 	// Records which keys are the cluster's, before any node is given them. From cluster version 6.
@@ -509,6 +522,9 @@ func (UnimplementedClusterServer) SetAddress(context.Context, *SetAddressRequest
 }
 func (UnimplementedClusterServer) SetRepair(context.Context, *SetRepairRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRepair not implemented")
+}
+func (UnimplementedClusterServer) SetLeaderZones(context.Context, *SetLeaderZonesRequest) (*MapChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetLeaderZones not implemented")
 }
 func (UnimplementedClusterServer) RetireSecrets(context.Context, *RetireSecretsRequest) (*MapChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireSecrets not implemented")
@@ -812,6 +828,24 @@ func _Cluster_SetRepair_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).SetRepair(ctx, req.(*SetRepairRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_SetLeaderZones_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetLeaderZonesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetLeaderZones(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetLeaderZones_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetLeaderZones(ctx, req.(*SetLeaderZonesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1180,6 +1214,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRepair",
 			Handler:    _Cluster_SetRepair_Handler,
+		},
+		{
+			MethodName: "SetLeaderZones",
+			Handler:    _Cluster_SetLeaderZones_Handler,
 		},
 		{
 			MethodName: "RetireSecrets",

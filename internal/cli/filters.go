@@ -28,7 +28,8 @@ var auditActions = []string{
 	"grow-service", "hold-requests", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind",
 	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-service", "remove-webhook",
 	"repair-replica", "replace-node", "restore", "set-repair", "spread-leader", "spread-replica",
-	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-provider", "set-service", "set-webhook",
+	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-leader-zones",
+	"set-provider", "set-service", "set-webhook",
 	"settle", "signal-missed", "signal-revoked", "stop", "suspend", "tool-server", "unblock", "use-root", "vouch",
 }
 

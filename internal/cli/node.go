@@ -16,7 +16,7 @@ func newNodeCommand() *cobra.Command {
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	for _, newCommand := range []func(*clusterFlags, *outputFlags) *cobra.Command{
 		newNodeAddCommand, newNodeMoveCommand, newNodeReplaceCommand, newNodeRemoveCommand,
-		newSetAddressCommand, newSafeToRestartCommand, newVouchCommand, newNodeRepairCommand,
+		newSetAddressCommand, newLeaderZonesCommand, newSafeToRestartCommand, newVouchCommand, newNodeRepairCommand,
 	} {
 		command.AddCommand(newCommand(cluster, output))
 	}

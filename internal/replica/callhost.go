@@ -1,15 +1,18 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/rootfence/rootfence/internal/replica/calls"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
-// callHost is a Node as its calls.Router sees it.
+// callHost is a Node as its calls.Router and its links.Monitor see it.
 type callHost struct{ *Node }
 
 func (h callHost) Now() Instant                                     { return h.shell.Now() }
+func (h callHost) RoundTrip() time.Duration                         { return h.links.Farthest() }
 func (h callHost) Later(reply func())                               { h.shell.Later(reply) }
 func (h callHost) Send(to topology.NodeID, lane Lane, frame []byte) { h.send(to, lane, frame) }
 func (h callHost) Warn(message string, args ...any)                 { h.warnRarely(message, args...) }

@@ -28,6 +28,8 @@ const (
 	healthNearReserve
 	// healthResigned means that its node is stopping.
 	healthResigned
+	// healthRemote means that another member reaches a majority much sooner, or lately did.
+	healthRemote
 )
 
 func (e envelope) appendTo(b []byte) []byte {

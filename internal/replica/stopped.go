@@ -28,7 +28,8 @@ func (r *replica) outliveLeader(id topology.NodeID) {
 		return
 	}
 	now := r.node.shell.Now()
-	r.campaignAt, r.quickUntil = now+time.Duration(r.rank())*quickSlot, now+electionTimeout
+	r.campaignAt = now + time.Duration(r.rank())*(quickSlot+r.roundTrip)
+	r.quickUntil = now + electionTimeout + r.distanceAllowance()
 	must(r.raft.ForgetLeader())
 	r.advance()
 	r.node.calls.PeerStopped(id) // A tick may have named that leader again since the first report.
@@ -37,14 +38,14 @@ func (r *replica) outliveLeader(id topology.NodeID) {
 // retrySlot is the least time between two of this replica's campaigns.
 func (r *replica) retrySlot() time.Duration {
 	if r.now < r.quickUntil {
-		return quickSlot
+		return quickSlot + r.roundTrip
 	}
-	return electionSlot
+	return electionSlot + r.roundTrip
 }
 
 // giveWay keeps a quick campaign from splitting the votes with a candidate that this replica is about to support.
 func (r *replica) giveWay(candidate position) {
 	if now := r.node.shell.Now(); now < r.quickUntil && !candidate.less(r.log.last()) {
-		r.campaignAt = max(r.campaignAt, now+2*quickSlot+r.diskAllowance(now))
+		r.campaignAt = max(r.campaignAt, now+2*(quickSlot+r.roundTrip)+r.diskAllowance(now))
 	}
 }

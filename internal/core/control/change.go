@@ -71,6 +71,8 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.setAddress(c.SetAddress.GetNode())
 	case *pb.ChangeControl_SetRepair:
 		return d.setRepair(c.SetRepair.GetRepair())
+	case *pb.ChangeControl_SetLeaderZones:
+		return d.setLeaderZones(c.SetLeaderZones.GetZones())
 	case *pb.ChangeControl_RetireSecrets:
 		return d.retireSecrets(c.RetireSecrets.GetRetire())
 	case *pb.ChangeControl_RegisterKeys:

@@ -16,6 +16,8 @@ import (
 const (
 	callTick       = 25 * time.Millisecond
 	defaultTimeout = 5 * time.Second
+	// tripsPerCall is the round trips of a call: to find the leader, to reach it, and for two of its commits.
+	tripsPerCall = 4
 	// maxCalls may be under way on a node, and as many again if they are urgent.
 	maxCalls = 1 << 15
 	// A leader that owes an answer and has been quiet for probeAfter is asked whether it
@@ -136,6 +138,7 @@ func (c *calls) start(group topology.GroupID, request proto.Message, options Opt
 	if options.Timeout <= 0 {
 		options.Timeout = defaultTimeout
 	}
+	options.Timeout += tripsPerCall * c.router.host.RoundTrip()
 	now := c.router.host.Now()
 	call := &call{
 		request: request, class: options.class(), gathered: options.Gathered, deadline: now + options.Timeout,
@@ -299,7 +302,7 @@ func (c *calls) watch(call *call, now instant) {
 		if r.finishingTerm == call.term {
 			call.expected = max(call.expected, r.finishingAt)
 		}
-		if now-call.expected > answerGrace {
+		if now-call.expected > answerGrace+c.router.host.RoundTrip() {
 			c.giveUp(call, "before it was replaced or fell silent")
 		} else if r.leader == 0 && r.asked != now {
 			c.ask(r, now, true)
@@ -312,7 +315,7 @@ func (c *calls) watch(call *call, now instant) {
 	case r.owedSince == 0:
 		r.owedSince = now
 		c.ask(r, now, false)
-	case now-r.owedSince > silenceLimit:
+	case now-r.owedSince > silenceLimit+c.router.host.RoundTrip():
 		r.leader = 0
 	case now-r.asked >= probeAfter:
 		c.ask(r, now, true)

@@ -45,6 +45,8 @@ type doubt struct {
 	viaHeard instant
 }
 
+func (d *detours) patience() time.Duration { return detourAfter + d.router.host.RoundTrip() }
+
 // ask sends a frame that needs an answer.
 func (d *detours) ask(to topology.NodeID, lane frames.Lane, frame []byte) {
 	w := way{node: to}
@@ -74,7 +76,7 @@ func (d *detours) heard(from way) {
 	switch o := d.doubted[from.node]; {
 	case from.via == 0:
 		delete(d.doubted, from.node)
-	case o != nil && o.via == 0 && d.router.host.Now()-o.since >= detourAfter:
+	case o != nil && o.via == 0 && d.router.host.Now()-o.since >= d.patience():
 		d.router.host.Warn("a peer answers only through another node; check the link", "peer", from.node,
 			"through", from.via)
 		fallthrough
@@ -95,7 +97,7 @@ func (d *detours) echoesDue(now instant) (due []way) {
 	defer d.mu.Unlock()
 	for _, to := range slices.Sorted(maps.Keys(d.doubted)) {
 		o := d.doubted[to]
-		if now-o.viaHeard > detourAfter+echoAfter {
+		if now-o.viaHeard > d.patience()+echoAfter {
 			o.via = 0
 		}
 		if o.via == 0 && now-o.lastAsked > routeLife {
@@ -108,7 +110,7 @@ func (d *detours) echoesDue(now instant) (due []way) {
 		o.echoAsked, due = now, append(due, way{node: to})
 		for _, other := range m.Proto.Nodes {
 			via := topology.NodeID(other.Id)
-			wanted := o.via == via || o.via == 0 && now-o.since >= detourAfter
+			wanted := o.via == via || o.via == 0 && now-o.since >= d.patience()
 			if wanted && via != to && via != d.router.self && mayPassOn(m, via) {
 				due = append(due, way{to, via})
 			}

@@ -27,6 +27,8 @@ type instant = time.Duration
 type Host interface {
 	Now() time.Duration
 	Map() *topology.Map
+	// RoundTrip is about the longest to another node. Every wait for an answer allows for it.
+	RoundTrip() time.Duration
 	// Send takes ownership of the frame, which may be for this node itself.
 	Send(to topology.NodeID, lane frames.Lane, frame []byte)
 	// Later runs a reply soon, after those before it.
@@ -65,6 +67,7 @@ func IsPart(message proto.Message) bool {
 
 // Options says how a call travels.
 type Options struct {
+	// Timeout is for nodes that are near each other. A few round trips are added to it.
 	Timeout time.Duration
 	// Urgent calls and their answers never queue behind others, on the network or at the leader.
 	Urgent bool

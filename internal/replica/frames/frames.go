@@ -33,6 +33,8 @@ const (
 	Passed
 	AskPass
 	GrantPass
+	Ping
+	Pong
 )
 
 // HeaderRoom is more than the fixed fields of any frame need.

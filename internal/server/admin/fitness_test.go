@@ -42,6 +42,8 @@ type machineHost struct {
 func (h machineHost) Map() *topology.Map     { return h.m.config.Cache.Map() }
 func (machineHost) Status() []replica.Status { return nil }
 
+func (machineHost) DegradedLinks() []replica.DegradedLink { return nil }
+
 func (h machineHost) TryDisk(synced func()) {
 	if !h.m.stalled {
 		synced()

@@ -72,6 +72,10 @@ type Description struct {
 	// flood would hold the keys that mint tokens. Turn it on for a trial or a small cluster whose services all trust
 	// each other. See journal/shared-sinks.md.
 	Colocate bool `json:"colocate,omitzero"`
+	// LeaderZones has the zones in which leaders should run, the best first. Callers in the first then cross no region
+	// but to commit. It is empty by default, since leaders that are spread use every machine's cores. Set it when
+	// zones are far apart and most callers are in one. See journal/leader-zones.md.
+	LeaderZones []string `json:"leaderZones,omitempty"`
 	// Archive is where history goes. Without one, nothing is ever deleted.
 	Archive *Archive `json:"archive,omitzero"`
 

@@ -78,6 +78,7 @@ func Generate(d Description) (*Plan, error) {
 		Generation:     1,
 		Version:        1,
 		LeaseMs:        uint32(d.LeaseMs),
+		LeaderZones:    d.LeaderZones,
 		ManifestLimit:  uint32(d.ManifestLimit),
 		ClusterVersion: uint32(topology.HighestVersion),
 	}}
@@ -86,6 +87,9 @@ func Generate(d Description) (*Plan, error) {
 		return nil, err
 	}
 	if err := plan.place(); err != nil {
+		return nil, err
+	}
+	if err := topology.CheckLeaderZones(d.LeaderZones, plan.Map.Nodes); err != nil {
 		return nil, err
 	}
 	if _, err := topology.New(plan.Map); err != nil {

@@ -1065,6 +1065,7 @@ type ChangeControl struct {
 	//	*ChangeControl_AddService
 	//	*ChangeControl_SetAddress
 	//	*ChangeControl_SetRepair
+	//	*ChangeControl_SetLeaderZones
 	//	*ChangeControl_RetireSecrets
 	//	*ChangeControl_RegisterKeys
 	//	*ChangeControl_CreateKey
@@ -1191,6 +1192,15 @@ func (x *ChangeControl) GetSetRepair() *apiv1.SetRepairRequest {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeControl_SetRepair); ok {
 			return x.SetRepair
+		}
+	}
+	return nil
+}
+
+func (x *ChangeControl) GetSetLeaderZones() *apiv1.SetLeaderZonesRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_SetLeaderZones); ok {
+			return x.SetLeaderZones
 		}
 	}
 	return nil
@@ -1377,6 +1387,10 @@ type ChangeControl_SetRepair struct {
 	SetRepair *apiv1.SetRepairRequest `protobuf:"bytes,300,opt,name=set_repair,json=setRepair,proto3,oneof"`
 }
 
+type ChangeControl_SetLeaderZones struct {
+	SetLeaderZones *apiv1.SetLeaderZonesRequest `protobuf:"bytes,40,opt,name=set_leader_zones,json=setLeaderZones,proto3,oneof"`
+}
+
 type ChangeControl_RetireSecrets struct {
 	RetireSecrets *apiv1.RetireSecretsRequest `protobuf:"bytes,21,opt,name=retire_secrets,json=retireSecrets,proto3,oneof"`
 }
@@ -1450,6 +1464,8 @@ func (*ChangeControl_AddService) isChangeControl_Change() {}
 func (*ChangeControl_SetAddress) isChangeControl_Change() {}
 
 func (*ChangeControl_SetRepair) isChangeControl_Change() {}
+
+func (*ChangeControl_SetLeaderZones) isChangeControl_Change() {}
 
 func (*ChangeControl_RetireSecrets) isChangeControl_Change() {}
 
@@ -2338,7 +2354,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x125\n" +
-	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xd4\f\n" +
+	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xa5\r\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -2351,7 +2367,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\vset_address\x18\x14 \x01(\v2\x1f.rootfence.v1.SetAddressRequestH\x00R\n" +
 	"setAddress\x12@\n" +
 	"\n" +
-	"set_repair\x18\xac\x02 \x01(\v2\x1e.rootfence.v1.SetRepairRequestH\x00R\tsetRepair\x12K\n" +
+	"set_repair\x18\xac\x02 \x01(\v2\x1e.rootfence.v1.SetRepairRequestH\x00R\tsetRepair\x12O\n" +
+	"\x10set_leader_zones\x18( \x01(\v2#.rootfence.v1.SetLeaderZonesRequestH\x00R\x0esetLeaderZones\x12K\n" +
 	"\x0eretire_secrets\x18\x15 \x01(\v2\".rootfence.v1.RetireSecretsRequestH\x00R\rretireSecrets\x12I\n" +
 	"\rregister_keys\x18\xd2\x01 \x01(\v2!.rootfence.v1.RegisterKeysRequestH\x00R\fregisterKeys\x12A\n" +
 	"\n" +
@@ -2501,23 +2518,24 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*apiv1.AddServiceRequest)(nil),     // 42: rootfence.v1.AddServiceRequest
 	(*apiv1.SetAddressRequest)(nil),     // 43: rootfence.v1.SetAddressRequest
 	(*apiv1.SetRepairRequest)(nil),      // 44: rootfence.v1.SetRepairRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 45: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 46: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 47: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 48: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 49: rootfence.v1.GrowServiceRequest
-	(*apiv1.RemoveServiceRequest)(nil),  // 50: rootfence.v1.RemoveServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 51: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 52: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 53: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 54: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 55: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 56: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 57: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 58: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 59: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 60: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 61: rootfence.internal.v1.UncheckedEvent
+	(*apiv1.SetLeaderZonesRequest)(nil), // 45: rootfence.v1.SetLeaderZonesRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 46: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 47: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 48: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 49: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 50: rootfence.v1.GrowServiceRequest
+	(*apiv1.RemoveServiceRequest)(nil),  // 51: rootfence.v1.RemoveServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 52: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 53: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 54: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 55: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 56: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 57: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 58: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 59: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 60: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 61: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 62: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	30, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
@@ -2545,43 +2563,44 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	42, // 22: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
 	43, // 23: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
 	44, // 24: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
-	45, // 25: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	46, // 26: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
-	14, // 27: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	47, // 28: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	48, // 29: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	49, // 30: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	50, // 31: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
-	51, // 32: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	52, // 33: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	53, // 34: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	54, // 35: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	55, // 36: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	56, // 37: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	57, // 38: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	5,  // 39: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	19, // 40: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
-	0,  // 41: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
-	58, // 42: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	1,  // 43: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	58, // 44: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	59, // 45: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	58, // 46: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
-	1,  // 47: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	60, // 48: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	13, // 49: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	27, // 50: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	12, // 51: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	26, // 52: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	25, // 53: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	24, // 54: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	61, // 55: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	29, // 56: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	45, // 25: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
+	46, // 26: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	47, // 27: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	14, // 28: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	48, // 29: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	49, // 30: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	50, // 31: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	51, // 32: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
+	52, // 33: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	53, // 34: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	54, // 35: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	55, // 36: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	56, // 37: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	57, // 38: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	58, // 39: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	5,  // 40: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	19, // 41: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
+	0,  // 42: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
+	59, // 43: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	1,  // 44: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	59, // 45: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	60, // 46: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	59, // 47: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
+	1,  // 48: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	61, // 49: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	13, // 50: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	27, // 51: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	12, // 52: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	26, // 53: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	25, // 54: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	24, // 55: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	62, // 56: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	29, // 57: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2600,6 +2619,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_AddService)(nil),
 		(*ChangeControl_SetAddress)(nil),
 		(*ChangeControl_SetRepair)(nil),
+		(*ChangeControl_SetLeaderZones)(nil),
 		(*ChangeControl_RetireSecrets)(nil),
 		(*ChangeControl_RegisterKeys)(nil),
 		(*ChangeControl_CreateKey)(nil),

@@ -43,7 +43,7 @@ type Group struct {
 	First, Last ident.Slot
 	// Layout is the group's id if it was added to a running service, and otherwise 0.
 	Layout ident.Layout
-	// Members should hold the group. The first is the preferred leader.
+	// Members should hold the group. The first is the preferred leader, unless Map.Succession says otherwise.
 	Members []NodeID
 	// Former members were moved out.
 	Former []NodeID

@@ -31,7 +31,7 @@ type Config struct {
 	Workload *workload.Workload
 	Record   *record.Record
 	Client   *client.Client
-	// Cluster may be nil if every fault's target is the workers. Proxy may be nil if none is a partition.
+	// Cluster may be nil if every fault's target is the workers. Proxy may be nil if none needs it.
 	Cluster *local.Cluster
 	Proxy   *Proxy
 	// Processes are its nodes and edges.
@@ -207,8 +207,9 @@ func (in *Injector) begin(hit *incident) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.inForce = append(in.inForce, hit)
-	if hit.Kind == workload.Partition {
+	if hit.Kind.NeedsProxy() {
 		in.Proxy.Route(in.network())
+		in.Proxy.Delay(in.delays())
 	}
 	in.trackIsolations()
 	return nil
@@ -218,8 +219,9 @@ func (in *Injector) end(hit *incident) error {
 	in.mu.Lock()
 	in.inForce = slices.DeleteFunc(in.inForce, func(other *incident) bool { return other == hit })
 	in.trackIsolations()
-	if hit.Kind == workload.Partition {
+	if hit.Kind.NeedsProxy() {
 		in.Proxy.Route(in.network())
+		in.Proxy.Delay(in.delays())
 	}
 	in.mu.Unlock()
 	return onEach(hit.victims, func(n *node) error { return n.relieve(hit.Kind, hit.Amount.Duration()) })

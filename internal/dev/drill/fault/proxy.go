@@ -2,21 +2,26 @@ package fault
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica/peer"
 )
 
+const bufferSize = 64 << 10
+
 // Proxy carries every connection between two nodes, and can stall them as a
-// broken network would: nothing is refused or reset, and nothing arrives.
+// broken network would: nothing is refused or reset, and nothing arrives. It can also delay them.
 type Proxy struct {
 	listener net.Listener
 	server   *http.Server
 	ctx      context.Context
 	stop     context.CancelFunc
+	oneWay   atomic.Pointer[func(a, b string) time.Duration]
 
 	mu sync.RWMutex
 	// connected is nil while the network is whole. changed is closed when it is replaced.
@@ -104,10 +109,13 @@ func (p *Proxy) tunnel(w http.ResponseWriter, r *http.Request) {
 }
 
 // pump copies one direction. A cut holds back the end of the stream too.
-func (p *Proxy) pump(ctx context.Context, end func(), source, sink net.Conn, a, b string) {
+func (p *Proxy) pump(ctx context.Context, end func(), source io.Reader, sink net.Conn, a, b string) {
 	defer end()
-	buf := make([]byte, 64<<10)
+	buf, slowed := make([]byte, bufferSize), false
 	for {
+		if !slowed && p.delay(a, b) > 0 {
+			source, slowed = delayed(ctx, source, func() time.Duration { return p.delay(a, b) }), true
+		}
 		n, readErr := source.Read(buf)
 		if !p.awaitRoute(ctx, a, b) {
 			return

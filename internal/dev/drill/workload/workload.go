@@ -198,9 +198,13 @@ const (
 	Wipe      Kind = "wipe"
 	Rollback  Kind = "rollback"
 	Partition Kind = "partition"
+	SlowLink  Kind = "slow_link"
 	SlowDisk  Kind = "slow_disk"
 	ClockStep Kind = "clock_step"
 )
+
+// NeedsProxy reports whether the fault is one of the network.
+func (k Kind) NeedsProxy() bool { return k == Partition || k == SlowLink }
 
 // NeedsHooks reports whether the kind needs nodes built with the tag "faults".
 func (k Kind) NeedsHooks() bool { return k == PowerLoss || k == SlowDisk || k == ClockStep }

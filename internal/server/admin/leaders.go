@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+)
+
+// SetLeaderZones implements apiv1.ClusterServer. It needs no check, since a leader hands over only to a fit member.
+func (s *Server) SetLeaderZones(ctx context.Context, request *apiv1.SetLeaderZonesRequest) (*apiv1.MapChange, error) {
+	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_SetLeaderZones{SetLeaderZones: request}}, nil)
+}
+
+// linkProblems names this node's links that are slow or lose packets.
+func (s *Server) linkProblems(m *topology.Map) (problems []string) {
+	for _, link := range s.config.Host.DegradedLinks() {
+		problems = append(problems, fmt.Sprintf(
+			"the link from %s to %s is slow or loses packets: a round trip often takes %d ms or more, "+
+				"and used to take %d; check the network",
+			m.NodeName(s.config.Self), m.NodeName(link.To), link.RoundTrip.Milliseconds(), link.Usual.Milliseconds()))
+	}
+	return problems
+}

@@ -1,0 +1,43 @@
+# A leader whose process has ended is not waited for
+
+## The problem
+
+A killed leader cost as much as a paused one: its followers waited 450 to 625 ms of silence. Yet the kernel closes a dead process's connections at once, so the floor is that of a clean stop, about 30 ms.
+
+Small drills that cut off a whole host also failed a few effects, and [nobody had found out why](a-record-through-edges.md).
+
+## What changed
+
+**The transport dials again as soon as a connection ends.** If the port refuses, and no connection from that node is left, it reports the node as stopped. The second condition means that every frame which the node sent
+has been delivered. Without it, a refusal could overtake the last answers of a clean stop, and turn them into `OUTCOME_UNKNOWN`. Behind a `peerProxy`, a 502 counts as the refusal.
+
+Followers of that node then forget it, and campaign 20 ms apart. Calls that it had end at once. A wrong report is harmless: a pre-vote fails unless a majority has lost the leader too.
+The simulator delivers these reports up to a second late, when the node may run again.
+
+Feeds and clients needed no change. A broken connection already sent a call to another member, which holds it until there is a leader.
+
+**An edge that is cut off with its machine is no longer ready.** It was ready while *any* node gave it the map, and the nodes of its own machine always did.
+So the balancer kept a third of the callers there, and an effect failed when all five of its attempts went that way. Now a node must name a leader of one of its own groups, or most nodes must answer.
+The second rule keeps every edge from being dropped when a group is down for all of them.
+
+**A client gives a silent former leader no grace.** It waited 75 ms for answers after it had learnt of a new leader, which helps only in a handover. We did not measure this by itself.
+
+## Figures
+
+All are from a shared machine. The drills are the small real fleet through edges, at 3,000 effects and 80 revokes a second, on 8 cores. `workloads/failover-killed.json` and `failover-silent.json` have the same faults at full size.
+
+| fault | before: slowest certificate in ms; failed effects | after |
+|---|---|---|
+| two leaders' processes are killed | 695; 0 | 53; 0 |
+| a host is cut off | 778; 7 | 780; 0 |
+
+## What went wrong on the way
+
+- The first test took 110 to 120 ms where the election took 20. A route that had been quiet for a second asked for its leader only every 100 ms. A stop now counts as the start of an election.
+- A member that had not heard its leader for half a second named none, even while a detour reached it. The test of detours caught that.
+
+## Not done
+
+- **A shorter wait for a silent leader.** A follower could campaign as soon as it refuses a candidate with a shorter log, which would save 100 ms in about half of those elections. But a leader that stalls for 450 to 550 ms now survives in that half, and a crowded machine would lose more leaders.
+- **A large process** closes its sockets only after the kernel has freed its memory. We did not measure that time.
+- **An edge that is cut off** is unready after about 2.5 s, not in an election's time. Its callers' retries must outlast that and the balancer's own checks.
