@@ -315,7 +315,7 @@ export class Client {
  * Repeats a call that changes something. Its error speaks for all the attempts.
  * A call that `stops` exact epochs does so also if it cannot check its request id.
  */
-async function persist<T>(
+export async function persist<T>(
   attempt: () => Promise<T>,
   options: CallOptions,
   { stops = false, newWork = false } = {},

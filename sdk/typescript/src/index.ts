@@ -35,4 +35,6 @@ export type {
   Wait,
 } from "./roots.js";
 export { NotAcknowledged, PartlyRebound } from "./roots.js";
+export { type RunSpec, Runs, type RunsOptions } from "./runs.js";
 export { narrow, parseToken, protectedHeaders, type Token } from "./token.js";
+export { current, type EffectOptions, type Narrowing, type Work } from "./work.js";

@@ -4,6 +4,7 @@ Every Error speaks for all attempts of its call: once one attempt may have taken
 nothing happened. A service is sent only its own part of a token, and nothing travels in plain text off loopback.
 """
 
+from ._async_client import AsyncClient
 from ._classify import is_read_method, kind_of_status
 from ._client import Carrier, CarrierSpec, Client
 from ._errors import Error, Kind, kind_of
@@ -12,6 +13,7 @@ from ._lifecycle import Block, Suspension
 from ._messages import AnswerKind, Attempt, Receipt, Resolution, Result
 from ._oversight import Activity, Call, CarrierActivity, Incident, IncidentList
 from ._protected import protected_opener
+from ._proxies import Response
 from ._roots import (
     Certificate,
     NotAcknowledged,
@@ -23,12 +25,15 @@ from ._roots import (
     Survivor,
     Wait,
 )
+from ._runs import Runs
 from ._stops import Stop
 from ._token import Token, narrow, parse_token, protected_headers
+from ._work import Work, current
 
 __all__ = [
     "Activity",
     "AnswerKind",
+    "AsyncClient",
     "Attempt",
     "Block",
     "Call",
@@ -48,16 +53,20 @@ __all__ = [
     "Rebound",
     "Receipt",
     "Resolution",
+    "Response",
     "Result",
     "ResultLost",
     "Revocation",
     "RootEpoch",
     "RootGrant",
+    "Runs",
     "Stop",
     "Survivor",
     "Suspension",
     "Token",
     "Wait",
+    "Work",
+    "current",
     "is_read_method",
     "kind_of",
     "kind_of_status",

@@ -1,0 +1,58 @@
+"""The client for asyncio."""
+
+import functools
+import ssl
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from ._client import Client
+from ._threads import in_thread
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _awaited(
+    method: Callable[Concatenate[Client, P], T],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    @functools.wraps(method)
+    async def call(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await in_thread(lambda: method(self.sync, *args, **kwargs))
+
+    return call
+
+
+class AsyncClient:
+    """Client's calls, to be awaited. A call that is cancelled goes on with its retries, and may still take effect."""
+
+    def __init__(self, urls: str | Sequence[str], *, key: str = "", tls: ssl.SSLContext | None = None) -> None:
+        self.sync = Client(urls, key=key, tls=tls)
+        """The same client with blocking calls, for a guard and for Runs."""
+
+    spawn = _awaited(Client.spawn)
+    commit = _awaited(Client.commit)
+    create_root = _awaited(Client.create_root)
+    reauthorize = _awaited(Client.reauthorize)
+    renew = _awaited(Client.renew)
+    finish = _awaited(Client.finish)
+    finish_carrier = _awaited(Client.finish_carrier)
+    rebind = _awaited(Client.rebind)
+    revoke = _awaited(Client.revoke)
+    revoke_carrier = _awaited(Client.revoke_carrier)
+    unblock = _awaited(Client.unblock)
+    suspend = _awaited(Client.suspend)
+    resume = _awaited(Client.resume)
+    list_blocks = _awaited(Client.list_blocks)
+    get_revocation = _awaited(Client.get_revocation)
+    get_certificate = _awaited(Client.get_certificate)
+    get_activity = _awaited(Client.get_activity)
+    list_incidents = _awaited(Client.list_incidents)
+    get_incident = _awaited(Client.get_incident)
+    get_bundle = _awaited(Client.get_bundle)
+    close = _awaited(Client.close)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
