@@ -116,6 +116,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Fencing PostgreSQL transactions and River jobs](postgres-and-river.md)
 - [Who may void an attempt, in PostgreSQL, River and the SDKs](who-may-void-an-attempt.md)
 - [Carriers on Temporal](temporal.md)
+- [Adapters for agent frameworks and queues](framework-adapters.md)
 - [The MCP gateway uses the SDK, and watches the wire beneath it](mcp-gateway.md)
 - [The MCP gateway relays JSON-RPC itself](mcp-relay.md)
 - [What the adapters still got wrong](what-the-adapters-still-got-wrong.md)

@@ -1,0 +1,66 @@
+# Adapters for agent frameworks and queues
+
+## The problem
+
+Release 0.5.0 was tried with three agent frameworks and two queues. No effect landed after a revoke, but the agents made 21 to 202 more model calls, since each framework shows a refusal to the model as a tool error.
+Sub-agents were missing from the certificate's tree, or merged by name. A suspension of 5 s ended every run, and one of 2.5 s failed a job for good. LangGraph copied a token into every checkpoint, and failed jobs kept theirs in Redis.
+
+## One shared part
+
+Each language has one shared part, and each adapter only maps its framework's hooks to three moments: before the model, around a tool call, and the agent's end.
+The token lives in `AsyncLocalStorage` or a `ContextVar`. Each framework's own context was the other choice, but the OpenAI SDK serializes its context and LangGraph saves `configurable`.
+
+A run has a carrier of its own above its first agent. A hand-off's target stands beside the agent that handed off, and not under it, because a run that resumes from saved state begins at the target and cannot know the path to it.
+
+## Learning of a revoke without a key
+
+No call tells a token's holder whether it is still live. The first guess was to spawn the agent's own name again before each model call, but a repeated spawn succeeds after a revoke, so that a late retry learns what happened.
+`GetRoot` would do, as on Temporal, but it needs an auditor's key in the agent's process.
+
+So an agent learns from its next refusal. A refusal does not say whether the root was revoked or only this sub-agent was stopped, and the parent must end in one case and run on in the other.
+The parent therefore spawns a new name, `outlived N`. After a revoke that is refused and leaves no trace. After a stop it costs one carrier.
+
+Model calls after the acknowledgement, with a planner and two buyers that are both at work:
+
+| | calls |
+|---|--:|
+| only the refused agent ends | 3 in five of the seven drivers, and the two that stream failed the test too |
+| its parent is asked with a spawn (kept) | at most 2, one for each buyer |
+| the model is behind a proxy too | 0 |
+
+The goal was one call for a run. It is met for each agent, and missed for a run with several agents at work, unless the model is behind a proxy. An agent with only unprotected tools learns nothing.
+A call that checks a token with no key would close both gaps, at the price of one authority read for each model call. It is not built.
+
+## Keys
+
+| a key made from | a retry whose body has a timestamp | a retry in another order |
+|---|---|---|
+| the request's digest | a second effect, silently | right |
+| the request's place in its tool call (kept) | `KEY_REUSED` | `KEY_REUSED`, and a request that has moved to a new place runs again |
+
+The second is kept because it fails loudly. Three more things turned out to be needed, and the tests fail without each:
+
+- The carrier's path is a part of the key. The proxy sends an API one key for siblings that send the same key and request, so two sub-agents' first orders became one.
+- A request that failed keeps its key. Otherwise a tool that retries after a 429 succeeds under its second key, and its own retry runs again under the first.
+- In LangGraph the adapter is the innermost middleware. Outside `toolRetryMiddleware`, the retried tool goes on counting and orders twice. That is why `fenced` takes the other middleware as an argument.
+
+Tool call ids alone are not trusted, since a model may repeat them. LangGraph's task id, or the AI SDK's turn, goes into the key too.
+
+## Suspensions
+
+An agent waits in place. A job goes back to its queue, since one suspended root could otherwise fill every worker. A job in which an agent has begun waits too, since a model that is asked again makes new effects.
+Celery's `retry` counts towards `max_retries`, so the task sends its own signature again.
+
+## What each framework needed
+
+- **OpenAI Agents.** Wrapping each tool's `invoke` was the obvious way. The SDK's source keys a tool's argument parser and its MCP identity by that very function, so a wrapper would give `needsApproval` unparsed arguments.
+  The adapter enters the context from the event `agent_tool_start` and leaves tools alone. That relies on the event and the tool running in one asynchronous function, which the tests' trees check.
+- **LangChain for JavaScript** makes a tool's error fatal as soon as any middleware wraps tool calls. The adapter turns errors back into messages when it is the only such middleware.
+- **The AI SDK.** `prepareCall` looked like the place for an agent, but the agent then replaces `onEnd`. The adapter builds an agent for each call from the public `settings`.
+- **Celery** sends a chain's next task after the task before it has returned, where a refusal would lose it. That task spawns its carrier when it starts.
+  It was first named by its task id, and a retried parent then made its effect twice, since a chain gets new ids each time it is sent. It is now named by its place in the chain.
+
+## Python's async client
+
+It runs the blocking client's calls in threads, so routing and retries exist once. Each call has a thread of its own, because asyncio's pool has at most 32, and calls that wait for a suspension would hold up a revoke.
+A client on asyncio's own sockets was not built or measured.
