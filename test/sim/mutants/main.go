@@ -8,6 +8,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -31,27 +32,41 @@ type edit struct{ file, old, new string }
 // slowScripts each play many storms.
 const slowScripts = "Test(Webhook|SuspensionStorm|Version)Scripts"
 
-// suites are flags of go test. They are tried in order, until one fails.
-var suites = [][]string{{"-run", "Scripts", "-skip", slowScripts}, {"-run", slowScripts}, {"-run", "TestSeeds"}}
+// suites are flags of the test program. They are tried in order, until one fails.
+var suites = [][]string{
+	{"-test.run", "Scripts", "-test.skip", slowScripts}, {"-test.run", slowScripts}, {"-test.run", "TestSeeds"},
+}
 
 var violation = regexp.MustCompile(`--- FAIL: (\S+) \S+\n[^\n]*violation of ("[^"]*")`)
 
+// catch is a test, and the promise that it found broken.
+type catch struct{ test, promise string }
+
+func (c catch) String() string { return c.promise + " by " + c.test }
+
 func main() {
-	if err := run(os.Args[1:]); err != nil {
+	update := flag.Bool("update", false, "write to "+hintsFile+" which test caught each mutant")
+	flag.Parse()
+	if err := run(flag.Args(), *update); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func run(names []string) error {
+func run(names []string, update bool) error {
 	for _, name := range names {
 		if !slices.ContainsFunc(mutants, func(m mutant) bool { return m.name == name }) {
 			return fmt.Errorf("there is no mutant %q; test/sim/mutants/rules.go lists them", name)
 		}
 	}
-	if caught, err := (mutant{}).try(); caught != "" || err != nil {
-		return errors.Join(fmt.Errorf("the unchanged code fails the simulator's tests, so fix that first:%s", caught),
-			err)
+	hints, err := readHints()
+	if err != nil {
+		return err
+	}
+	if caught, err := (mutant{}).try(suites); err != nil {
+		return fmt.Errorf("the unchanged code: %w", err)
+	} else if caught != nil {
+		return fmt.Errorf("the unchanged code fails the simulator's tests, so fix that first: %s", caught)
 	}
 	errs := make([]error, len(mutants))
 	var tries errgroup.Group
@@ -60,53 +75,63 @@ func run(names []string) error {
 	for i, m := range mutants {
 		if len(names) == 0 || slices.Contains(names, m.name) {
 			tries.Go(func() error {
-				errs[i] = m.report()
+				errs[i] = m.report(&hints[i])
 				return nil
 			})
 		}
 	}
-	return errors.Join(tries.Wait(), errors.Join(errs...))
-}
-
-func (m mutant) report() error {
-	switch caught, err := m.try(); {
-	case err != nil:
-		return fmt.Errorf("%s: %w", m.name, err)
-	case caught == "":
-		return fmt.Errorf("%s survives; add a script or a check that catches it", m.name)
-	default:
-		fmt.Printf("%s is caught:%s\n", m.name, caught)
-		return nil
+	err = errors.Join(tries.Wait(), errors.Join(errs...))
+	if update {
+		return errors.Join(err, writeHints(hints))
 	}
+	return err
 }
 
-// try returns how the mutant was caught, or "" if it was not.
-func (m mutant) try() (caught string, err error) {
+// report prints the mutant's fate at once, and sets the hint to the test that caught it.
+func (m mutant) report(hint *string) error {
+	caught, err := m.try(suitesAfter(*hint))
+	if err == nil && caught == nil {
+		err = errors.New("it survives; add a script or a check that catches it")
+	}
+	if err != nil {
+		err = fmt.Errorf("%s FAILED: %w", m.name, err)
+		fmt.Println(err)
+		return err
+	}
+	fmt.Printf("%s is caught: %s\n", m.name, caught)
+	*hint = caught.test
+	return nil
+}
+
+// try returns how the mutant was caught, or nil if it was not.
+func (m mutant) try(suites [][]string) (*catch, error) {
 	dir, err := os.MkdirTemp("", "mutant")
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	overlay, err := m.writeOverlay(dir)
 	if err != nil {
-		return "", err
+		return nil, err
+	}
+	program := filepath.Join(dir, "sim.test")
+	build := exec.Command("go", "test", "-c", "-o", program, "-overlay", overlay, "-vet=off", "-ldflags=-s", "./test/sim")
+	if output, err := build.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("it does not compile: %w\n%s", err, output)
 	}
 	for _, suite := range suites {
 		// It may have only the cores that other tests leave, so it gets more time than go test gives.
-		args := []string{"test", "./test/sim", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h"}
-		args = append(args, suite...)
-		output, err := exec.Command("go", args...).CombinedOutput()
-		for _, found := range violation.FindAllSubmatch(output, 3) {
-			caught += fmt.Sprintf("\n    %s by %s", found[2], found[1])
-		}
-		if caught != "" {
-			return caught, nil
+		tests := exec.Command(program, append([]string{"-test.timeout=1h"}, suite...)...)
+		tests.Dir = "test/sim"
+		output, err := tests.CombinedOutput()
+		if found := violation.FindStringSubmatch(string(output)); found != nil {
+			return &catch{test: found[1], promise: found[2]}, nil
 		}
 		if err != nil {
-			return "", fmt.Errorf("the tests failed without naming a promise: %w\n%s", err, output)
+			return nil, fmt.Errorf("the tests failed without naming a promise: %w\n%s", err, output)
 		}
 	}
-	return "", nil
+	return nil, nil
 }
 
 func (m mutant) writeOverlay(dir string) (path string, err error) {
