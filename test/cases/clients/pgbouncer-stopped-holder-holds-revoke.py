@@ -13,7 +13,9 @@ import subprocess
 import sys
 import time
 
-from dbrig import CONTROL, free_port, run, wait
+from dbrig import CONTROL, run, wait
+
+from ports import claim_ports
 
 POOL = 5
 ABORTED = "aborted" in sys.argv
@@ -91,7 +93,7 @@ func main() {
 
 
 def scene(rig):
-    program, pg, port = rig.build("app", PROGRAM), rig.postgres(), free_port()
+    program, pg, port = rig.build("app", PROGRAM), rig.postgres(), claim_ports()
     pg.sql("CREATE TABLE accounts AS SELECT 0 AS owed; CREATE TABLE lines (n int)")
     if ABORTED:
         pg.sql("ALTER ROLE postgres SET lock_timeout = '3s'")

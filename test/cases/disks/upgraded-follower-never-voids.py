@@ -9,11 +9,13 @@ import sys
 import tempfile
 import time
 
-from nodes import Cluster, b64, free_ports, give_up
+from nodes import Cluster, b64, give_up
+
+from ports import claim_ports
 
 NEW = os.environ.get("ROOTFENCE") or give_up("set ROOTFENCE")
 OLD = os.environ["ROOTFENCE"] = os.environ.get("ROOTFENCE_OLD") or give_up("set ROOTFENCE_OLD")
-address = f"127.0.0.1:{free_ports('127.0.0.1', 1)}"
+address = f"127.0.0.1:{claim_ports()}"
 MAIL = {"name": "mail", "handler": "upstream", "external": True, "upstream": address, "partitions": 1}
 
 
@@ -23,6 +25,11 @@ def commit(name, key, timeout):
 
 def permits():
     return c.must("mail", "Sink/ListPermits", {})["permits"]
+
+
+def leave_open(name):
+    commit(name, "open-at-" + name, 0.3)
+    return any(p["key"] == "open-at-" + name for p in permits())
 
 
 with tempfile.TemporaryDirectory() as record:
@@ -35,7 +42,7 @@ with tempfile.TemporaryDirectory() as record:
             time.sleep(0.3)
             upstream.send_signal(signal.SIGSTOP)
             for name in c.sinks:
-                commit(name, "open-at-" + name, 0.3)
+                any(leave_open(name) for _ in range(50)) or give_up("no permit opened")
             len(permits()) == 3 or give_up("three permits should be open")
             c.program = OLD if "--control" in sys.argv else NEW
             (c.stop if "--clean" in sys.argv else c.kill)(*c.names)

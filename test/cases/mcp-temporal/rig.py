@@ -12,13 +12,14 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
 import time
 import traceback
 import urllib.parse
+
+from ports import claim_ports
 
 CONTROL = "--control" in sys.argv
 CHECKOUT = os.getcwd()
@@ -176,8 +177,7 @@ class Rig:
         self.temporal_cli = os.environ.get(
             "TEMPORAL_CLI", os.path.join(CHECKOUT, "test/integration/temporal/.venv/bin/temporal")
         )
-        with socket.create_server(("127.0.0.1", 0)) as s:
-            port = s.getsockname()[1]
+        port = claim_ports()
         self.address, self.quiet = f"127.0.0.1:{port}", {"TEMPORAL_VERSION_CHECK_DISABLED": "1", "HOME": self.dir}
         self.launch(
             [

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -30,15 +29,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func freePort() int {
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port
-}
-
 func TestTheGuide(t *testing.T) {
 	t.Parallel()
-	guides.Run(t, "docs/guides/apis.md", fmt.Sprint("SEARCH_PORT=", freePort()))
+	guides.Run(t, "docs/guides/apis.md", fmt.Sprint("SEARCH_PORT=", localtest.Port(t)))
 }
 
 func getJSON(url string, into any) error {
@@ -51,7 +44,7 @@ func getJSON(url string, into any) error {
 }
 
 func startMeilisearch(t *testing.T) (url string) {
-	address := fmt.Sprint("127.0.0.1:", freePort())
+	address := localtest.Address(t)
 	server := exec.CommandContext(t.Context(), "meilisearch", "--no-analytics", "--http-addr", address)
 	server.Dir = t.TempDir()
 	must.Do(t, server.Start())

@@ -4,7 +4,6 @@ package gitea
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -67,23 +66,20 @@ func run(t *testing.T, dir, name string, args ...string) string {
 
 // startGitea returns the URL of a new server, and an administrator's token.
 func startGitea(t *testing.T) (url, token string) {
-	dir := t.TempDir()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must.Do(t, err)
+	dir, port := t.TempDir(), localtest.Port(t)
 	config := filepath.Join(dir, "app.ini")
-	must.Do(t, os.WriteFile(config, fmt.Appendf(nil, settings, free.Addr().(*net.TCPAddr).Port), 0o600))
+	must.Do(t, os.WriteFile(config, fmt.Appendf(nil, settings, port), 0o600))
 	run(t, dir, "gitea", "migrate", "-c", config)
 	run(t, dir, "gitea", "admin", "user", "create", "-c", config, "--admin", "--username", owner,
 		"--random-password", "--email", "owner@git.example", "--must-change-password=false")
 	words := strings.Fields(run(t, dir, "gitea", "admin", "user", "generate-access-token", "-c", config,
 		"--username", owner, "--scopes", "all", "--raw"))
 
-	must.Do(t, free.Close())
 	server := command(t, dir, "gitea", "web", "-c", config)
 	server.Stderr = os.Stderr
 	must.Do(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
-	url = "http://" + free.Addr().String()
+	url = fmt.Sprint("http://127.0.0.1:", port)
 	localtest.Eventually(t, func() error {
 		response, err := http.Get(url + "/api/healthz")
 		if err != nil {

@@ -76,9 +76,7 @@ func TestConformance(t *testing.T) {
 }
 
 func serveHTTP(t *testing.T, server, version string) string {
-	free := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	address := free.Addr().String()
-	must.Do(t, free.Close())
+	address := localtest.Address(t)
 	command := exec.Command(server, "-http", address, "-stateless=false")
 	if version == "2026-07-28" {
 		command = exec.Command(server, "-http", address)

@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/riverguard"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 )
@@ -81,8 +82,7 @@ const snoozedAgain = "(metadata ->> 'snoozes')::int >= 2"
 
 func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 	r := start(t)
-	closed := httptest.NewServer(nil)
-	closed.Close()
+	nobody := "http://" + localtest.Address(t)
 	firstRuns := map[string]func(context.Context) error{
 		"error":    func(context.Context) error { return errors.New("it broke") },
 		"snooze":   func(context.Context) error { return river.JobSnooze(0) },
@@ -92,7 +92,7 @@ func TestAWorkerThatFailsRunsAgainUnderItsNextKey(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		},
-		"nobody listens": func(ctx context.Context) error { return post(ctx, closed.URL) },
+		"nobody listens": func(ctx context.Context) error { return post(ctx, nobody) },
 		"snooze in Act": func(ctx context.Context) error {
 			return riverguard.Act(ctx, answer(guard.Result{}, riverguard.Finished(river.JobSnooze(0))))
 		},
