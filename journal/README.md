@@ -184,6 +184,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The real fleet through edges](the-real-fleet-through-edges.md)
 - [A record of calls through edges, held against the promises](a-record-through-edges.md)
 - [Frames, their server, and the door](frames-server.md)
+- [A revoke that hung because two copies of one cluster met](two-copies-of-one-cluster.md)
 
 ## Bugs
 

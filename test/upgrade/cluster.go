@@ -144,6 +144,8 @@ type Call struct {
 type Answer struct {
 	Reply  Object `json:"reply,omitempty"`
 	Reason string `json:"reason,omitempty"`
+	// Message explains the refusal, such as what a revoke waits for. Its wording may change, so no record keeps it.
+	Message string `json:"-"`
 }
 
 // Ask repeats a call until it has an answer that is not temporary.
@@ -187,7 +189,7 @@ func (c *Cluster) AskOnce(call Call) (Answer, error) {
 	if refusal == "" || refusal == reason.Invalid || passing {
 		return Answer{}, fmt.Errorf("%s %s: %v", call.Method, body, content)
 	}
-	return Answer{Reason: string(refusal)}, nil
+	return Answer{Reason: string(refusal), Message: Text(content, "message")}, nil
 }
 
 // Find follows names and positions into a JSON value. It returns nil for what is not there.

@@ -7,13 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/replica/peer"
@@ -37,9 +40,9 @@ func unpackSite(t *testing.T, fixture string) *site {
 	s.takeFreePorts()
 	t.Cleanup(func() {
 		s.Stop(syscall.SIGKILL)
-		for _, node := range s.File.Nodes {
+		for _, node := range s.Names() {
 			if t.Failed() {
-				t.Logf("the log of %s ends with:\n%s", node.Name, local.Tail(s.LogPath(node.Name)))
+				t.Logf("the log of %s ends with:\n%s", node, local.Tail(s.LogPath(node)))
 			}
 		}
 	})
@@ -76,11 +79,7 @@ func readJSON(t *testing.T, path string, into any) {
 // takeFreePorts edits only the addresses and the archive's place in each node.json,
 // since the release's ports may be in use by now.
 func (s *site) takeFreePorts() {
-	const portsOfANode = 8
-	names := s.Names()
-	ports, claim, err := local.ClaimPorts(portsOfANode * len(names))
-	must.Do(s.t, err)
-	s.t.Cleanup(func() { claim.Close() })
+	names, ports := s.Names(), s.otherPorts(local.ClaimPorts)
 	free := map[string]string{}
 	move := func(text string) string {
 		return loopbackAddress.ReplaceAllStringFunc(text, func(old string) string {
@@ -107,6 +106,41 @@ func (s *site) takeFreePorts() {
 			archive["location"] = s.archiveDir()
 		}
 		must.Do(s.t, os.WriteFile(s.SettingsPath(name), must.Get(json.Marshal(all[i])), 0o600))
+	}
+}
+
+// otherPorts claims ports, and never those that the release ran on. The map still lists those, and a node dials them
+// whenever a peer's new address refuses. A release's fixtures share their keys, so the nodes of a parallel test would
+// take this cluster's for their own peers.
+func (s *site) otherPorts(claim func(count int) (local.PortRange, io.Closer, error)) local.PortRange {
+	const portsOfANode = 8
+	hadByRelease := func(ports local.PortRange) bool {
+		return slices.ContainsFunc(s.File.Nodes, func(node client.ClusterNode) bool {
+			return ports.Has(int(netip.MustParseAddrPort(loopbackAddress.FindString(node.URL)).Port()))
+		})
+	}
+	for {
+		ports, claimed, err := claim(portsOfANode * len(s.Names()))
+		must.Do(s.t, err)
+		s.t.Cleanup(func() { claimed.Close() })
+		if !hadByRelease(ports) {
+			return ports
+		}
+	}
+}
+
+func TestAFixtureNeverRunsAtItsReleasesPorts(t *testing.T) {
+	dir := t.TempDir()
+	unpack(t, "testdata/d3020d9e-stopped.tar.gz", dir)
+	s := &site{Cluster: must.Get(upgrade.Open(dir, "")), t: t}
+	const releases, next = 21376, 21440
+	offers := []int{releases, next}
+	got := s.otherPorts(func(int) (offer local.PortRange, _ io.Closer, _ error) {
+		offer, offers = local.PortRange{First: offers[0], Blocks: 1}, offers[1:]
+		return offer, io.NopCloser(nil), nil
+	})
+	if got.First != next {
+		t.Errorf("the fixture got the ports from %d", got.First)
 	}
 }
 

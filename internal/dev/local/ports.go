@@ -31,6 +31,9 @@ type PortRange struct {
 	Blocks int `json:"blocks"`
 }
 
+// Has reports whether the port is in the range.
+func (r PortRange) Has(port int) bool { return r.First <= port && port < r.First+r.Blocks*blockSize }
+
 type closers []io.Closer
 
 func (cs closers) Close() (err error) {
