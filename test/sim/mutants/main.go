@@ -115,7 +115,8 @@ func (m mutant) try(suites [][]string) (*catch, error) {
 		return nil, err
 	}
 	program := filepath.Join(dir, "sim.test")
-	build := exec.Command("go", "test", "-c", "-o", program, "-overlay", overlay, "-vet=off", "-ldflags=-s", "./test/sim")
+	build := exec.Command("go", "test", "-c", "-o", program,
+		"-overlay", overlay, "-vet=off", "-ldflags=-s", "./test/sim")
 	if output, err := build.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("it does not compile: %w\n%s", err, output)
 	}
