@@ -25,7 +25,7 @@ func addingAnEdge(s *shift) {
 	}
 	s.run("edge", "status").ends(3, `more .*silent`)
 	running := s.run("edge", "--config", added.Config).await("serving")
-	s.run("edge", "status").ends(0, `more .*ready`)
+	s.persist(0, `more .*ready`, "edge", "status")
 	s.must(running.Process.Signal(os.Interrupt))
 	running.ends(0, "stopping")
 	s.run("edge", "remove", "more").ends(0)

@@ -161,7 +161,7 @@ func aForwardedPort(s *shift) {
 	port := []string{"--cluster", s.forwardedPort(), "--key", s.cluster.File.OperatorKey}
 	s.run(append(port, "revoke", "--label", "scene=tunnel", "--reason", "leak", "--yes")...).ends(0)
 	s.run(append(port, "revoke", "tunnelled-too", "--reason", "leak", "--yes")...).ends(0)
-	s.run(append(port, "status")...).ends(0)
+	s.persist(0, "is healthy", append(port, "status")...)
 	s.are("acknowledged", "tunnelled", "tunnelled-too")
 }
 

@@ -208,7 +208,7 @@ func TestTheFirstPointHasTheRowsThatALiveRootAlreadyHad(t *testing.T) {
 	s.spec.Archive = s.archive
 	s.start()
 	s.awaitPoint()
-	s.exits(0, "status", "The newest restore point is")
+	s.awaitHealthyWithAPoint()
 	s.lose()
 
 	s.restore(s.trust)
@@ -287,9 +287,16 @@ func TestAnArchiveThatIsMovedKeepsWhatWasWrittenAfterTheCopy(t *testing.T) {
 	}
 }
 
+// awaitHealthyWithAPoint waits, since on a crowded machine a status may rightly find a node silent.
+func (s *lostSite) awaitHealthyWithAPoint() {
+	s.d.Helper()
+	s.d.await("is healthy", "status", "--cluster", s.Cluster.Path)
+	s.d.await("The newest restore point is", "status", "--cluster", s.Cluster.Path)
+}
+
 func TestAClusterWithoutARestorePointIsUnhealthy(t *testing.T) {
 	s := startSite(t, payments())
-	s.exits(0, "status", "The newest restore point is")
+	s.awaitHealthyWithAPoint()
 	s.Must(os.Rename(s.archive, s.archive+".away"))
 	s.d.await("has no restore point that is whole", "status", "--cluster", s.Cluster.Path)
 	s.exits(3, "status")

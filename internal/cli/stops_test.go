@@ -162,8 +162,9 @@ func aRootNearItsLimit(s *shift) {
 		s.child(root, fmt.Sprint("job-", i))
 	}
 	localtest.Eventually(s.T, func() error {
-		if status := s.run("status").ends(0); !strings.Contains(status, "limit of carriers, such as crowded/1") {
-			return errors.New(status)
+		status := s.run("status")
+		if err := errors.Join(status.Wait(), status.lacks("limit of carriers, such as crowded/1")); err != nil {
+			return err
 		}
 		for _, node := range s.cluster.File.Nodes {
 			reply, err := http.Get(node.URL + "/metrics")

@@ -200,7 +200,7 @@ func TestAnUnusableTrustFileStopsEveryChange(t *testing.T) {
 	}
 	r.run("rotate rewrite-trust")
 	r.run("node remove idle")
-	if status := r.run("status"); strings.Contains(status, "crm") || len(must.Get(os.ReadDir(archive))) > 0 {
+	if status := r.awaitHealthy(); strings.Contains(status, "crm") || len(must.Get(os.ReadDir(archive))) > 0 {
 		t.Fatalf("something was changed:\n%s", status)
 	}
 	if got := must.Get(os.ReadFile(path)); string(got) != string(whole) {

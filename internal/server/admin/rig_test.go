@@ -100,12 +100,12 @@ func (r *rig) refused(command, why string) {
 }
 
 // await repeats a command until its output has the text.
-func (r *rig) await(command, text string) {
+func (r *rig) await(command, text string) string {
 	r.t.Helper()
 	for deadline := time.Now().Add(timeLimit); ; time.Sleep(50 * time.Millisecond) {
 		stdout, stderr, _ := r.try(command)
 		if strings.Contains(stdout, text) {
-			return
+			return stdout
 		}
 		if time.Now().After(deadline) {
 			r.t.Fatalf("%s never said %q:\n%s%s", command, text, stdout, stderr)
@@ -113,9 +113,9 @@ func (r *rig) await(command, text string) {
 	}
 }
 
-func (r *rig) awaitHealthy() {
+func (r *rig) awaitHealthy() (status string) {
 	r.t.Helper()
-	r.await("status", "is healthy")
+	return r.await("status", "is healthy")
 }
 
 // rollingRestart is the procedure of docs/operating.md.
