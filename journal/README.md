@@ -67,6 +67,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A restore looks before it claims](restore-looks-first.md)
 - [A leader whose process has ended is not waited for](quick-failover.md)
 - [A leader with slow links hands over, and timeouts follow the round trips](slow-links.md)
+- [Entries wait beside the snapshot that they follow](entries-beside-a-snapshot.md)
 - [One setting orders the leaders' zones](leader-zones.md)
 - [The scrubber](scrubber.md)
 - [An archived root has one index](archive-index.md)

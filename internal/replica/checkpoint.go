@@ -188,12 +188,6 @@ func (r *replica) compact() {
 	tuning := r.node.config.Tuning
 	catchUpBytes := r.node.within(tuning.CatchUpBytes, 2*snapshotHoldFactor)
 	spare := func(factor int) int { return factor*catchUpBytes - int(r.node.heldBytes.Load()) }
-	weightAfter := func(index uint64) (total int) {
-		for _, e := range entries[min(index-r.log.base(), uint64(len(entries))):] {
-			total += weight(e)
-		}
-		return total
-	}
 	keepAfter, held := r.saved.index, 0
 	tailBytes := tuning.TailBytes * tailShares / max(r.node.groupCount(), tailShares)
 	for i, tail := len(entries)-1, 0; i >= 0; i-- {
@@ -206,7 +200,7 @@ func (r *replica) compact() {
 	r.eachFollower(func(p *peer, progress tracker.Progress) {
 		has, factor := progress.Match, 1
 		if progress.State != tracker.StateReplicate {
-			has = max(progress.Next-1, progress.PendingSnapshot)
+			has = max(progress.Next-1, progress.PendingSnapshot, r.sender.forwardedTo(p.id))
 		}
 		if r.now-p.heard < transferTimeout {
 			factor = snapshotHoldFactor
@@ -216,7 +210,7 @@ func (r *replica) compact() {
 			room = max(room, minSnapshotHold*r.machineCount())
 		}
 		if r.log.base() <= has && has < keepAfter {
-			if needed := weightAfter(has); needed <= room {
+			if needed := totalWeight(entries[has-r.log.base():]); needed <= room {
 				keepAfter, held = has, needed
 			}
 		}

@@ -101,6 +101,13 @@ func (l *raftLog) between(after, through uint64) []*raftpb.Entry {
 // weight is about what an entry costs in memory.
 func weight(e *raftpb.Entry) int { return len(e.Data) + 128 }
 
+func totalWeight(entries []*raftpb.Entry) (total int) {
+	for _, e := range entries {
+		total += weight(e)
+	}
+	return total
+}
+
 // must is for errors that only a broken invariant can cause.
 func must(err error) {
 	if err != nil {

@@ -192,7 +192,7 @@ func (r *replica) record(entries []*raftpb.Entry) *record {
 // wake for the sync, and learns of it with its next message.
 func (r *replica) write(rec *record, local []*raftpb.Message, remote []outgoing) {
 	priority, generation := Internal, r.generation
-	if r.state == raft.StateFollower && !r.unapplied.exceeds(1, r.now) {
+	if r.state == raft.StateFollower && !r.unapplied.exceeds(1, r.now) && !r.receiver.isReplaying() {
 		priority = Quiet
 	}
 	r.writes++

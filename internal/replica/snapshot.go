@@ -29,19 +29,30 @@ type chunk struct {
 	transfer, sequence uint64
 	// of is the checkpoint that the snapshot holds.
 	of    position
-	final bool
-	// pairs is the next part of one sequence: keys and values in turn, each with its length.
-	// It may begin or end inside a pair, since a value can be larger than a frame.
-	pairs []byte
+	holds holding
+	// content is the next part of one sequence of pairs: keys and values in turn, each with its length.
+	// It may begin or end inside a pair, since a value can be larger than a frame. Or else it is an append.
+	content []byte
 }
 
+// holding says what a chunk has. The numbers are on the wire.
+type holding uint64
+
+const (
+	somePairs holding = iota
+	lastPairs
+	// anAppend has entries that follow the snapshot (snapshotentries.go). It is sent from version 6.
+	anAppend
+)
+
 func (c *chunk) appendTo(b []byte) []byte {
-	return append(codec.AppendNumbers(b, c.transfer, c.sequence, c.of.term, c.of.index, number(c.final)), c.pairs...)
+	b = codec.AppendNumbers(b, c.transfer, c.sequence, c.of.term, c.of.index, uint64(c.holds))
+	return append(b, c.content...)
 }
 
 func readChunk(r *codec.Reader) *chunk {
-	c := &chunk{transfer: r.Uvarint(), sequence: r.Uvarint(), of: readPosition(r), final: readBool(r)}
-	c.pairs, r.Rest = slices.Clip(r.Rest), nil
+	c := &chunk{transfer: r.Uvarint(), sequence: r.Uvarint(), of: readPosition(r), holds: holding(r.Uvarint())}
+	c.content, r.Rest, r.Failed = slices.Clip(r.Rest), nil, r.Failed || c.holds > anAppend
 	return c
 }
 

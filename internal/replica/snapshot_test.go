@@ -178,3 +178,105 @@ func TestAReplicaThatNeedsAnotherSnapshotIsNotReady(t *testing.T) {
 		t.Fatalf("C needed only the snapshots %v", snapshots)
 	}
 }
+
+const keptStore = mainStore + "-kept"
+
+func (w *world) keepsEntries() bool { return slices.Contains(w.stores(C), keptStore) }
+
+// refillUnderLoad empties C, and keeps writing while its snapshot comes at one chunk in each step. It returns once C
+// is ready or stop says so, with the number of entries that passed meanwhile.
+func refillUnderLoad(w *world, stop func() bool) (passed int) {
+	w.mustWrite(300, A, A, B, C)
+	var queue []packet
+	w.carry = func(p packet) []packet {
+		if p.lane != replica.LaneSnapshots || p.to != C {
+			return []packet{p}
+		}
+		queue = append(queue, p)
+		return nil
+	}
+	w.restore(C, w.node(C).emptied(), A, B)
+	w.await("the refill", func() bool {
+		if w.random.IntN(4) == 0 {
+			w.submitPadded(A, 100)
+			passed++
+		}
+		if len(queue) > 0 {
+			for range 1 + w.random.IntN(2) {
+				w.node(C).Receive(queue[0].from, slices.Clone(queue[0].frame))
+			}
+			queue = queue[1:]
+		}
+		if held := w.node(A).EntriesInMemory(group); held > 100 {
+			w.t.Fatalf("the leader holds %d entries", held)
+		}
+		return w.ready(C) || stop()
+	})
+	return passed
+}
+
+func TestAReplicaCatchesUpWhileMorePassesThanTheLeaderCanHold(t *testing.T) {
+	for seed := range uint64(4) {
+		w := newWorld(t, seed, 3, A, B, C)
+		for range 300 {
+			w.submitPadded(A, 1000)
+			w.run(pace, A, B, C)
+		}
+		if passed := refillUnderLoad(w, func() bool { return false }); passed < 150 {
+			t.Errorf("only %d entries passed during the refill", passed)
+		}
+		w.heal(A, B, C)
+		if stores := w.stores(C); !slices.Equal(stores, []string{mainStore}) {
+			t.Errorf("C is left with the stores %v", stores)
+		}
+	}
+}
+
+func TestARefillSurvivesACrashWhileItsEntriesAreKept(t *testing.T) {
+	for _, victim := range []nodeID{A, C} {
+		w := newWorld(t, 1, 3, A, B, C)
+		refillUnderLoad(w, w.keepsEntries)
+		if w.ready(C) {
+			t.Fatal("C kept no entries")
+		}
+		w.crash(victim)
+		w.heal(A, B, C)
+		if stores := w.stores(C); !slices.Equal(stores, []string{mainStore}) {
+			t.Errorf("C is left with the stores %v", stores)
+		}
+	}
+}
+
+func TestARefillEndsThoughItsReplayWentUnheard(t *testing.T) {
+	for _, burst := range []int{0, 4} {
+		w := newWorld(t, 1, 3, A, B, C)
+		refillUnderLoad(w, w.keepsEntries)
+		w.carry = func(p packet) []packet {
+			if p.from == C && p.lane == replica.LaneRaft {
+				return nil
+			}
+			return []packet{p}
+		}
+		w.run(4*time.Second, A, B, C)
+		for range burst { // Together they are more than the leader keeps for it.
+			w.submitPadded(A, 8<<10)
+		}
+		w.pump(A, B, C)
+		w.carry = nil
+		took := w.await("C to catch up", func() bool { return w.node(A).status().Progress[C-1].CaughtUp })
+		if took > 2*time.Second {
+			t.Errorf("after a burst of %d it took %v", burst, took)
+		}
+		w.heal(A, B, C)
+	}
+}
+
+func TestAStartDropsTheEntriesThatWereKept(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	if _, err := w.node(C).volume.Open(keptStore); err != nil {
+		t.Fatal(err)
+	}
+	if w.restore(C, w.node(C).disks, A, B); w.keepsEntries() {
+		t.Error("the store is still there")
+	}
+}

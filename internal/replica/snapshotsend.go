@@ -37,8 +37,21 @@ type outgoingSnapshot struct {
 	roundTrip time.Duration
 	// resendAt is when the chunk is sent again. A transfer that was refused ends then.
 	resendAt Instant
-	refused  bool
+	stage    stage
+	// through is the last entry of the snapshot, or of the appends that have followed it.
+	through uint64
 }
+
+// stage is how far a transfer has come.
+type stage uint8
+
+const (
+	sendingStore stage = iota
+	// Once the store is installed, the sender is either sendingAppend or awaitingEntries for the next one.
+	sendingAppend
+	awaitingEntries
+	refused
+)
 
 // noteAnswer fits the next chunk to the time that this one took.
 func (s *outgoingSnapshot) noteAnswer(now Instant) {
@@ -48,7 +61,7 @@ func (s *outgoingSnapshot) noteAnswer(now Instant) {
 		s.roundTrip = min(took, firstResend-chunkTime) // A longer time may be that of an offer that was lost.
 	default:
 		factor := min(float64(chunkTime)/float64(max(took-s.roundTrip, 1)), 4)
-		s.size = max(int(factor*float64(len(s.chunk.pairs))), leastChunkBytes)
+		s.size = max(int(factor*float64(len(s.chunk.content))), leastChunkBytes)
 	}
 	s.answered, s.timed = now, true
 }
@@ -110,24 +123,63 @@ func (sender *snapshotSender) readChunk(s *outgoingSnapshot, c *chunk) {
 	if c.sequence == 1 {
 		r.logger.Info("sending a snapshot", "to", s.to, "index", s.chunk.of.index)
 	}
-	size := min(s.size, r.node.within(r.node.config.Tuning.ChunkBytes, chunksPart))
+	size := sender.chunkSize(s)
 	r.background(func() error {
 		saved, err := readCheckpoint(s.view)
 		if c.of = saved.position; c.sequence > 0 {
-			c.pairs, c.final = s.cursor.next(s.view, size)
+			var final bool
+			if c.content, final = s.cursor.next(s.view, size); final {
+				c.holds = lastPairs
+			}
 		}
 		return err
 	}, func() {
-		s.reading, s.chunk, s.sent, s.timed = false, c, r.node.shell.Now(), false
-		sender.sendChunk(s)
+		s.reading, s.through = false, max(s.through, c.of.index)
+		sender.sendNew(s, c)
 	})
+}
+
+func (sender *snapshotSender) chunkSize(s *outgoingSnapshot) int {
+	n := sender.replica.node
+	return min(s.size, n.within(n.config.Tuning.ChunkBytes, chunksPart))
+}
+
+func (sender *snapshotSender) sendNew(s *outgoingSnapshot, c *chunk) {
+	s.chunk, s.sent, s.timed = c, sender.replica.node.shell.Now(), false
+	sender.sendChunk(s)
+}
+
+// sendNext follows a chunk that was taken. Entries go first, since only the store can wait without taking memory.
+func (sender *snapshotSender) sendNext(s *outgoingSnapshot) {
+	switch entries := sender.nextAppend(s); {
+	case entries != nil:
+		sender.forward(s, entries)
+	case s.stage == sendingStore:
+		sender.readChunk(s, &chunk{transfer: s.chunk.transfer, sequence: s.chunk.sequence + 1})
+	case !sender.mayForward(s):
+		sender.end(s, raft.SnapshotFinish) // Raft finds that the member needs another.
+	case sender.replica.now > s.resendAt:
+		// The member's answer to the last append may have been lost, or it may have dropped its appends.
+		sender.forward(s, nil)
+	default:
+		s.stage = awaitingEntries
+	}
+}
+
+// onInstalled leaves the member to raft, unless it has appends to replay first.
+func (sender *snapshotSender) onInstalled(s *outgoingSnapshot) {
+	if s.chunk.holds != lastPairs || s.through == s.chunk.of.index || !sender.mayForward(s) {
+		sender.end(s, raft.SnapshotFinish)
+	} else {
+		s.stage = awaitingEntries
+	}
 }
 
 func (sender *snapshotSender) sendChunk(s *outgoingSnapshot) {
 	r := sender.replica
 	now := r.node.shell.Now()
 	s.resendAt = now + min(firstResend+now-s.sent, lastResend)
-	if frame := r.beginFrame(frames.Chunk, s.to, len(s.chunk.pairs)); frame != nil && !s.ended {
+	if frame := r.beginFrame(frames.Chunk, s.to, len(s.chunk.content)); frame != nil && !s.ended {
 		r.node.send(s.to, LaneSnapshots, s.chunk.appendTo(frame))
 	}
 }
@@ -143,13 +195,13 @@ func (sender *snapshotSender) onAck(from topology.NodeID, e envelope, a chunkAck
 	s := sender.transfers[at]
 	s.noteAnswer(r.node.shell.Now())
 	switch {
-	case a.verdict == verdictInstalled:
-		sender.end(s, raft.SnapshotFinish)
-	case s.refused:
+	case a.verdict == verdictInstalled && s.chunk.holds != anAppend:
+		sender.onInstalled(s)
+	case s.stage == refused:
 	case a.verdict == verdictRefused:
-		s.refused, s.resendAt = true, s.answered+offerPause
-	case a.next == s.chunk.sequence+1 && !s.chunk.final && !s.reading:
-		sender.readChunk(s, &chunk{transfer: a.transfer, sequence: a.next})
+		s.stage, s.resendAt = refused, s.answered+offerPause
+	case a.next == s.chunk.sequence+1 && s.chunk.holds != lastPairs && !s.reading:
+		sender.sendNext(s)
 	}
 }
 
@@ -171,8 +223,11 @@ func (sender *snapshotSender) tick() {
 		case s.ended || s.reading:
 		case r.raft.progressOf(s.to).State != tracker.StateSnapshot:
 			s.ended = true
-		case r.peer(s.to).run != s.run || r.now-s.answered > transferTimeout || s.refused && r.now > s.resendAt:
+		case r.peer(s.to).run != s.run || r.now-s.answered > transferTimeout ||
+			s.stage == refused && r.now > s.resendAt:
 			sender.end(s, raft.SnapshotFailure)
+		case s.stage == awaitingEntries:
+			sender.sendNext(s)
 		case r.now > s.resendAt:
 			sender.sendChunk(s)
 		}

@@ -16,6 +16,8 @@ const (
 	storeIncoming = "-incoming"
 	// storeArrived is a whole snapshot. The snapshot counts as installed once it has this name.
 	storeArrived = "-arrived"
+	// storeKept has the appends that came with a snapshot. It outlasts the install, but not the run.
+	storeKept = "-kept"
 	// storeDamaged is kept until a peer has replaced it, in case it is the last copy.
 	storeDamaged = "-damaged"
 )
@@ -23,9 +25,9 @@ const (
 // stores is a group's part of the volume. Only background jobs change it, and
 // main changes only while the replica has no machine.
 type stores struct {
-	volume         store.Volume
-	group          topology.GroupID
-	main, incoming store.DB
+	volume               store.Volume
+	group                topology.GroupID
+	main, incoming, kept store.DB
 }
 
 func (s *stores) name(suffix string) string { return fmt.Sprintf("group-%d%s", s.group, suffix) }
@@ -212,7 +214,26 @@ func (s *stores) receive(first bool, fill func(store.Writer)) error {
 }
 
 func (s *stores) discardIncoming() error {
-	return errors.Join(closeDB(&s.incoming), s.remove(storeIncoming))
+	return errors.Join(closeDB(&s.incoming), closeDB(&s.kept), s.remove(storeIncoming, storeKept))
+}
+
+func (s *stores) openKept() (store.DB, error) {
+	if s.kept == nil {
+		db, err := s.volume.Open(s.name(storeKept))
+		if err != nil {
+			return nil, err
+		}
+		s.kept = db
+	}
+	return s.kept, nil
+}
+
+func (s *stores) keep(fill func(store.Writer)) error {
+	db, err := s.openKept()
+	if err != nil {
+		return err
+	}
+	return db.Commit(fill)
 }
 
 func (s *stores) install() error {
@@ -256,7 +277,9 @@ func (s *stores) remove(suffixes ...string) error {
 	return nil
 }
 
-func (s *stores) close() error { return errors.Join(closeDB(&s.main), closeDB(&s.incoming)) }
+func (s *stores) close() error {
+	return errors.Join(closeDB(&s.main), closeDB(&s.incoming), closeDB(&s.kept))
+}
 
 func closeDB(db *store.DB) error {
 	open := *db

@@ -383,7 +383,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A replica never catches up if too much log passes during each snapshot](replication/catch-up-never-ends.md) | open |
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | open |
 | [A bad sector in the log keeps a node from starting](replication/unreadable-log-stops-start.md) | fixed in part |
@@ -393,6 +392,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Two faults of a blob file ended the node with a panic](replication/blob-files-panic.md) | fixed |
 | [Snapshots filled a disk that was over half full, at every start](replication/catch-up-fills-disk.md) | fixed |
 | [After a node had caught up under a memory limit, the cluster refused all effects](replication/catch-up-holds-memory.md) | fixed |
+| [A replica never catches up if too much log passes during each snapshot](replication/catch-up-never-ends.md) | fixed |
 | [One upgraded node, and then a clean stop and start of all, needs a vouch](replication/clean-stop-after-canary-wants-vouch.md) | fixed |
 | [A cleanly restarted member waits for a move's target](replication/clean-stop-during-move-waits.md) | fixed |
 | [The control state could outgrow an entry](replication/control-state-outgrows-an-entry.md) | fixed |
