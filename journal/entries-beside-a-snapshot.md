@@ -26,7 +26,7 @@ An emptied sink got its snapshot over a link of 6 MB/s, while effects added 3 MB
 | | snapshots installed | ready, with the load still on |
 |---|--:|---|
 | before | 3 in 90 s, when the script gave up | no |
-| after | 1 | READY |
+| after | 1 | after 37 s, where the link alone needs 27 |
 
 ## Wrong guesses
 
