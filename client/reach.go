@@ -12,8 +12,8 @@ import (
 
 // CheckReach asks for a newer map, and fails if the client is cut off from the cluster. An answer alone proves too
 // little, since the nodes of the client's own machine or zone may be cut off with it. So a node must name the leader
-// of a group that it is in, or else most nodes must answer.
-func (c *Client) CheckReach(ctx context.Context) error {
+// of a group that it is in, or else most nodes must answer. Stranded is called for each answer that shows neither.
+func (c *Client) CheckReach(ctx context.Context, stranded func()) error {
 	var mu sync.Mutex
 	answered := map[uint64]bool{}
 	return c.askInTurn(ctx, c.routes.Load().shuffled(), func(ctx context.Context, n *node) error {
@@ -24,6 +24,7 @@ func (c *Client) CheckReach(ctx context.Context) error {
 		defer mu.Unlock()
 		answered[n.id.Load()] = true
 		if r := c.routes.Load(); 2*len(answered) <= len(r.all) && !slices.ContainsFunc(r.Groups, n.followsLeaderOf) {
+			stranded()
 			return reason.Unavailable.Errorf("%s has lost touch with its groups; check the network", n.main.url)
 		}
 		return nil

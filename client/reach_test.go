@@ -7,16 +7,17 @@ func TestAClientThatReachesOnlyAStrandedNodeIsCutOff(t *testing.T) {
 	for _, n := range f.nodes {
 		n.leader.Store(0)
 	}
-	if err := c.CheckReach(patient(t)); err != nil {
+	if err := c.CheckReach(patient(t), func() {}); err != nil {
 		t.Errorf("every node answers, though none has a leader: %v", err)
 	}
 	f.nodes[1].kill()
 	f.nodes[2].kill()
-	if c.CheckReach(patient(t)) == nil {
+	stranded := false
+	if c.CheckReach(patient(t), func() { stranded = true }) == nil || !stranded {
 		t.Error("one node of three answers, and has no leader")
 	}
 	f.nodes[0].leader.Store(2)
-	if err := c.CheckReach(patient(t)); err != nil {
+	if err := c.CheckReach(patient(t), func() {}); err != nil {
 		t.Errorf("the one node that answers can pass calls on: %v", err)
 	}
 }

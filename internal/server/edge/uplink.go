@@ -27,6 +27,8 @@ const (
 	refreshInterval = 500 * time.Millisecond
 	// silenceLimit is how long the edge may be cut off from the cluster before it is not ready.
 	silenceLimit = 2 * time.Second
+	// strandedLimit takes its place once a node has answered that is cut off too, which a busy edge cannot explain.
+	strandedLimit = time.Second
 	// lastNodesFile is in the data directory. With it an edge starts after every node in edge.json was replaced.
 	lastNodesFile = "nodes.json"
 )
@@ -46,6 +48,8 @@ type uplink struct {
 	nodes atomic.Pointer[map[string]string]
 	// heardAt is when the edge last reached the cluster.
 	heardAt atomic.Pointer[time.Time]
+	// strandedAfter is what heardAt was when a node last answered that had lost its leaders.
+	strandedAfter atomic.Pointer[time.Time]
 }
 
 // connect waits until a node of the edge's own cluster answers, or ctx ends.
@@ -131,7 +135,8 @@ func (u *uplink) follow(ctx context.Context) {
 	pause.Every(ctx, refreshInterval, func() {
 		asking, cancel := context.WithTimeout(ctx, silenceLimit)
 		defer cancel()
-		if u.CheckReach(asking) != nil {
+		last := u.heardAt.Load()
+		if u.CheckReach(asking, func() { u.strandedAfter.Store(last) }) != nil {
 			return
 		}
 		u.heardAt.Store(new(time.Now()))
@@ -145,3 +150,9 @@ func (u *uplink) follow(ctx context.Context) {
 }
 
 func (u *uplink) silence() time.Duration { return time.Since(*u.heardAt.Load()) }
+
+func (u *uplink) isCutOff() bool {
+	heardAt := u.heardAt.Load()
+	silence := time.Since(*heardAt)
+	return silence > silenceLimit || silence > strandedLimit && u.strandedAfter.Load() == heardAt
+}
