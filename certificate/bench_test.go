@@ -29,7 +29,7 @@ func forEachSize(b *testing.B, run func(*testing.B, *history)) {
 
 func BenchmarkManifestDigest(b *testing.B) {
 	h := fleet(runRoot, 300, 0)
-	packed := must.Get(pack(h.Root, h.Services, h.Manifest))
+	packed := must.Get(pack(h.Root, h.Services, h.Manifest, (*Seals)(nil).set()))
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
 			digestOf(h.Root, h.Manifest)

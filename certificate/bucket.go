@@ -78,6 +78,12 @@ func (c *Certificate) judge(ev *evidence) error {
 		// A permit abandoned under another root cannot land on this one's authority, so it forces nothing.
 		c.Forced = c.Forced || c.Final && f.Abandoned > 0
 	}
+	if ev.sealed != nil {
+		unfenced.of(&ev.sealed.facts)
+		if err := ev.sealed.addTo(&c.Counts); err != nil {
+			return err
+		}
+	}
 	c.WaitingOn = ev.waits(slices.Sorted(maps.Keys(unfenced.all)))
 	switch {
 	case !c.Final:

@@ -95,6 +95,8 @@ type Certificate struct {
 	Manifest *ManifestRecord `json:"manifest,omitzero"`
 	// Endings is left out unless a carrier had ended before the cut.
 	Endings *Endings `json:"endings,omitzero"`
+	// Seals is left out unless the epoch had a seal before the cut.
+	Seals *Seals `json:"seals,omitzero"`
 	// Scopes holds each distinct list of services once, in order of first use.
 	Scopes [][]string `json:"scopes,omitzero"`
 	// Carriers is the manifest, in its order, with the finding for each.
@@ -119,6 +121,8 @@ type Counts struct {
 	NotProcessed      uint64 `json:"notProcessed,omitzero"`
 	// Finished counts the carriers, in any bucket, that had finished before the cut.
 	Finished int `json:"finished,omitzero"`
+	// Sealed counts the carriers whose buckets are in the certificates of seals. Their calls are counted here too.
+	Sealed int `json:"sealed,omitzero"`
 }
 
 // Add adds other to the counts.
@@ -132,6 +136,7 @@ func (n *Counts) Add(other Counts) {
 	n.Read += other.Read
 	n.NotProcessed += other.NotProcessed
 	n.Finished += other.Finished
+	n.Sealed += other.Sealed
 }
 
 // Ground counts the settlements at one partition that stand on one declaration, or on one note of a person.

@@ -25,6 +25,10 @@ type evidence struct {
 	packed *PackedManifest
 	// displaced has the carriers that are not at the position of their ordinal, such as adopted ones.
 	displaced map[ident.Carrier]*facts
+	// sealed stands for all the sealed carriers, as the carrier with the ordinal 0. It is nil if there are none.
+	sealed *sealedFacts
+	// isSeal says that the leaves have no digest of rows.
+	isSeal bool
 	// leaves is ascending by service, then by layout, then by slot.
 	leaves []*leaf
 	// rows is the sum of all tallies.
@@ -60,7 +64,7 @@ func gather(in *Input, carriers []facts) (*evidence, error) {
 	if err := ev.addManifest(in.Manifest); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(ev.digestManifest(in), ev.addEndings(in.Endings)); err != nil {
+	if err := cmp.Or(ev.digestManifest(in), ev.addEndings(in.Endings), ev.addSeals(in)); err != nil {
 		return nil, err
 	}
 	if err := ev.addLeaves(in.Leaves, in.Format == FirstFormat); err != nil {

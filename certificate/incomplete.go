@@ -30,6 +30,7 @@ func (c *Certificate) judgeIncomplete(ev *evidence) error {
 		c.Carriers[i].Bucket, c.Carriers[i].Why = Indeterminate, WhyIncomplete
 	}
 	c.Counts.Indeterminate, c.WaitingOn = len(c.Carriers), []Wait{}
+	c.Counts.Sealed = c.Seals.set().Len()
 	c.Forced, c.Verdict, ev.incomplete = true, VerdictIndeterminate, true
 	return nil
 }

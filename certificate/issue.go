@@ -72,9 +72,10 @@ type Input struct {
 	Final bool
 	// Incomplete takes the place of all leaves and releases.
 	Incomplete *Incomplete
-	// Stop and Endings may be nil. See Certificate.
+	// Stop, Endings and Seals may be nil. See Certificate.
 	Stop    *Stop
 	Endings *Endings
+	Seals   *Seals
 	// Observed is sorted. See Certificate.
 	Observed []string
 	Format   Format
@@ -177,7 +178,7 @@ func deriveIn(room *workspace, in *Input) (*statement, error) {
 		},
 		Grounds: ev.grounds, Amendments: ev.amendments, Services: in.Services,
 		Scopes: ev.scopes, Releases: ev.releaseRecords(), Leaves: make([]LeafRecord, len(ev.leaves)),
-		Carriers: room.carriers, evidence: ev,
+		Carriers: room.carriers, Seals: in.Seals, evidence: ev,
 	}}
 	if len(in.Layouts) > 0 {
 		s.Predicate.Layouts = in.Layouts

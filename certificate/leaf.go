@@ -81,6 +81,8 @@ func (ev *evidence) checkLeaf(i int) error {
 		return errors.New("it was signed for another manifest: a carrier was dropped, added or altered")
 	case !bytes.Equal(l.StopDigest, ev.stopDigest):
 		return errors.New("its partition has fenced other carriers than the manifest has")
+	case len(l.SealedDigest) > 0 && (ev.sealed == nil || !bytes.Equal(l.SealedDigest, ev.sealed.digest)):
+		return errors.New("its partition has summed up other carriers than those that are called sealed")
 	case l.Service == "" || l.Service == Authority || l.Partition == "" || l.FenceIndex == 0:
 		return errors.New("it names no service, no partition or no fence")
 	case l.FirstSlot > l.LastSlot || l.LastSlot > uint32(ident.LastSlot):
@@ -113,7 +115,7 @@ func chainedOutcomes(t *leafv1.Tally) *Outcomes {
 }
 
 func (ev *evidence) addCounts(l *leaf, buffer []Tally) error {
-	if len(l.RowsDigest) != min(len(l.Counts), 1)*sha256.Size {
+	if len(l.RowsDigest) != min(len(l.Counts), 1)*sha256.Size && !ev.isSeal {
 		return errors.New("it has counts without a digest, or a digest without counts")
 	}
 	tallies, err := AppendTallies(buffer, ev.root, l.Counts)
@@ -142,7 +144,7 @@ func (ev *evidence) addTally(l *leaf, f *facts, lastLeaf **leaf, t *Outcomes) er
 	if max(t.largest(), ev.rows) > maxCount || t.Total() == 0 {
 		return fmt.Errorf("its tally for carrier %q is empty or too large", f.id)
 	}
-	f.add(t)
+	f.Add(t)
 	if t.Unknown > 0 {
 		if l.unamended == nil {
 			l.unamended, l.amended = map[*facts]uint64{}, map[uint64]*facts{}
@@ -194,6 +196,10 @@ func (ev *evidence) addGrounds(l *leaf) error {
 
 // reaching returns the carrier, if it is one that reaches the leaf's partition.
 func (ev *evidence) reaching(l *leaf, carrier ident.Carrier) (*facts, error) {
+	if ev.sealed.covers(carrier) && len(l.SealedDigest) > 0 && slices.Contains(ev.sealed.Services, l.Service) &&
+		ev.leafOf(l.Service, carrier) == l {
+		return &ev.sealed.facts, nil
+	}
 	f := ev.find(carrier)
 	if f == nil {
 		return nil, fmt.Errorf("it names carrier %.160q, which is not in the manifest", carrier)

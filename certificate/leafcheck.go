@@ -72,7 +72,7 @@ func newLeafCheck(ev *evidence, l *leaf) (*leafCheck, error) {
 		grounds: map[Ground]uint64{}, amendments: len(l.amended),
 	}
 	owedBy := func(carrier ident.Carrier) *owedRows {
-		f := ev.find(carrier)
+		f := ev.countedAs(carrier)
 		if c.owed[f] == nil {
 			c.owed[f] = new(owedRows)
 		}

@@ -62,7 +62,7 @@ type LedgerReport struct {
 	// PartlyChecked counts those of the matched rows that version 1 recorded, and that have UncheckedFields.
 	// Those fields may have been edited, so the export is proved only if this is 0. StripLedger removes them.
 	PartlyChecked uint64 `json:"partlyChecked"`
-	// Unsettled rows are those that a provisional or an incomplete certificate can say nothing about.
+	// Unsettled rows are those that a provisional or an incomplete certificate, or a seal's, can say nothing about.
 	Unsettled uint64 `json:"unsettled"`
 	// OtherRoots rows are under epochs that none of the certificates is about, or outside a stop's carriers.
 	OtherRoots uint64 `json:"otherRoots"`
@@ -137,6 +137,9 @@ func NewLedgerCheck(certificates ...*Certificate) (*LedgerCheck, error) {
 			behind := epochName{stop.Root, stop.Epoch}
 			c.stops[behind] = append(c.stops[behind], ev)
 		}
+		if ev.isSeal {
+			continue // Only its root's certificate has a digest of its rows.
+		}
 		for _, l := range ev.leaves {
 			check, err := newLeafCheck(ev, l)
 			if err != nil {
@@ -184,16 +187,22 @@ func (c *LedgerCheck) Add(row *Row) error {
 		return fmt.Errorf("row %.160q is no acceptance: it needs a root, an epoch, a payload digest, "+
 			"and an outcome that is exported", row.ID)
 	}
-	name, covered := epochName{row.Root, row.Epoch}, false
+	name, covered, sealed := epochName{row.Root, row.Epoch}, false, false
 	for _, stop := range c.stops[name] {
-		if carrier, _ := ident.ParseCarrier(row.Carrier); stop.find(carrier) != nil {
+		switch carrier, _ := ident.ParseCarrier(row.Carrier); {
+		case stop.find(carrier) == nil:
+		case stop.isSeal:
+			sealed = true
+		default:
 			covered, err = true, cmp.Or(err, c.addTo(stop, row, partition, sequence))
 		}
 	}
 	if ev := c.epochs[name]; ev != nil && ev.stopDigest == nil {
 		return cmp.Or(err, c.addTo(ev, row, partition, sequence))
 	}
-	if !covered {
+	if !covered && sealed {
+		c.report.Unsettled++
+	} else if !covered {
 		c.report.OtherRoots++
 	}
 	return err
@@ -207,7 +216,7 @@ func (c *LedgerCheck) addTo(ev *evidence, row *Row, partition string, sequence u
 		c.report.Unsettled++ // Its manifest may lack the carrier.
 		return nil
 	}
-	f := ev.find(carrier)
+	f := ev.countedAs(carrier)
 	if err != nil || f == nil || !slices.Contains(f.Services, row.Service) {
 		return fmt.Errorf("row %.160q is by carrier %.160q at %.160q, which the manifest of %q does not allow",
 			row.ID, row.Carrier, row.Service, ev.root)

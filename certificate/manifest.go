@@ -40,7 +40,7 @@ func (ev *evidence) digestManifest(in *Input) (err error) {
 	case in.Format == FirstFormat:
 		return errors.New("a certificate of the first format lists no services of its root")
 	}
-	if ev.packed, err = pack(in.Root, in.Services, in.Manifest); err != nil {
+	if ev.packed, err = pack(in.Root, in.Services, in.Manifest, in.Seals.set()); err != nil {
 		return err
 	}
 	ev.manifestDigest = in.Layouts.Bind(ev.packed.Digest())

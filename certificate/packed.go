@@ -10,6 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/ordinals"
 )
 
 const (
@@ -60,7 +61,7 @@ func (m *PackedManifest) Digest() [32]byte {
 }
 
 // pack refuses a manifest that the packed form cannot spell, so that no two have one digest.
-func pack(root ident.Root, services []string, manifest []Entry) (*PackedManifest, error) {
+func pack(root ident.Root, services []string, manifest []Entry, sealed ordinals.Sealed) (*PackedManifest, error) {
 	if len(services) == 0 || len(services) > maxRootServices || !strictlyAscending(services) {
 		return nil, errors.New("the root's services are empty, too many, repeated or not sorted")
 	}
@@ -68,7 +69,7 @@ func pack(root ident.Root, services []string, manifest []Entry) (*PackedManifest
 	born, scope := 0, uint64(0)
 	for ; born < len(manifest); born++ {
 		e := &manifest[born]
-		if e.Carrier != (ident.Carrier{Birth: root, Ordinal: uint32(born + 1)}) {
+		if e.Carrier != (ident.Carrier{Birth: root, Ordinal: sealed.OrdinalAt(uint32(born + 1))}) {
 			break
 		}
 		if born == 0 || !slices.Equal(e.Services, manifest[born-1].Services) {

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/ordinals"
 )
 
 // maxPackedTallies bounds the services of all carriers together, and so a verifier's memory.
@@ -48,7 +49,7 @@ func (m *PackedManifest) record() *ManifestRecord {
 }
 
 // entries accepts some spellings that pack would not give. Verify packs the entries again, and refuses those.
-func (r *ManifestRecord) entries(root ident.Root, services []string) ([]Entry, error) {
+func (r *ManifestRecord) entries(root ident.Root, services []string, sealed ordinals.Sealed) ([]Entry, error) {
 	if r == nil {
 		return nil, errors.New("it has no manifest")
 	}
@@ -56,11 +57,15 @@ func (r *ManifestRecord) entries(root ident.Root, services []string) ([]Entry, e
 	if err != nil {
 		return nil, err
 	}
+	for i := range entries {
+		entries[i].Carrier.Ordinal = sealed.OrdinalAt(uint32(i + 1))
+	}
 	for _, ordinal := range r.Shared {
-		if ordinal == 0 || uint64(ordinal) > uint64(len(entries)) {
+		place := sealed.PlaceOf(ordinal)
+		if place == 0 || uint64(place) > uint64(len(entries)) {
 			return nil, fmt.Errorf("carrier %d is called shared, and is not in the manifest", ordinal)
 		}
-		entries[ordinal-1].Shared = true
+		entries[place-1].Shared = true
 	}
 	for _, a := range r.Adopted {
 		spelled := Carrier{ID: a.ID, Name: a.Name, Parent: a.Parent, Kind: a.Kind}

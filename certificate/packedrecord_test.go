@@ -67,7 +67,7 @@ func TestAPackedManifestThatIsWrongButSignedByTheAuthority(t *testing.T) {
 	}
 
 	h := forced().packed()
-	for bit := range 8 * len(must.Get(pack(h.Root, h.Services, h.Manifest)).Born) {
+	for bit := range 8 * len(must.Get(pack(h.Root, h.Services, h.Manifest, (*Seals)(nil).set())).Born) {
 		flip := func(s *statement) { s.Predicate.Manifest.Born[bit/8] ^= 1 << (bit % 8) }
 		if _, err := Verify(forge(t, h, flip), trust); err == nil {
 			t.Errorf("it verifies with bit %d flipped", bit)

@@ -21,11 +21,14 @@ const (
 type Stop struct {
 	Root  string `json:"root"`
 	Epoch uint32 `json:"epoch"`
-	// Carrier is the one that was named.
+	// Carrier is the one that was named. A seal names none.
 	Carrier string `json:"carrier"`
 }
 
-// StopManifestDigest returns the digest of the manifest of the stop with that id.
+// IsSeal reports the stop of carriers that had ended, which the authority makes by itself. See Seals.
+func (s *Stop) IsSeal() bool { return s != nil && s.Carrier == "" }
+
+// StopManifestDigest returns the digest of the manifest of the stop with that id. A seal names the ordinal 0.
 func StopManifestDigest(id, root ident.Root, named ident.Carrier, entries iter.Seq[*Entry]) [32]byte {
 	listed := ManifestDigest(root, entries)
 	return sha256.Sum256(append(named.AppendKey(appendField([]byte(stopManifestDomain), id)), listed[:]...))
@@ -49,8 +52,11 @@ func (ev *evidence) digestStop(in *Input) (err error) {
 		return err
 	}
 	named, err := ident.ParseCarrier(in.Stop.Carrier)
+	if ev.isSeal = in.Stop.IsSeal(); ev.isSeal {
+		named, err = ident.Carrier{Birth: ev.behind}, nil
+	}
 	switch {
-	case err != nil || ev.find(named) == nil && in.Incomplete == nil:
+	case err != nil || ev.find(named) == nil && in.Incomplete == nil && !ev.isSeal:
 		return fmt.Errorf("it is the stop of %.160q, which is not in its manifest", in.Stop.Carrier)
 	case in.Format != SecondFormat || in.Services != nil || in.Stop.Root == in.Root.Name():
 		return errors.New("it is called a stop, and has the name or the fields of a root's certificate")

@@ -38,7 +38,8 @@ func (o *Outcomes) Total() uint64 {
 	return o.Committed + o.Refused + o.Read + o.NotProcessed + o.Unknown + o.Abandoned
 }
 
-func (o *Outcomes) add(other *Outcomes) {
+// Add adds the other counts to these.
+func (o *Outcomes) Add(other *Outcomes) {
 	o.Committed += other.Committed
 	o.Refused += other.Refused
 	o.Read += other.Read
@@ -99,7 +100,7 @@ func packGroup(root ident.Root, tallies []Tally) *leafv1.Counts {
 	for i := range tallies {
 		bit := tallies[i].Carrier.Ordinal - first.Ordinal
 		c.Carriers[bit/8] |= 1 << (bit % 8)
-		sum.add(&tallies[i].Outcomes)
+		sum.Add(&tallies[i].Outcomes)
 	}
 	for _, column := range columnsOf(c) {
 		if *sum.Of(column.outcome) == 0 {

@@ -43,12 +43,13 @@ func (n Counts) String() string {
 	add(n.Rejected, Rejected)
 	add(n.Rebound, Rebound)
 	add(n.Indeterminate, Indeterminate)
+	add(n.Sealed, "sealed")
 	if len(parts) == 0 {
 		return "none"
 	}
 	// An incomplete certificate counts no calls, however many its carriers made.
-	if n == (Counts{Indeterminate: n.Indeterminate}) {
-		return parts[0]
+	if n == (Counts{Indeterminate: n.Indeterminate, Sealed: n.Sealed}) {
+		return strings.Join(parts, ", ")
 	}
 	if n.Finished > 0 {
 		parts[len(parts)-1] += fmt.Sprintf("; %d had finished", n.Finished)

@@ -29,7 +29,11 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 	out := bufio.NewWriter(w)
 	line := func(label, text string) { fmt.Fprintf(out, "%-10s %s\n", label, Printable(strings.TrimSpace(text))) }
 	if s := c.Stop; s != nil {
-		line("stop", fmt.Sprintf("%s, of carrier %s and its descendants", c.Root, s.Carrier))
+		if s.IsSeal() {
+			line("seal", c.Root+", of carriers that had finished or were stopped")
+		} else {
+			line("stop", fmt.Sprintf("%s, of carrier %s and its descendants", c.Root, s.Carrier))
+		}
 		line("under", fmt.Sprintf("%s, epoch %d, whose other carriers this does NOT cover", s.Root, s.Epoch))
 	} else {
 		line("root", fmt.Sprintf("%s, epoch %d", c.Root, c.Epoch))
@@ -47,6 +51,9 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 		line("observed", strings.Join(c.Observed, ", ")+": not fully fenced, since requests without a token could pass")
 	}
 	line("carriers", c.Counts.String())
+	if c.Seals != nil {
+		line("seals", "carriers that were sealed earlier are listed by "+c.Seals.Last+", and by the seals before it")
+	}
 	writeSome(line, "stands on", c.Grounds)
 	if c.Follows != "" {
 		line("follows", fmt.Sprintf("revision %d, whose SHA-256 is %s", c.Revision-1, c.Follows))

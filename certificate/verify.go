@@ -118,7 +118,7 @@ func (c *Certificate) input(format Format) (*Input, error) {
 		Services: c.Services, Layouts: c.Layouts, Final: c.Final, Revision: c.Revision, Follows: c.Follows,
 		Incomplete: c.Incomplete,
 	}
-	in.Observed, in.Stop, in.Endings = c.Observed, c.Stop, c.Endings
+	in.Observed, in.Stop, in.Endings, in.Seals = c.Observed, c.Stop, c.Endings, c.Seals
 	if in.Manifest, err = c.entries(root, format); err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (c *Certificate) input(format Format) (*Input, error) {
 
 func (c *Certificate) entries(root ident.Root, format Format) (entries []Entry, err error) {
 	if format == PackedFormat {
-		return c.Manifest.entries(root, c.Services)
+		return c.Manifest.entries(root, c.Services, c.Seals.set())
 	}
 	entries = make([]Entry, len(c.Carriers))
 	for i := range c.Carriers {

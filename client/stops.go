@@ -21,8 +21,8 @@ func (c *Client) RevokeCarrier(
 	return c.waiter(birth, request.GetWaitMs()).RevokeCarrier(ctx, request)
 }
 
-// FinishCarrier records that the token's carrier has ended its work, for the certificates. It fences nothing,
-// and needs no key.
+// FinishCarrier records that the token's carrier has ended its work, and needs no key. Call it after the carrier's
+// last effect and spawn, since a finished carrier may be sealed to make room in its root.
 func (c *Client) FinishCarrier(
 	ctx context.Context, request *apiv1.FinishCarrierRequest,
 ) (*apiv1.FinishCarrierResponse, error) {

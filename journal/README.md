@@ -35,6 +35,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Rows that version 1 did not sign](unsigned-fields.md)
 - [Whole bundles](whole-bundles.md)
 - [Stopping and finishing one carrier](stopping-one-carrier.md)
+- [Sealing finished carriers](sealing-finished-carriers.md)
 
 ## Replication and storage
 

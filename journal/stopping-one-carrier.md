@@ -1,6 +1,6 @@
 # Stopping and finishing one carrier
 
-**Stops and finishes are built. Sealing is not.** This entry records what three Spin models say of them, and [how stops were built](#how-it-was-built).
+Stops, finishes and [sealing](sealing-finished-carriers.md) are built. This entry records what three Spin models say of them, and [how stops were built](#how-it-was-built).
 
 ## The problem
 

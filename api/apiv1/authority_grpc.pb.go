@@ -73,7 +73,7 @@ type AuthorityClient interface {
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
 	// Revokes the root whose own token it is given, and needs no key. It does not tell of a key's revoke or reason.
 	Finish(ctx context.Context, in *FinishRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
-	// Records that the carrier whose token it is given has ended its work. It fences nothing, and needs no key.
+	// Records that the carrier whose token it is given has ended its work. It may then be sealed. It needs no key.
 	FinishCarrier(ctx context.Context, in *FinishCarrierRequest, opts ...grpc.CallOption) (*FinishCarrierResponse, error)
 	Spawn(ctx context.Context, in *SpawnRequest, opts ...grpc.CallOption) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
@@ -547,7 +547,7 @@ type AuthorityServer interface {
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 	// Revokes the root whose own token it is given, and needs no key. It does not tell of a key's revoke or reason.
 	Finish(context.Context, *FinishRequest) (*RevokeResponse, error)
-	// Records that the carrier whose token it is given has ended its work. It fences nothing, and needs no key.
+	// Records that the carrier whose token it is given has ended its work. It may then be sealed. It needs no key.
 	FinishCarrier(context.Context, *FinishCarrierRequest) (*FinishCarrierResponse, error)
 	Spawn(context.Context, *SpawnRequest) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.

@@ -49,7 +49,9 @@ type Leaf struct {
 	// Set by a partition that was added to its service. It has only the carriers whose birth root has this layout.
 	Layout uint32 `protobuf:"varint,70,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Set in the leaf of a stop, whose id is in root: a digest of the epoch and the carriers that the partition fenced.
-	StopDigest    []byte `protobuf:"bytes,16,opt,name=stop_digest,json=stopDigest,proto3" json:"stop_digest,omitempty"`
+	StopDigest []byte `protobuf:"bytes,16,opt,name=stop_digest,json=stopDigest,proto3" json:"stop_digest,omitempty"`
+	// A digest of the epoch's sealed carriers, if any reach this partition. Counts has their sum under the ordinal 0.
+	SealedDigest  []byte `protobuf:"bytes,17,opt,name=sealed_digest,json=sealedDigest,proto3" json:"sealed_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *Leaf) GetLayout() uint32 {
 func (x *Leaf) GetStopDigest() []byte {
 	if x != nil {
 		return x.StopDigest
+	}
+	return nil
+}
+
+func (x *Leaf) GetSealedDigest() []byte {
+	if x != nil {
+		return x.SealedDigest
 	}
 	return nil
 }
@@ -855,7 +864,7 @@ var File_rootfence_leaf_v1_leaf_proto protoreflect.FileDescriptor
 
 const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\xd5\x04\n" +
+	"\x1crootfence/leaf/v1/leaf.proto\x12\x11rootfence.leaf.v1\"\xfa\x04\n" +
 	"\x04Leaf\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -880,7 +889,8 @@ const file_rootfence_leaf_v1_leaf_proto_rawDesc = "" +
 	"\agrounds\x18\x0f \x03(\v2\x19.rootfence.leaf.v1.GroundR\agrounds\x12\x16\n" +
 	"\x06layout\x18F \x01(\rR\x06layout\x12\x1f\n" +
 	"\vstop_digest\x18\x10 \x01(\fR\n" +
-	"stopDigest\"\xb2\x02\n" +
+	"stopDigest\x12#\n" +
+	"\rsealed_digest\x18\x11 \x01(\fR\fsealedDigest\"\xb2\x02\n" +
 	"\x06Counts\x12\x1d\n" +
 	"\n" +
 	"birth_root\x18\x01 \x01(\tR\tbirthRoot\x12\x1f\n" +

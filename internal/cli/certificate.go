@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -31,6 +32,7 @@ Exit status: 0 if all are quiescent; 3 if any is not; 1 otherwise.`,
 	cluster, output, trustFile := addClusterFlags(command), addOutputFlags(command), addTrustFlag(command)
 	selection, folder := addSelectionFlags(command, cluster), &incident.Folder{}
 	command.Flags().StringVar(&folder.Dir, "out", "", "write the certificates into this `directory`")
+	seals := command.Flags().Bool("seals", false, "with --out, also write the certificates of their seals")
 	revision := command.Flags().Uint32("revision", 0,
 		"show the final certificate with this `number`; 0 has no amendments")
 	command.Flags().Lookup("revision").DefValue = "the newest"
@@ -52,7 +54,9 @@ Exit status: 0 if all are quiescent; 3 if any is not; 1 otherwise.`,
 		case err != nil:
 			return err
 		case folder.Dir != "":
-			return saveCertificates(command, output, c, set, folder)
+			return saveCertificates(command, output, c, set, folder, *seals)
+		case *seals:
+			return errors.New("give --out a directory for the certificates of the seals")
 		case len(set) > 1:
 			return fmt.Errorf("that is %d certificates; give --out a directory for them", len(set))
 		}
@@ -72,9 +76,17 @@ Exit status: 0 if all are quiescent; 3 if any is not; 1 otherwise.`,
 
 func saveCertificates(
 	command *cobra.Command, output *outputFlags, c *client.Client, set incident.Epochs, folder *incident.Folder,
+	withSeals bool,
 ) error {
 	if err := folder.Save(command.Context(), c, set); err != nil {
 		return err
+	}
+	if withSeals {
+		seals, err := folder.SaveSeals(command.Context(), c, set)
+		if err != nil {
+			return err
+		}
+		set = slices.Concat(set, seals)
 	}
 	saved := folder.Saved(set)
 	err := output.print(command, map[string]any{"certificates": saved}, func(w io.Writer) error {

@@ -12,8 +12,9 @@ func newFinishCarrierCommand() *cobra.Command {
 		Short: "Record that a carrier has ended its work, with its token and no key",
 		Long: `Record that a carrier has ended its work, with its token and no key.
 
-Certificates then tell it from the carriers that a revoke stopped. Finishing fences nothing: the token
-and the carrier's children go on working. To end a whole run, use "rootfence root finish".`,
+Certificates then tell it from the carriers that a revoke stopped. Finish a carrier only after its last
+effect and spawn, since it may then be sealed to make room in its root. Its children go on working.
+To end a whole run, use "rootfence root finish".`,
 		Example: `  rootfence finish --token "$TOKEN"`,
 		Args:    cobra.NoArgs,
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/atomicfile"
 	"github.com/rootfence/rootfence/internal/base/textfile"
 )
@@ -22,18 +23,19 @@ import (
 const exitNotQuiescent = 3
 
 type verifyOptions struct {
-	trust, ledger, strip string
-	tree, json           bool
+	trust, ledger, seals, strip string
+	tree, json                  bool
 }
 
 // verifyResult is also the output of --json.
 type verifyResult struct {
-	Valid       bool                      `json:"valid"`
-	Quiescent   bool                      `json:"quiescent"`
-	Error       string                    `json:"error,omitempty"`
-	Certificate *certificate.Certificate  `json:"certificate,omitempty"`
-	Bundle      *certificate.Bundle       `json:"bundle,omitempty"`
-	Ledger      *certificate.LedgerReport `json:"ledger,omitempty"`
+	Valid        bool                      `json:"valid"`
+	Quiescent    bool                      `json:"quiescent"`
+	Error        string                    `json:"error,omitempty"`
+	Certificate  *certificate.Certificate  `json:"certificate,omitempty"`
+	Bundle       *certificate.Bundle       `json:"bundle,omitempty"`
+	SealsChecked bool                      `json:"sealsChecked,omitempty"`
+	Ledger       *certificate.LedgerReport `json:"ledger,omitempty"`
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -68,6 +70,8 @@ may not be whole, or if rows have fields that version 1 did not sign; 1 otherwis
 		"the cluster's trust.json `file`, from a source that you trust (required)")
 	flags.Var((*onceFlag)(&options.ledger), "ledger",
 		"hold this ledger export, a `file` of JSON Lines, against the signed digests")
+	flags.Var((*onceFlag)(&options.seals), "seals",
+		"require each sealed carrier of a root in the certificates of its seals, which are in this `directory`")
 	flags.Var((*onceFlag)(&options.strip), "strip",
 		"write the bundle, or the --ledger export, to this `file` without the fields that version 1 did not sign")
 	flags.BoolVar(&options.tree, "tree", false, "show the carriers as a delegation tree")
@@ -118,6 +122,11 @@ func (o *verifyOptions) check(file *os.File) (*verifyResult, error) {
 	if o.ledger != "" {
 		if err := result.checkLedger(o.ledger); err != nil {
 			return nil, fmt.Errorf("%s: %w", o.ledger, err)
+		}
+	}
+	if o.seals != "" {
+		if err := result.checkSeals(o.seals, trust); err != nil {
+			return nil, fmt.Errorf("%s: %w", o.seals, err)
 		}
 	}
 	if o.strip != "" {
@@ -233,6 +242,26 @@ func (r *verifyResult) checkLedger(path string) error {
 	report, err := certificate.CheckLedger(textfile.NewReader(export), certificates...)
 	r.Ledger = &report
 	return err
+}
+
+// checkSeals follows the chain of seals, and names the first certificate that it lacks.
+func (r *verifyResult) checkSeals(dir string, trust *certificate.Trust) error {
+	if r.Certificate == nil || r.Certificate.Stop != nil || !r.Certificate.Final {
+		return errors.New("--seals takes the final certificate of a root")
+	}
+	r.SealsChecked = true
+	return certificate.CheckSeals(r.Certificate, func(id string) (*certificate.Certificate, error) {
+		file, err := os.OpenInRoot(dir, certificate.FileName(ident.NewRoot(id, 1)))
+		if err != nil {
+			return nil, fmt.Errorf("%w; fetch them all with `rootfence certificate ROOT --seals --out DIR`", err)
+		}
+		defer file.Close()
+		seal, err := verifyFile(file, trust)
+		if err != nil {
+			return nil, err
+		}
+		return seal.Certificate, nil
+	})
 }
 
 func (r *verifyResult) writeJSON(out io.Writer) error {

@@ -75,7 +75,7 @@ func TestVerifyCommand(t *testing.T) {
 		},
 		"pending ledger": {
 			[]string{v + "pending.dsse.json", "--ledger", v + "pending.jsonl"}, 3,
-			"since the certificate is provisional or incomplete: 1",
+			"since the certificate is a seal's, provisional or incomplete: 1",
 		},
 		"wrong ledger": {
 			[]string{

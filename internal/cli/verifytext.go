@@ -19,6 +19,9 @@ func (r *verifyResult) writeText(out io.Writer, tree bool) error {
 	if r.Ledger != nil {
 		writeVerifyLine(out, "export", "%s", describeLedger(*r.Ledger))
 	}
+	if r.SealsChecked {
+		writeVerifyLine(out, "sealed", "the seals' certificates settle every sealed carrier")
+	}
 	switch {
 	case tree:
 		return r.eachCertificate(func(c *certificate.Certificate) error {
@@ -124,7 +127,8 @@ func describeLedger(report certificate.LedgerReport) string {
 			certificate.UncheckedFields, report.PartlyChecked)
 	}
 	if report.Unsettled > 0 {
-		text += fmt.Sprintf("; not checked, since the certificate is provisional or incomplete: %d", report.Unsettled)
+		text += fmt.Sprintf("; not checked, since the certificate is a seal's, provisional or incomplete: %d",
+			report.Unsettled)
 	}
 	if report.OtherRoots > 0 {
 		text += fmt.Sprintf("; not checked, since they are other roots': %d", report.OtherRoots)

@@ -62,6 +62,8 @@ type plan struct {
 	stops bool
 	// repairAfter, if set, gives each node a zone, and has the cluster move replicas by itself.
 	repairAfter time.Duration
+	// seals has many short jobs fill their roots.
+	seals bool
 	// addedService joins the services during the storm.
 	addedService string
 	// addsBeside puts it on the nodes of the first service, and not on new ones.

@@ -63,6 +63,9 @@ func Run(seed uint64, log io.Writer) Report {
 	case seed >= FirstSteppingSeed:
 		drawSteps(&p, random)
 		p.stops = seed >= FirstStoppingSeed
+		if p.seals = seed >= FirstSealingSeed; p.seals {
+			p.manifestLimit = oneOf[uint32](random, 6, 12, 24)
+		}
 	case seed >= FirstArchivingSeed:
 		p.archive, p.grows = drawArchivePlan(random), seed%4 == 0
 		if seed >= FirstChangingSeed {

@@ -59,6 +59,7 @@ func (s *spy) Apply(entry replica.Entry) any {
 		f.applied = append(f.applied, replica.Entry{
 			Index: entry.Index, Term: entry.Term, Version: entry.Version, Data: bytes.Clone(entry.Data),
 		})
+		s.noteSeals(entry)
 	}
 	first := f.applied[at]
 	if first.Index != entry.Index || first.Term != entry.Term || first.Version != entry.Version ||

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
 
@@ -26,6 +28,10 @@ func (w *world) stopUnder(root *history.Root, c *history.Carrier) (cut *history.
 		WaitMs: oneOf[uint32](w.random, 0, 20, 500),
 	}
 	reply, err := call(w, w.shard(root.ID), request)
+	if errors.Is(err, reason.Revoked) {
+		w.note("stop: sealed already")
+		return w.sealOf(c), nil
+	}
 	if expect(err, request); err != nil {
 		return nil, nil
 	}
@@ -100,17 +106,25 @@ func (w *world) raceStops() {
 	w.inQuickSuccession(moves)
 }
 
-// findStops tells the history of the stops whose answers were lost, or that one shard asked of another.
+// findStops tells the history of the stops whose answers were lost, or that one shard asked of another,
+// and of the seals.
 func (w *world) findStops() {
 	if !w.plan.stops {
 		return
 	}
 	each(w, w.history.Roots, func(root *history.Root) {
-		for _, ref := range insist(w, w.shard(root.ID), &pb.Inspect{Root: reference(root)}).Stops {
-			id := ident.Root(ref.Id)
+		find := func(id ident.Root) *history.Root {
 			request := &pb.Await{Roots: []*apiv1.RootEpoch{{Root: id.Name(), Epoch: id.Epoch()}}}
 			stop := w.history.HeardOf(insist(w, w.shard(id), request).Revocations[0])
 			w.persist(stop, func() bool { return stop.Ended() || w.watch(stop) })
+			return stop
+		}
+		detail := insist(w, w.shard(root.ID), &pb.Inspect{Root: reference(root)})
+		for _, ref := range detail.Stops {
+			find(ident.Root(ref.Id))
+		}
+		for detail.LastSeal != nil {
+			detail = insist(w, w.shard(root.ID), &pb.Inspect{Root: reference(find(ident.Root(detail.LastSeal.Id)))})
 		}
 	})
 }

@@ -65,6 +65,9 @@ func (w *world) sendTraffic() {
 	if w.plan.stops {
 		actions = append(actions, weighted{"stops", 6, w.raceStops})
 	}
+	if w.plan.seals {
+		actions = append(actions, weighted{"jobs", 30, w.raceJobs})
+	}
 	for w.stormy {
 		if w.busy < maxBusy {
 			w.launch(actions.draw(w.random).run)

@@ -112,6 +112,8 @@ type Saved struct {
 	Verdict certificate.Verdict `json:"verdict"`
 	Counts  certificate.Counts  `json:"counts"`
 	File    string              `json:"file"`
+	// LastSeal is the id of the newest seal before its cut, if there was one.
+	LastSeal string `json:"lastSeal,omitempty"`
 	// Kept has the new names of other certificates that the directory held for this root and epoch.
 	Kept []string `json:"kept,omitempty"`
 }
@@ -171,6 +173,24 @@ func (f *Folder) Save(ctx context.Context, c *client.Client, set Epochs) error {
 	return err
 }
 
+// SaveSeals follows Save, and writes the certificates of the seals that those of the set lead to. It returns the seals.
+func (f *Folder) SaveSeals(ctx context.Context, c *client.Client, set Epochs) (seals Epochs, _ error) {
+	for _, saved := range f.Saved(set) {
+		for ref := (Ref{saved.LastSeal, 1}); ref.Root != "" && f.saved[ref] == nil; ref.Root = f.saved[ref].LastSeal {
+			seal := &apiv1.Revocation{Root: ref.Root, Epoch: ref.Epoch}
+			envelope, err := fetchEnvelope(ctx, c, seal)
+			if err == nil {
+				f.saved[ref], err = f.save(seal, envelope)
+			}
+			if err != nil {
+				return nil, err
+			}
+			seals = append(seals, seal)
+		}
+	}
+	return seals, nil
+}
+
 func (f *Folder) save(epoch *apiv1.Revocation, envelope []byte) (*Saved, error) {
 	_, verified, err := verifyFetched(envelope, f.Trust, epoch)
 	if err != nil {
@@ -216,7 +236,7 @@ func (f *Folder) save(epoch *apiv1.Revocation, envelope []byte) (*Saved, error) 
 	}
 	return &Saved{
 		Root: epoch.Root, Epoch: epoch.Epoch, Final: verified.Final, Verdict: verified.Verdict, Counts: verified.Counts,
-		File: path, Kept: kept,
+		File: path, Kept: kept, LastSeal: verified.Seals.LastID(),
 	}, nil
 }
 

@@ -140,8 +140,7 @@ func childKey(parent ident.Carrier, name string) string { return string(parent.K
 func (m *machine) existingChild(
 	root ident.Root, record *pb.RootRecord, parentIsShared bool, e manifest.Entry,
 ) ([]byte, error) {
-	if ordinal := m.manifests.Find(root, record, e.Identity); ordinal != 0 {
-		found := m.manifests.Get(root, record).At(ordinal)
+	if ordinal, found := m.findBorn(root, record, e.Identity); ordinal != 0 {
 		// Under another root than its parent's, a step that is asked for as a job would be named as one.
 		if !found.Satisfies(e) || found.Kind != e.Kind && e.Parent(root).Birth != root {
 			return nil, nameTaken(string(e.Name))
@@ -156,6 +155,17 @@ func (m *machine) existingChild(
 		return nil, nameTaken(string(e.Name))
 	}
 	return child.GetCarrier(), nil
+}
+
+// findBorn returns the ordinal 0 if no carrier with that identity was ever born under the root.
+func (m *machine) findBorn(root ident.Root, record *pb.RootRecord, identity []byte) (uint32, manifest.Entry) {
+	if ordinal := m.manifests.Find(root, record, identity); ordinal != 0 {
+		return ordinal, m.manifests.Get(root, record).At(ordinal)
+	}
+	if record.Sealed == nil {
+		return 0, manifest.Entry{}
+	}
+	return m.sealedNames.Find(root, identity)
 }
 
 func nameTaken(name string) error {

@@ -152,6 +152,7 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 	in.Manifest = slices.Grow((*room)[:0], int(d.Root.Revocation.Carriers))
 	in.Incomplete, in.Observed = incomplete(d.Loss), d.Root.Revocation.Observed
 	in.Endings = endingsOf(entriesOfDetail(d), d.Finished, d.Stopped)
+	in.Seals = sealsOf(d.LastSeal, d.Sealed, d.Root.Services)
 	if s := describeStop(d.Stop); s != nil {
 		in.Stop = &certificate.Stop{Root: s.Root, Epoch: s.Epoch, Carrier: s.Carrier}
 	} else if d.Cut.Packed {

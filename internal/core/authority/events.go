@@ -18,7 +18,7 @@ const (
 
 // announce queues the event of a final certificate, or of a later revision of it.
 func announce(to outbox.Outbox, root ident.Root, record *pb.RootRecord, revision uint32, timeMs int64) {
-	if to.Webhooks() == 0 {
+	if to.Webhooks() == 0 || isUneventfulSeal(record) {
 		return
 	}
 	event := &pb.Event{Type: eventFinal, TimeMs: timeMs, Revision: revision, Revocation: &apiv1.Revocation{

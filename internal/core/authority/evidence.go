@@ -268,4 +268,7 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	if !e.Forced {
 		m.unacknowledged.remove(root, record)
 	}
+	if record.Stop != nil {
+		m.endStop(root, record, e)
+	}
 }

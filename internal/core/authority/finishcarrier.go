@@ -14,7 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// A carrier's finish is its own word that its work is over. Only certificates and lists read it.
+// A carrier's finish is its own word that its work is over. It fences nothing until a seal takes it (seal.go).
 
 // planFinishCarrier changes nothing after a stop or a cut, so that an agent cannot hide that it was stopped.
 func (m *machine) planFinishCarrier(f *pb.FinishCarrier) (_ result, writes bool) {
@@ -35,6 +35,7 @@ func (m *machine) finishCarrier(f *pb.FinishCarrier) result {
 		record := m.root(root)
 		record.Finished = record.Finished.With(ident.CarrierFromKey(f.Carrier))
 		m.save(root, record)
+		m.noteEnding(root, record)
 	}
 	return planned
 }

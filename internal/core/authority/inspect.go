@@ -106,6 +106,7 @@ func (r *reporter) rootDetail(root ident.Root, request *pb.Inspect) *pb.RootDeta
 	_, d.Partitions = r.extent(root, record)
 	d.Loss = record.Loss
 	d.Stop, d.Stops, d.Stopped, d.Finished = record.Stop, record.Stops, record.Stopped, record.Finished
+	d.Sealed, d.LastSeal = record.Sealed, record.LastSeal
 	if request.Manifest {
 		d.Manifest = r.manifests.Data(root, record)
 		d.Shared, d.Adopted = sharedOrdinals(record), slices.Clone(record.Adopted)

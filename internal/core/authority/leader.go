@@ -42,6 +42,7 @@ type role struct {
 	announcer  *announcer
 	expirer    *expirer
 	signaler   *signaler
+	sealer     *sealer
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -79,6 +80,7 @@ func (r *role) wireLiveJobs() {
 		stateAsker: r.asker,
 	}
 	r.links.rebinder = r.rebinder
+	r.sealer = &sealer{loop: l, sealState: m, submitter: b, busy: map[ident.Root]bool{}}
 }
 
 // wireRevokeJobs makes the jobs that end roots, and say how that stands.
@@ -301,6 +303,7 @@ func (r *role) Step() replica.Instant {
 	}
 	wake = min(wake, r.revoker.step(now))
 	r.asker.sendQuestions()
+	r.sealer.step()
 	wake = min(wake, r.rebinder.step(now))
 	return min(wake, r.links.step(now), r.scheduler.Step(now), r.timers.next())
 }

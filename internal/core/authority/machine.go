@@ -68,7 +68,10 @@ type machine struct {
 	unacknowledged *indexedSet
 	pending        *rootSet
 
-	manifests *manifest.Store
+	manifests   *manifest.Store
+	sealedNames manifest.SealedNames
+	// crowded has roots that a seal may give room. It is a hint for the leader, and decides nothing.
+	crowded []crowdedRoot
 	// children maps a rebound parent and a name to a child that was born under another root.
 	children *store.Table[*pb.Child]
 	evidence *store.Table[*pb.Evidence]
@@ -117,6 +120,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		unacknowledged: openIndexedSet(state, 'u'),
 		pending:        openRootSet(state, 'w'),
 		manifests:      manifest.NewStore(state, 'm'),
+		sealedNames:    manifest.OpenSealedNames(state, 'd'),
 		children:       openRecords[pb.Child](state, 'c', cachedRecordBytes),
 		evidence:       openRecords[pb.Evidence](state, shardarchive.EvidencePrefix, cachedRecordBytes),
 		pins:           openRecords[pb.Pin](state, 'p', cachedRecordBytes),
@@ -153,9 +157,9 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [19]table {
+func (m *machine) tables() [20]table {
 	return [...]table{
-		m.outbox, m.signals.table, m.observed.table, m.recalledParts,
+		m.outbox, m.signals.table, m.observed.table, m.recalledParts, m.sealedNames,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
 		m.revisions, m.unsigned, m.signing, m.history, m.expiries, m.blocks,
 	}
@@ -294,6 +298,8 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 		return m.stop(c.StopCarrier, entry, timeMs)
 	case *pb.ShardEntry_FinishCarrier:
 		return m.finishCarrier(c.FinishCarrier)
+	case *pb.ShardEntry_Seal:
+		return m.seal(ident.Root(c.Seal), entry, timeMs)
 	case *pb.ShardEntry_SetBlock:
 		block, refusal := m.blocks.Set(c.SetBlock, timeMs, m.pins, m.audit)
 		return result{block: block, refusal: refusal}

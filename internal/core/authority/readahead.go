@@ -54,7 +54,8 @@ func (m *machine) fetchCertificates(roots ...ident.Root) (fetches []store.Fetch)
 	for _, root := range roots {
 		record := m.root(root)
 		fetches = m.manifests.Fetch(fetches, root, func(f *manifest.Manifest) {
-			if f.Len()+len(record.Adopted) == int(record.Carriers) { // Otherwise the store no longer has it.
+			// The store may no longer have it. And a tombstone lacks the sealed carriers, which number the others.
+			if f.Len()+len(record.Adopted) == int(record.Carriers) && !record.IsTombstone() {
 				m.manifests.Keep(root, record, f)
 			}
 		})

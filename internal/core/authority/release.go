@@ -36,7 +36,7 @@ func (m *machine) holding(carrier ident.Carrier) *pb.Holding {
 func (m *machine) remainingRoots(carrier ident.Carrier) [][]byte {
 	h := m.holding(carrier)
 	drained := m.root(carrier.Birth).Final || m.peek(m.cutOf(carrier.Birth, carrier)).Final
-	if drained || releaseBy(h, carrier.Birth) != nil {
+	if drained || m.peek(carrier.Birth).Sealed.Has(carrier) || releaseBy(h, carrier.Birth) != nil {
 		return h.GetHolders()
 	}
 	return append([][]byte{[]byte(carrier.Birth)}, h.GetHolders()...)

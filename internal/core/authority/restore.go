@@ -141,6 +141,7 @@ func (p *past) take(note archive.Note) error {
 	case shardarchive.NoteUnfinished:
 		u = cmp.Or(u, &unfinished{})
 		err := proto.Unmarshal(note.Value, record)
+		u.dropSealed(root, record.Sealed)
 		record.Adopted, u.record, p.unfinished[root] = u.record.GetAdopted(), record, u
 		return err
 	case shardarchive.NoteBorn:
@@ -168,6 +169,20 @@ func (u *unfinished) addBorn(value []byte) error {
 	return nil
 }
 
+// dropSealed keeps the manifest in step with a record that is about to replace the one before it.
+func (u *unfinished) dropSealed(root ident.Root, sealed *pb.Sealed) {
+	if sealed.Len() == u.record.GetSealed().Len() {
+		return
+	}
+	before := manifest.Numbered(u.manifest, u.record.GetSealed())
+	u.manifest, u.carriers = nil, 0
+	for ordinal, e := range before {
+		if !sealed.Has(ident.Carrier{Birth: root, Ordinal: ordinal}) {
+			u.manifest, u.carriers = append(u.manifest, e.Encoded...), u.carriers+1
+		}
+	}
+}
+
 func (u *unfinished) addAdopted(value []byte) error {
 	adoption := &pb.Adoption{}
 	if err := proto.Unmarshal(value, adoption); err != nil || u == nil {
@@ -184,6 +199,9 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 	record, cut := u.record, u.record.Cut
 	m.manifests.Create(root)
 	f := m.manifests.Get(root, record)
+	if record.Sealed != nil {
+		m.manifests.Drop(root, record, m.sealedNames)
+	}
 	for data := u.manifest; len(data) > 0; {
 		var e manifest.Entry
 		e, data = manifest.NextEntry(data)

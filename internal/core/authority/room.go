@@ -22,10 +22,17 @@ func (m *machine) roomFor(n, weight int, root ident.Root, record *pb.RootRecord)
 
 func (m *machine) roomWithin(limit, n, weight int, root ident.Root, record *pb.RootRecord) error {
 	f := m.manifests.Get(root, record)
+	// A step that follows its parent waits for no seal, since another root's revoke may be waiting for the step.
+	if limit == m.manifestLimit && (record.Finished != nil || record.Stopped != nil) {
+		if err := m.makeRoom(root, record, spareRoom(limit-n, limits.Evidence-weight, record, f)); err != nil {
+			return err
+		}
+	}
 	switch has := f.Len() + len(record.Adopted); {
 	case has+n > limit:
 		return reason.TooLarge.Errorf(
-			"the manifest of root %q has %d of at most %d carriers, and no room for %d more; use a new root",
+			"the manifest of root %q has %d of at most %d carriers, and no room for %d more; use a new root, "+
+				"or finish the carriers whose work is over",
 			root.Name(), has, limit, n)
 	case f.Weight()+weight > limits.Evidence:
 		return reason.TooLarge.Errorf(

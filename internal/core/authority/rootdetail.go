@@ -16,15 +16,13 @@ import (
 // entries yields a whole manifest: the carriers born under the root, then those
 // it adopted. It reuses the *Entry, but nothing that the entry refers to.
 func entries(
-	root ident.Root, services []string, born []byte, shared []uint32, adopted []*pb.Adoption,
+	root ident.Root, services []string, born []byte, sealed *pb.Sealed, shared []uint32, adopted []*pb.Adoption,
 ) iter.Seq[*certificate.Entry] {
 	return func(yield func(*certificate.Entry) bool) {
 		var out certificate.Entry
 		scopes, last := map[manifest.Scope][]string{}, manifest.Scope(0)
 		var names []string
-		for ordinal, data := uint32(1), born; len(data) > 0; ordinal++ {
-			var e manifest.Entry
-			e, data = manifest.NextEntry(data)
+		for ordinal, e := range manifest.Numbered(born, sealed) {
 			if e.Scope != last {
 				if scopes[e.Scope] == nil {
 					scopes[e.Scope] = e.Scope.Names(nil, services)
@@ -70,13 +68,14 @@ func certified(entries iter.Seq[*certificate.Entry]) iter.Seq[*certificate.Entry
 func rootOfDetail(d *pb.RootDetail) ident.Root { return ident.NewRoot(d.Root.Root, d.Root.Epoch) }
 
 func entriesOfDetail(d *pb.RootDetail) iter.Seq[*certificate.Entry] {
-	return renumbered(entries(RootBehind(d), d.Root.Services, d.Manifest, d.Shared, d.Adopted), d.Stop)
+	return renumbered(entries(RootBehind(d), d.Root.Services, d.Manifest, d.Sealed, d.Shared, d.Adopted), d.Stop)
 }
 
 // entriesOf yields the manifest of a root or a stop.
 func entriesOf(id ident.Root, record *pb.RootRecord, born []byte) iter.Seq[*certificate.Entry] {
 	root := rootBehind(id, record.Stop)
-	return renumbered(entries(root, record.Services, born, sharedOrdinals(record), record.Adopted), record.Stop)
+	listed := entries(root, record.Services, born, record.Sealed, sharedOrdinals(record), record.Adopted)
+	return renumbered(listed, record.Stop)
 }
 
 // renumbered gives the entries that a stop has copied the ordinals that they have under its root.

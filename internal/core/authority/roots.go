@@ -221,11 +221,18 @@ func (m *machine) retire(
 	m.pending.add(root)
 	fence := &pb.Fence{Root: codec.BytesOf(string(root)), ManifestDigest: digest[:]}
 	m.feeds.enqueue(record.Partitions, &pb.FeedItem{Fence: fence, Only: only})
-	m.note(timeMs, c.Actor, "revoke", root.String(), c.Reason)
+	if !record.Stop.IsSeal() { // A seal is routine, and no incident.
+		m.note(timeMs, c.Actor, "revoke", root.String(), c.Reason)
+	}
 }
 
-// manifestDigest also covers how the carriers have ended.
+// manifestDigest is what the fences and leaves of a cut name.
 func (m *machine) manifestDigest(root ident.Root, record *pb.RootRecord) [32]byte {
+	return sealsOf(record.LastSeal, record.Sealed, record.Services).Bind(m.listedDigest(root, record))
+}
+
+// listedDigest covers the carriers that are not sealed, and how they have ended.
+func (m *machine) listedDigest(root ident.Root, record *pb.RootRecord) [32]byte {
 	if record.Stop == nil && record.Finished == nil && record.Stopped == nil {
 		return m.rootDigest(root, record)
 	}
@@ -234,7 +241,7 @@ func (m *machine) manifestDigest(root ident.Root, record *pb.RootRecord) [32]byt
 	if record.Stop == nil {
 		return endings.Bind(m.rootDigest(root, record))
 	}
-	behind, named := viewRoot(record.Stop.Root), ident.CarrierFromKey(record.Stop.Carrier)
+	behind, named := viewRoot(record.Stop.Root), record.Stop.Named()
 	digest := certificate.StopManifestDigest(root, behind, named, listed)
 	return endings.Bind(manifestLayouts(behind, record.Layouts, record.Adopted).Bind(digest))
 }
@@ -242,9 +249,9 @@ func (m *machine) manifestDigest(root ident.Root, record *pb.RootRecord) [32]byt
 func (m *machine) rootDigest(root ident.Root, record *pb.RootRecord) [32]byte {
 	born, shared := m.manifests.Get(root, record).CertifiedData(), sharedOrdinals(record)
 	if m.version == topology.FirstVersion {
-		return certificate.ManifestDigest(root, entries(root, record.Services, born, shared, record.Adopted))
+		return certificate.ManifestDigest(root, entries(root, record.Services, born, nil, shared, record.Adopted))
 	}
-	adopted := certified(entries(root, nil, nil, nil, record.Adopted))
+	adopted := certified(entries(root, nil, nil, nil, nil, record.Adopted))
 	packed := certificate.PackedManifest{
 		Root: root, Services: record.Services, Born: born, Shared: shared, Adopted: adopted,
 	}

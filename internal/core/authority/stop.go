@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -28,9 +29,9 @@ import (
 // maxStopsBytes bounds the lists in a root's record, which repeat a carrier for each stop of one of its ancestors.
 const maxStopsBytes = 2 << 20
 
-// isCutFor reports that the root is cut, or has stopped the carrier.
+// isCutFor reports that the root is cut, or has stopped or sealed the carrier.
 func isCutFor(record *pb.RootRecord, carrier ident.Carrier) bool {
-	return record.Cut != nil || record.Stopped.Has(carrier)
+	return record.Cut != nil || record.Stopped.Has(carrier) || record.Sealed.Has(carrier)
 }
 
 // rootBehind returns the root whose authority a cut withdraws.
@@ -53,8 +54,8 @@ func firstStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
 
 // cutOf returns the id of what ends the carrier under the root: its first stop, or else the root itself.
 func (m *machine) cutOf(root ident.Root, carrier ident.Carrier) ident.Root {
-	if record := m.peek(root); record.Stopped.Has(carrier) {
-		return firstStop(record.Stops, carrier)
+	if record := m.peek(root); record.Stopped.Has(carrier) || record.Sealed.Has(carrier) {
+		return cmp.Or(firstStop(record.Stops, carrier), root)
 	}
 	return root
 }
@@ -102,6 +103,8 @@ func (m *machine) planStop(s *pb.StopCarrier) (_ result, writes bool) {
 	switch isNew := !isCutFor(record, carrier); {
 	case len(s.AllowedRoots) > 0 && !all(m.otherRoots(root, carrier), isAllowed):
 		return result{refusal: reason.Unavailable.Errorf("carrier %s was rebound meanwhile; try again", carrier)}, false
+	case record.Cut == nil && !isNew && m.cutOf(root, carrier) == root:
+		return result{refusal: errSealed(carrier)}, false
 	case isNew && root == carrier.Birth && proto.Size(&pb.RootRecord{Stops: record.Stops}) > maxStopsBytes:
 		return result{refusal: reason.TooLarge.Errorf("%s has no room for more stops; revoke the root", root)}, false
 	default:
@@ -121,11 +124,26 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 	if isCutFor(record, carrier) {
 		return result{}
 	}
-	id := m.drawStopID(root, carrier, timeMs)
-	stop, born, members := m.draftStop(root, carrier)
+	id := m.drawStopID("stop-", root, carrier, timeMs)
+	m.note(timeMs, s.Order.Actor, "stop", carrier.String(), fmt.Sprintf("under %s, as %s", root, id))
+	return m.addStop(id, m.namedStop(root, carrier), m.descendants(root, record, carrier), s.Order, entry, timeMs)
+}
+
+func (m *machine) namedStop(root ident.Root, carrier ident.Carrier) *pb.StopRecord {
+	return &pb.StopRecord{Root: []byte(root), Carrier: carrier.Key(), Name: m.carrierName(carrier, root, m.peek(root))}
+}
+
+// addStop makes the record of a stop or a seal, and cuts it.
+func (m *machine) addStop(
+	id ident.Root, of *pb.StopRecord, members *pb.CarrierSet, order *pb.StopOrder, entry replica.Entry, timeMs int64,
+) result {
+	root := ident.Root(of.Root)
+	stop, born := m.draftStop(of, members)
+	record := m.root(root)
 	record.Stopped = record.Stopped.With(slices.Collect(members.All())...)
-	record.Stops = append(slices.Clip(record.Stops), &pb.StopRef{Id: []byte(id), Carriers: members})
+	record.Stops = append(slices.Clip(record.Stops), &pb.StopRef{Id: []byte(id), Carriers: members, Seal: of.IsSeal()})
 	m.save(root, record)
+	m.noteEnding(root, record)
 
 	m.manifests.Create(id)
 	f := m.manifests.Get(id, stop)
@@ -134,9 +152,8 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 	}
 	m.reserveRoot(id, stop, +1)
 	m.unacknowledged.add(id)
-	m.note(timeMs, s.Order.Actor, "stop", carrier.String(), fmt.Sprintf("under %s, as %s", root, id))
-	cut := &pb.Cut{Actor: s.Order.Actor, Reason: s.Order.Reason}
-	m.retire(id, stop, &pb.Subset{Root: s.Root, Carriers: members}, cut, entry, timeMs)
+	cut := &pb.Cut{Actor: order.Actor, Reason: order.Reason}
+	m.retire(id, stop, &pb.Subset{Root: of.Root, Carriers: members, Seal: of.IsSeal()}, cut, entry, timeMs)
 	m.mover.NoteEntries(id, 0, f.Data())
 	for _, a := range stop.Adopted {
 		m.mover.NoteAdoption(id, a)
@@ -145,10 +162,10 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 }
 
 // drawStopID returns an id that belongs to this shard, and that no root has.
-func (m *machine) drawStopID(root ident.Root, carrier ident.Carrier, timeMs int64) ident.Root {
+func (m *machine) drawStopID(prefix string, root ident.Root, carrier ident.Carrier, timeMs int64) ident.Root {
 	hash := sha256.Sum256(binary.AppendVarint(carrier.AppendKey([]byte(root)), timeMs))
 	for ; ; hash = sha256.Sum256(hash[:]) {
-		name := "stop-" + hex.EncodeToString(hash[:6])
+		name := prefix + hex.EncodeToString(hash[:6])
 		if m.group.Owns(ident.SlotOf(name)) && m.newestEpoch(name) == 0 {
 			return ident.NewRoot(name, 1)
 		}
@@ -159,8 +176,8 @@ func (m *machine) drawStopID(root ident.Root, carrier ident.Carrier, timeMs int6
 // has adopted has its authority from that rebind, and not from its parent, unless it is a step.
 func (m *machine) descendants(root ident.Root, record *pb.RootRecord, carrier ident.Carrier) *pb.CarrierSet {
 	children, f := map[ident.Carrier][]ident.Carrier{}, m.manifests.Get(root, record)
-	for ordinal := uint32(1); int(ordinal) <= f.Len(); ordinal++ {
-		if parent := f.At(ordinal).Parent(root); parent.Ordinal != 0 {
+	for ordinal, e := range manifest.Numbered(f.Data(), record.Sealed) {
+		if parent := e.Parent(root); parent.Ordinal != 0 {
 			children[parent] = append(children[parent], ident.Carrier{Birth: root, Ordinal: ordinal})
 		}
 	}
@@ -176,17 +193,15 @@ func (m *machine) descendants(root ident.Root, record *pb.RootRecord, carrier id
 	return pb.SetOf(found...)
 }
 
-// draftStop returns the record of a stop that is not yet cut, the entries of its manifest, and all its carriers.
-func (m *machine) draftStop(
-	root ident.Root, carrier ident.Carrier,
-) (stop *pb.RootRecord, born []manifest.Entry, members *pb.CarrierSet) {
+// draftStop returns the record of a stop that is not yet cut, and the entries of its manifest.
+func (m *machine) draftStop(of *pb.StopRecord, members *pb.CarrierSet) (stop *pb.RootRecord, born []manifest.Entry) {
+	root := ident.Root(of.Root)
 	record := m.peek(root)
-	members = m.descendants(root, record, carrier)
 	stop = &pb.RootRecord{
 		Services: record.Services, Labels: record.Labels, Issuer: record.Issuer, CreatedMs: record.CreatedMs,
 		Version: record.Version, Layouts: record.Layouts, EndingsBefore: record.EndingsBefore,
 		Stopped: members.Where(record.Stopped.Has), Finished: members.Where(record.Finished.Has),
-		Stop: &pb.StopRecord{Root: []byte(root), Carrier: carrier.Key(), Name: m.carrierName(carrier, root, record)},
+		Stop: of, LastSeal: record.LastSeal,
 	}
 	for member := range members.All() {
 		if member.Birth != root {
@@ -201,7 +216,7 @@ func (m *machine) draftStop(
 			born, stop.Stop.Ordinals = append(born, e), append(stop.Stop.Ordinals, member.Ordinal)
 		}
 	}
-	return stop, born, members
+	return stop, born
 }
 
 func describeStop(stop *pb.StopRecord) *apiv1.Stop {
@@ -209,6 +224,9 @@ func describeStop(stop *pb.StopRecord) *apiv1.Stop {
 		return nil
 	}
 	root := viewRoot(stop.Root)
+	if stop.IsSeal() {
+		return &apiv1.Stop{Root: root.Name(), Epoch: root.Epoch()}
+	}
 	return &apiv1.Stop{
 		Root: root.Name(), Epoch: root.Epoch(), Carrier: ident.CarrierFromKey(stop.Carrier).String(), Name: stop.Name,
 	}
@@ -223,7 +241,7 @@ func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) 
 		}
 		state := &pb.StopState{OtherRoots: r.otherRoots(root, carrier)}
 		if !isCutFor(r.peek(root), carrier) { // It is a dry run.
-			stop, born, _ := r.draftStop(root, carrier)
+			stop, born := r.draftStop(r.namedStop(root, carrier), r.descendants(root, r.peek(root), carrier))
 			state.Revocation = &apiv1.Revocation{
 				State: "live", Stop: describeStop(stop.Stop), Observed: r.observed.during(stop),
 				Carriers: uint32(len(born) + len(stop.Adopted)), Shared: uint32(len(stop.Adopted)),
@@ -275,10 +293,10 @@ func withFewStops(items []*pb.FeedItem) []*pb.FeedItem {
 	const listBytes = 256 << 10
 	size := 0
 	for i, item := range items {
-		if item.Only == nil {
+		if item.Only == nil && item.Sealed == nil {
 			continue
 		}
-		if size += proto.Size(item.Only); size >= listBytes {
+		if size += proto.Size(item.Only) + proto.Size(item.Sealed); size >= listBytes {
 			return items[:i+1]
 		}
 	}

@@ -110,7 +110,8 @@ func (m *machine) carrierName(carrier ident.Carrier, root ident.Root, record *pb
 	if at, copied := slices.BinarySearch(record.Stop.GetOrdinals(), carrier.Ordinal); copied {
 		return string(born.At(uint32(at + 1)).Name)
 	}
-	if carrier.Birth != root || carrier.Ordinal == 0 || int(carrier.Ordinal) > born.Len() {
+	if carrier.Birth != root || carrier.Ordinal == 0 || record.Sealed.Has(carrier) ||
+		int(carrier.Ordinal) > born.Len()+record.Sealed.Len() {
 		return ""
 	}
 	return string(born.At(carrier.Ordinal).Name)

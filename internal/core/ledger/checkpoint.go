@@ -22,6 +22,7 @@ type checkpoint struct {
 	unlisted []ident.Root
 	erased   map[ident.Root]bool
 	findable bool
+	sealed   map[ident.Root]func(ident.Carrier) bool
 
 	// Write leaves these for Done.
 	after     meta
@@ -62,7 +63,7 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 	l.cache.unlisted, l.erased = nil, nil
 	return &checkpoint{
 		unlisted: unlisted, erased: erased, directory: l.directory, findable: l.frozen.newest != nil,
-		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows,
+		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows, sealed: maps.Clone(l.sealed),
 		history: history{state: l.state, stored: l.stored, lastChained: l.lastChained, frozen: l.frozen},
 	}
 }
@@ -258,6 +259,7 @@ func (w *rootWriter) indexTail(rl pendingRoot, rows uint64) headUpdate {
 	})
 	mustHold(uint64(len(w.fresh)) == end.rows-s.head.indexed.rows, "rows are missing from a root's tail")
 	if tallies != nil {
+		tallies.seal(w.sealed[root])
 		w.value = appendTallies(w.value[:0], tallies, end.sequence)
 		w.out.Set(rootKey(talliesPrefix, root), w.value)
 		s.head.folded, s.head.tallies = end, uint64(tallies.len())

@@ -54,6 +54,8 @@ type Ledger struct {
 	Appended func(root ident.Root, row *Row, maybeFirst bool)
 	// erased has the roots that the next checkpoint deletes.
 	erased map[ident.Root]bool
+	// sealed has what Seal was told. It is in no checkpoint.
+	sealed map[ident.Root]func(ident.Carrier) bool
 
 	history
 	tuning tuning

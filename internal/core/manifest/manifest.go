@@ -1,7 +1,8 @@
 // Package manifest keeps the carriers that were born under each root of a shard.
 //
 // Invariants:
-//   - A manifest only grows, so an ordinal always names the same entry, and a slice of its data is a snapshot.
+//   - An ordinal always names the same entry, and a slice of a manifest's data is a snapshot. Entries are only
+//     appended, until a seal drops some, which makes new data.
 //   - No two entries of a manifest have the same parent and name.
 //   - A root's manifest is open, and stays in memory, from its first use until the root is final and a checkpoint has
 //     all of its entries. Caches and sketches hold only what the store has, and change no answer.
@@ -25,7 +26,13 @@ type Manifest struct {
 	// data only grows, so a slice of it is a snapshot.
 	data    []byte
 	offsets []uint32
-	// index is an open-addressed table of ordinals, by identity. Above each are some bits of the hash,
+	// sealed turns ordinals into places, which count the entries from 1. Without a seal they are the same.
+	sealed *pb.Sealed
+	// The shard's leader notes here what its last search for carriers to seal has found. That changes no state.
+	// Unsealable counts those that had ended, and had to stay.
+	NothingToSeal bool
+	Unsealable    int
+	// index is an open-addressed table of places, by identity. Above each are some bits of the hash,
 	// which spare a search the reading of other entries.
 	index []uint32
 	// reach is the union of the entries' scopes, and lacked that of what they lack.
@@ -36,7 +43,7 @@ type Manifest struct {
 	weight int
 	// AdoptedReach is where the shard caches the partitions of the adopted carriers. It is nil until then.
 	AdoptedReach []uint32
-	// steps has the ordinals of the steps, by their parent's. It is nil while there are none.
+	// steps has the places of the steps, by their parent's ordinal. It is nil while there are none.
 	steps map[uint32][]uint32
 	// hasSteps also covers those whose parents were born under other roots.
 	hasSteps bool
@@ -50,14 +57,14 @@ var identitySeed = maphash.MakeSeed()
 // ordinalMask has room for more carriers than limits.Evidence lets a manifest have.
 const ordinalMask = 1<<20 - 1
 
-// Len is the number of carriers that were born under the root.
+// Len is the number of entries.
 func (f *Manifest) Len() int { return len(f.offsets) }
 
 // Data returns the entries in order. They must not be changed.
 func (f *Manifest) Data() []byte { return f.data }
 
-// Reach is the union of the entries' scopes.
-func (f *Manifest) Reach() Scope { return f.reach }
+// Reach is the union of the scopes of all carriers, sealed ones too.
+func (f *Manifest) Reach() Scope { return f.reach | Scope(f.sealed.GetReach()) }
 
 // Tallies counts the services of every entry.
 func (f *Manifest) Tallies() int { return f.tallies }
@@ -68,18 +75,20 @@ func (f *Manifest) Weight() int { return f.weight }
 // Adopt counts the weight of a carrier that the root's record has gained.
 func (f *Manifest) Adopt(a *pb.Adoption) { f.weight += AdoptionWeight(a) }
 
-// At returns the entry with an ordinal from 1 to Len.
-func (f *Manifest) At(ordinal uint32) Entry {
-	e, _ := NextEntry(f.data[f.offsets[ordinal-1]:])
+// At returns the entry of a carrier that is not sealed.
+func (f *Manifest) At(ordinal uint32) Entry { return f.atPlace(f.sealed.PlaceOf(ordinal)) }
+
+func (f *Manifest) atPlace(place uint32) Entry {
+	e, _ := NextEntry(f.data[f.offsets[place-1]:])
 	return e
 }
 
 // scopeAt need not read the entry if all have the same services, as most often they do.
-func (f *Manifest) scopeAt(ordinal uint32) Scope {
+func (f *Manifest) scopeAt(place uint32) Scope {
 	if f.reach == ^f.lacked {
 		return f.reach
 	}
-	return f.At(ordinal).Scope
+	return f.atPlace(place).Scope
 }
 
 // bucket returns the place in the index that holds the identity, or where it belongs, and the bits for its ordinal.
@@ -100,16 +109,16 @@ func (f *Manifest) find(identity []byte) uint32 {
 		return 0
 	}
 	b, _ := f.bucket(identity)
-	return *b & ordinalMask
+	return f.sealed.OrdinalAt(*b & ordinalMask)
 }
 
 // add appends an entry whose identity is new, and returns its ordinal.
 func (f *Manifest) add(root ident.Root, e Entry) uint32 {
 	if 4*f.Len() >= 3*len(f.index) {
 		f.index = make([]uint32, max(8, 2*len(f.index)))
-		for ordinal := uint32(1); int(ordinal) <= f.Len(); ordinal++ {
-			b, tag := f.bucket(f.At(ordinal).Identity)
-			*b = tag | ordinal
+		for place := uint32(1); int(place) <= f.Len(); place++ {
+			b, tag := f.bucket(f.atPlace(place).Identity)
+			*b = tag | place
 		}
 	}
 	bucket, tag := f.bucket(e.Identity)
@@ -120,7 +129,7 @@ func (f *Manifest) add(root ident.Root, e Entry) uint32 {
 	f.weight += e.Weight(root)
 	*bucket = tag | uint32(f.Len())
 	f.noteStep(e)
-	return uint32(f.Len())
+	return f.sealed.OrdinalAt(uint32(f.Len()))
 }
 
 func (f *Manifest) addAll(root ident.Root, entries []byte) {

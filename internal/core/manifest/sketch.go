@@ -58,26 +58,30 @@ func (ms *Store) sketchOf(root ident.Root, record *pb.RootRecord) *sketch {
 	}
 	s := ms.sketches.get(root)
 	if s == nil {
-		s = newSketch(ms.Data(root, record), ms.Count(root, record))
+		s = newSketch(ms.Data(root, record), int(record.Carriers)-len(record.Adopted))
 		ms.sketches.put(root, s)
 	}
 	return s
 }
 
-// Count returns how many carriers were born under the root.
+// Count returns how many carriers were born under the root, sealed ones too.
 func (ms *Store) Count(root ident.Root, record *pb.RootRecord) int {
 	if record.Final {
-		return int(record.Carriers) - len(record.Adopted)
+		return int(record.Carriers) - len(record.Adopted) + record.Sealed.Len()
 	}
-	return ms.Get(root, record).Len()
+	return ms.Get(root, record).Len() + record.Sealed.Len()
 }
 
-// ScopeAt returns the services of the carrier with that ordinal.
+// ScopeAt returns the services of the carrier with that ordinal. For a sealed one, it may return more.
 func (ms *Store) ScopeAt(root ident.Root, record *pb.RootRecord, ordinal uint32) Scope {
-	if s := ms.sketchOf(root, record); s != nil {
-		return s.scopes[sort.Search(len(s.scopes), func(i int) bool { return s.scopes[i].last >= ordinal })].scope
+	if record.Sealed.Has(ident.Carrier{Birth: root, Ordinal: ordinal}) {
+		return Scope(record.Sealed.Reach)
 	}
-	return ms.Get(root, record).scopeAt(ordinal)
+	place := record.Sealed.PlaceOf(ordinal)
+	if s := ms.sketchOf(root, record); s != nil {
+		return s.scopes[sort.Search(len(s.scopes), func(i int) bool { return s.scopes[i].last >= place })].scope
+	}
+	return ms.Get(root, record).scopeAt(place)
 }
 
 // Find returns the ordinal of the entry with that identity, or 0.

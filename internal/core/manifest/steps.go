@@ -36,7 +36,12 @@ func (f *Manifest) CertifiedData() []byte {
 }
 
 // Steps returns the ordinals of the steps that a carrier has in its own manifest.
-func (f *Manifest) Steps(parent uint32) []uint32 { return slices.Clip(f.steps[parent]) }
+func (f *Manifest) Steps(parent uint32) (ordinals []uint32) {
+	for _, place := range f.steps[parent] {
+		ordinals = append(ordinals, f.sealed.OrdinalAt(place))
+	}
+	return ordinals
+}
 
 // noteStep takes the entry that was last added.
 func (f *Manifest) noteStep(e Entry) {

@@ -27,6 +27,8 @@ type Store struct {
 	retired []ident.Root
 	// erased has those that the next checkpoint deletes.
 	erased map[ident.Root]bool
+	// shrunk has those that it writes anew.
+	shrunk []ident.Root
 }
 
 // NewStore reads the manifests that the state has under the prefix.
@@ -75,7 +77,7 @@ func (ms *Store) Get(root ident.Root, record *pb.RootRecord) *Manifest {
 
 // Keep takes a manifest that was read from the store.
 func (ms *Store) Keep(root ident.Root, record *pb.RootRecord, f *Manifest) {
-	f.frozen = len(f.data)
+	f.frozen, f.sealed = len(f.data), record.Sealed
 	for _, a := range record.Adopted {
 		f.weight += AdoptionWeight(a)
 	}
@@ -143,6 +145,7 @@ type checkpoint struct {
 	of      *Store
 	pieces  []piece
 	retired []ident.Root
+	shrunk  []ident.Root
 }
 
 // piece is what a manifest has gained, from an offset on.
@@ -155,27 +158,27 @@ type piece struct {
 
 // Checkpoint takes what the manifests have gained and lost since the last one.
 func (ms *Store) Checkpoint() store.Checkpoint {
-	c := &checkpoint{of: ms, pieces: ms.grown, retired: ms.retired, erased: ms.erased}
+	c := &checkpoint{of: ms, pieces: ms.grown, retired: ms.retired, erased: ms.erased, shrunk: ms.shrunk}
 	for i := range c.pieces {
 		p := &c.pieces[i]
 		p.data, p.of.frozen = p.of.data[p.offset:], len(p.of.data)
 	}
-	ms.grown, ms.retired, ms.erased = nil, nil, nil
+	ms.grown, ms.retired, ms.erased, ms.shrunk = nil, nil, nil, nil
 	return c
 }
 
 func (c *checkpoint) Write(w store.Writer) {
+	for _, root := range slices.Concat(slices.Sorted(maps.Keys(c.erased)), c.shrunk) {
+		c.of.state.Scan(c.of.key(root, 0), c.of.key(root, 1<<32-1), func(key, _ []byte) bool {
+			w.Delete(key)
+			return true
+		})
+	}
 	slices.SortFunc(c.pieces, func(a, b piece) int { return cmp.Compare(a.root, b.root) })
 	for _, p := range c.pieces {
 		if !c.erased[p.root] {
 			w.Set(c.of.key(p.root, uint32(p.offset)), p.data)
 		}
-	}
-	for _, root := range slices.Sorted(maps.Keys(c.erased)) {
-		c.of.state.Scan(c.of.key(root, 0), c.of.key(root, 1<<32-1), func(key, _ []byte) bool {
-			w.Delete(key)
-			return true
-		})
 	}
 }
 

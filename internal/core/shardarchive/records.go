@@ -87,6 +87,7 @@ func (m *Mover) NoteRecord(root ident.Root, record *pb.RootRecord) {
 			CreatedMs: record.CreatedMs, Layouts: record.Layouts, Cut: record.Cut, Loss: record.Loss,
 			TtlMs: record.TtlMs, ScopedKeys: record.ScopedKeys,
 			EndingsBefore: record.EndingsBefore, Observed: record.Observed, Stop: record.Stop,
+			Sealed: record.Sealed, LastSeal: record.LastSeal,
 		})
 	}
 }

@@ -92,7 +92,7 @@ func (a *activity) addOpen(p *permit) {
 
 func (a *activity) addCounts(summary *ledger.Summary) {
 	add := func(t *certificate.Tally) {
-		if a.wants(t.Carrier) {
+		if a.wants(t.Carrier) && t.Carrier.Ordinal != 0 { // That is the sum of the sealed carriers.
 			c := a.of(t.Carrier)
 			c.Committed, c.Refused, c.Read = c.Committed+t.Committed, c.Refused+t.Refused, c.Read+t.Read
 			c.NotProcessed, c.Unknown = c.NotProcessed+t.NotProcessed, c.Unknown+t.Unknown

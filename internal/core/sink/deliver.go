@@ -77,7 +77,7 @@ func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replic
 	var roots []ident.Root
 	for _, wanted := range slices.Concat(fences.unconfirmed, request.Wanted) {
 		root := viewRoot(wanted)
-		if r.isArchived(root) {
+		if r.isArchived(root) || r.hasLostTallies(root) {
 			continue // Only a deposed shard asks, and a leaf without the rows would be false.
 		}
 		if len(roots) < leavesPerJob && r.leavesUnderWay[root] == 0 && !slices.Contains(roots, root) && r.fenced(root) {
@@ -109,7 +109,7 @@ func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replic
 func checkFeed(items []*pb.FeedItem) error {
 	for _, item := range items {
 		known := item.Fence != nil || item.Grant != nil || item.Ended != nil || item.Final != nil ||
-			item.Suspension != nil
+			item.Suspension != nil || item.Sealed != nil
 		if !known || len(item.ProtoReflect().GetUnknown()) > 0 {
 			return reason.Unavailable.Errorf("the feed has an item of a kind that this node does not know; upgrade it")
 		}

@@ -31,10 +31,25 @@ func (m *machine) fence(item *pb.FeedItem, entry replica.Entry) (confirmed bool)
 		if rows := m.ledger.InMemory(root); rows != nil {
 			rows.Retire()
 		}
+		m.ledger.Seal(root, nil)
 		m.noteIfDrained(root)
 	}
 	// For a stop the indeterminate row may be a sibling's. Its leaf will say.
 	return len(open) == 0 && !record.Indeterminate
+}
+
+// takeSealed keeps the fence of sealed carriers in a form that does not grow with them, and sums up their tallies.
+func (m *machine) takeSealed(sealed *pb.Sealed) {
+	root := ident.Root(sealed.Birth)
+	record := m.editRoot(root)
+	record.Sealed, record.Stopped = sealed, record.Stopped.Without(sealed.Has)
+	m.ledger.Seal(root, sealed.Has)
+}
+
+// hasLostTallies reports a stop with carriers that have been sealed since. Its evidence was final before that.
+func (m *machine) hasLostTallies(id ident.Root) bool {
+	root, only := m.scopeOf(id)
+	return only != nil && only.Carriers.Where(m.roots.Get(string(root)).GetSealed().Has) != nil
 }
 
 // scopeOf returns the root that a fence is about and, for a stop's, its carriers.
@@ -47,7 +62,7 @@ func (m *machine) scopeOf(id ident.Root) (root ident.Root, only *pb.Subset) {
 
 // isFencedFor reports that a root has no authority left for the carrier.
 func isFencedFor(root *pb.SinkRoot, carrier ident.Carrier) bool {
-	return root.GetFenceIndex() != 0 || root.GetStopped().Has(carrier)
+	return root.GetFenceIndex() != 0 || root.GetStopped().Has(carrier) || root.GetSealed().Has(carrier)
 }
 
 // within returns the root's open permits that a fence covers. The slice is valid until a permit opens or closes.
@@ -86,7 +101,7 @@ func (m *machine) takeDrainedStops(root ident.Root, closed ident.Carrier) (drain
 
 // checkStops keeps a stop's fence out of a log that an earlier release may still have to apply.
 func (r *role) checkStops(items []*pb.FeedItem) error {
-	isStop := func(item *pb.FeedItem) bool { return item.Only != nil }
+	isStop := func(item *pb.FeedItem) bool { return item.Only != nil || item.Sealed != nil }
 	if slices.ContainsFunc(items, isStop) && r.leader.Version() < topology.SixthVersion {
 		return reason.Unavailable.Errorf("partition %s is not at version 6 yet; try again", r.names.Group.Name)
 	}

@@ -22,9 +22,17 @@ type leafSource struct {
 	rows                  *ledger.Rows
 	open                  []*leafv1.OpenPermit
 	only                  *pb.Subset
+	// sealed is nil for a stop.
+	sealed *pb.Sealed
 }
 
 func (s *leafSource) summary() ledger.Summary {
+	if s.only.GetSeal() {
+		return s.rows.Summary().Counts(s.only.Covers) // The root's own leaf will have the digest of these rows.
+	}
+	if s.sealed != nil {
+		return s.rows.Summary().Sealed(s.root, s.sealed.Has)
+	}
 	if s.only != nil {
 		return s.rows.SummaryOf(s.root, s.only.Covers)
 	}
@@ -37,7 +45,9 @@ func (m *machine) leafSource(id ident.Root) leafSource {
 	if only == nil {
 		rows.Retire()
 	}
-	source := leafSource{id, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil, only}
+	source := leafSource{
+		id, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil, only, fence.Sealed,
+	}
 	for _, p := range slices.SortedFunc(slices.Values(m.permits.within(root, only)), byAttempt) {
 		permit := &leafv1.OpenPermit{Carrier: p.carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
 		source.open = append(source.open, permit)
@@ -56,6 +66,9 @@ func (m *machine) leaf(source *leafSource) *pb.PartitionLeaf {
 	}
 	if only := source.only; only != nil {
 		leaf.StopDigest = certificate.StopDigest(viewRoot(only.Root), only.Carriers.All())
+	}
+	if sealed := source.sealed; sealed != nil {
+		leaf.SealedDigest = certificate.SealedDigest(sealed.Through, sealed.Listed)
 	}
 	for i := range rows.Chains {
 		c := &rows.Chains[i]

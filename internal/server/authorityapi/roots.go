@@ -109,7 +109,11 @@ func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, 
 	}
 	root.IncidentId = incidentOf(root.Revocation)
 	if detail.Cut == nil {
-		for carrier := range detail.Stopped.All() {
+		var stopped []ident.Carrier
+		for _, stop := range detail.Stops { // Only these still have the stopped carriers that have been sealed.
+			stopped = slices.AppendSeq(stopped, stop.Carriers.All())
+		}
+		for carrier := range pb.SetOf(stopped...).All() {
 			root.StoppedCarriers = append(root.StoppedCarriers, carrier.String())
 		}
 	}

@@ -398,7 +398,8 @@ func (c *checker) checkLedger(d *pb.RootDetail, verified *certificate.Certificat
 	root := authority.RootBehind(d)
 	keyOf := func(partition uint32) rowsKey { return rowsKey{d.Generation, c.groups[partition].Name, root} }
 	c.mu.Lock()
-	waiting := d.Loss != nil || slices.ContainsFunc(d.Partitions, func(partition uint32) bool {
+	// A seal's rows are held against its root's certificate.
+	waiting := d.Loss != nil || d.Stop.IsSeal() || slices.ContainsFunc(d.Partitions, func(partition uint32) bool {
 		if c.groups[partition] == nil {
 			return true
 		}

@@ -69,7 +69,32 @@ func SetOf(carriers ...ident.Carrier) *CarrierSet { return (*CarrierSet)(nil).Wi
 
 // Where returns the set of those of the carriers that are wanted.
 func (s *CarrierSet) Where(wanted func(ident.Carrier) bool) *CarrierSet {
-	return SetOf(slices.DeleteFunc(slices.Collect(s.All()), func(c ident.Carrier) bool { return !wanted(c) })...)
+	return s.Without(func(c ident.Carrier) bool { return !wanted(c) })
+}
+
+// Without returns the set of the other carriers.
+func (s *CarrierSet) Without(unwanted func(ident.Carrier) bool) *CarrierSet {
+	var births []*Siblings
+	for _, b := range s.GetBirths() {
+		left := slices.DeleteFunc(slices.Clone(b.Ordinals), func(ordinal uint32) bool {
+			return unwanted(ident.Carrier{Birth: ident.Root(codec.View(b.Birth)), Ordinal: ordinal})
+		})
+		if len(left) > 0 {
+			births = append(births, &Siblings{Birth: b.Birth, Ordinals: slices.Clone(left)})
+		}
+	}
+	if births == nil {
+		return nil
+	}
+	return &CarrierSet{Births: births}
+}
+
+// Len is the number of carriers in the set.
+func (s *CarrierSet) Len() (n int) {
+	for _, b := range s.GetBirths() {
+		n += len(b.Ordinals)
+	}
+	return n
 }
 
 // Covers reports whether a fence with this subset is about the carrier. A root's fence has none, and covers everyone.

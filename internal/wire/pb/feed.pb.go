@@ -33,7 +33,9 @@ type FeedItem struct {
 	Final      []byte          `protobuf:"bytes,55,opt,name=final,proto3" json:"final,omitempty"`
 	Suspension *SuspensionStep `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// Goes with the fence of a stop, whose root is the stop's id. Since version 6.
-	Only          *Subset `protobuf:"bytes,400,opt,name=only,proto3" json:"only,omitempty"`
+	Only *Subset `protobuf:"bytes,400,opt,name=only,proto3" json:"only,omitempty"`
+	// All the carriers of a live root that have been sealed so far. Since version 6.
+	Sealed        *Sealed `protobuf:"bytes,420,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *FeedItem) GetSuspension() *SuspensionStep {
 func (x *FeedItem) GetOnly() *Subset {
 	if x != nil {
 		return x.Only
+	}
+	return nil
+}
+
+func (x *FeedItem) GetSealed() *Sealed {
+	if x != nil {
+		return x.Sealed
 	}
 	return nil
 }
@@ -804,7 +813,7 @@ var File_rootfence_internal_v1_feed_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	" rootfence/internal/v1/feed.proto\x12\x15rootfence.internal.v1\x1a%rootfence/internal/v1/lifecycle.proto\x1a!rootfence/internal/v1/shard.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/v1/authority.proto\"\x99\x02\n" +
+	" rootfence/internal/v1/feed.proto\x12\x15rootfence.internal.v1\x1a%rootfence/internal/v1/lifecycle.proto\x1a!rootfence/internal/v1/shard.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/v1/authority.proto\"\xd1\x02\n" +
 	"\bFeedItem\x122\n" +
 	"\x05fence\x18\x01 \x01(\v2\x1c.rootfence.internal.v1.FenceR\x05fence\x122\n" +
 	"\x05grant\x18\x02 \x01(\v2\x1c.rootfence.internal.v1.GrantR\x05grant\x12\x14\n" +
@@ -813,7 +822,8 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18d \x01(\v2%.rootfence.internal.v1.SuspensionStepR\n" +
 	"suspension\x122\n" +
-	"\x04only\x18\x90\x03 \x01(\v2\x1d.rootfence.internal.v1.SubsetR\x04only\"D\n" +
+	"\x04only\x18\x90\x03 \x01(\v2\x1d.rootfence.internal.v1.SubsetR\x04only\x126\n" +
+	"\x06sealed\x18\xa4\x03 \x01(\v2\x1d.rootfence.internal.v1.SealedR\x06sealed\"D\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"K\n" +
@@ -890,34 +900,36 @@ var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*RootRelease)(nil),       // 11: rootfence.internal.v1.RootRelease
 	(*SuspensionStep)(nil),    // 12: rootfence.internal.v1.SuspensionStep
 	(*Subset)(nil),            // 13: rootfence.internal.v1.Subset
-	(*PartitionLeaf)(nil),     // 14: rootfence.internal.v1.PartitionLeaf
-	(*apiv1.CarrierSpec)(nil), // 15: rootfence.v1.CarrierSpec
-	(*Adoption)(nil),          // 16: rootfence.internal.v1.Adoption
-	(*Rights)(nil),            // 17: rootfence.internal.v1.Rights
-	(Tie)(0),                  // 18: rootfence.internal.v1.Tie
-	(*Release)(nil),           // 19: rootfence.internal.v1.Release
+	(*Sealed)(nil),            // 14: rootfence.internal.v1.Sealed
+	(*PartitionLeaf)(nil),     // 15: rootfence.internal.v1.PartitionLeaf
+	(*apiv1.CarrierSpec)(nil), // 16: rootfence.v1.CarrierSpec
+	(*Adoption)(nil),          // 17: rootfence.internal.v1.Adoption
+	(*Rights)(nil),            // 18: rootfence.internal.v1.Rights
+	(Tie)(0),                  // 19: rootfence.internal.v1.Tie
+	(*Release)(nil),           // 20: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
 	2,  // 1: rootfence.internal.v1.FeedItem.grant:type_name -> rootfence.internal.v1.Grant
 	12, // 2: rootfence.internal.v1.FeedItem.suspension:type_name -> rootfence.internal.v1.SuspensionStep
 	13, // 3: rootfence.internal.v1.FeedItem.only:type_name -> rootfence.internal.v1.Subset
-	0,  // 4: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
-	14, // 5: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	6,  // 6: rootfence.internal.v1.Renewed.neighbors:type_name -> rootfence.internal.v1.Renewed
-	15, // 7: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
-	9,  // 8: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
-	16, // 9: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
-	17, // 10: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
-	18, // 11: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
-	11, // 12: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	13, // 13: rootfence.internal.v1.Releases.stopped:type_name -> rootfence.internal.v1.Subset
-	19, // 14: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 4: rootfence.internal.v1.FeedItem.sealed:type_name -> rootfence.internal.v1.Sealed
+	0,  // 5: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
+	15, // 6: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	6,  // 7: rootfence.internal.v1.Renewed.neighbors:type_name -> rootfence.internal.v1.Renewed
+	16, // 8: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
+	9,  // 9: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
+	17, // 10: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
+	18, // 11: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
+	19, // 12: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
+	11, // 13: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	13, // 14: rootfence.internal.v1.Releases.stopped:type_name -> rootfence.internal.v1.Subset
+	20, // 15: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }

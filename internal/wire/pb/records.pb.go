@@ -113,6 +113,7 @@ type ShardEntry struct {
 	//	*ShardEntry_Resume
 	//	*ShardEntry_StopCarrier
 	//	*ShardEntry_FinishCarrier
+	//	*ShardEntry_Seal
 	Command       isShardEntry_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -446,6 +447,15 @@ func (x *ShardEntry) GetFinishCarrier() *FinishCarrier {
 	return nil
 }
 
+func (x *ShardEntry) GetSeal() []byte {
+	if x != nil {
+		if x, ok := x.Command.(*ShardEntry_Seal); ok {
+			return x.Seal
+		}
+	}
+	return nil
+}
+
 type isShardEntry_Command interface {
 	isShardEntry_Command()
 }
@@ -570,6 +580,11 @@ type ShardEntry_FinishCarrier struct {
 	FinishCarrier *FinishCarrier `protobuf:"bytes,401,opt,name=finish_carrier,json=finishCarrier,proto3,oneof"`
 }
 
+type ShardEntry_Seal struct {
+	// The root whose ended carriers are to be sealed.
+	Seal []byte `protobuf:"bytes,420,opt,name=seal,proto3,oneof"`
+}
+
 func (*ShardEntry_Authorize) isShardEntry_Command() {}
 
 func (*ShardEntry_Births) isShardEntry_Command() {}
@@ -629,6 +644,8 @@ func (*ShardEntry_Resume) isShardEntry_Command() {}
 func (*ShardEntry_StopCarrier) isShardEntry_Command() {}
 
 func (*ShardEntry_FinishCarrier) isShardEntry_Command() {}
+
+func (*ShardEntry_Seal) isShardEntry_Command() {}
 
 // Commands that are applied in order. Their time and manifest limit are those of the entry around them.
 type Batch struct {
@@ -1403,8 +1420,11 @@ type RootRecord struct {
 	// The root's stops, oldest first.
 	Stops []*StopRef `protobuf:"bytes,401,rep,name=stops,proto3" json:"stops,omitempty"`
 	// The carriers that were stopped before the cut, and those that finished before it and before any stop.
-	Stopped       *CarrierSet `protobuf:"bytes,402,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	Finished      *CarrierSet `protobuf:"bytes,403,opt,name=finished,proto3" json:"finished,omitempty"`
+	Stopped  *CarrierSet `protobuf:"bytes,402,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Finished *CarrierSet `protobuf:"bytes,403,opt,name=finished,proto3" json:"finished,omitempty"`
+	// Sealed carriers are in neither of those sets. A stop has no sealed, and the last_seal that its root had at its cut.
+	Sealed        *Sealed   `protobuf:"bytes,420,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	LastSeal      *SealLink `protobuf:"bytes,421,opt,name=last_seal,json=lastSeal,proto3" json:"last_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1687,6 +1707,20 @@ func (x *RootRecord) GetStopped() *CarrierSet {
 func (x *RootRecord) GetFinished() *CarrierSet {
 	if x != nil {
 		return x.Finished
+	}
+	return nil
+}
+
+func (x *RootRecord) GetSealed() *Sealed {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *RootRecord) GetLastSeal() *SealLink {
+	if x != nil {
+		return x.LastSeal
 	}
 	return nil
 }
@@ -2213,6 +2247,8 @@ type SinkRoot struct {
 	// The carriers that the root's stops have fenced, and the ids of the stops that still wait for a permit.
 	Stopped       *CarrierSet `protobuf:"bytes,401,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	DrainingStops [][]byte    `protobuf:"bytes,402,rep,name=draining_stops,json=drainingStops,proto3" json:"draining_stops,omitempty"`
+	// Fenced too, and no longer in stopped.
+	Sealed        *Sealed `protobuf:"bytes,420,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2334,6 +2370,13 @@ func (x *SinkRoot) GetStopped() *CarrierSet {
 func (x *SinkRoot) GetDrainingStops() [][]byte {
 	if x != nil {
 		return x.DrainingStops
+	}
+	return nil
+}
+
+func (x *SinkRoot) GetSealed() *Sealed {
+	if x != nil {
+		return x.Sealed
 	}
 	return nil
 }
@@ -2561,7 +2604,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\x90\x10\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xa7\x10\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -2601,7 +2644,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\asuspend\x18i \x01(\v2\x1e.rootfence.internal.v1.SuspendH\x00R\asuspend\x127\n" +
 	"\x06resume\x18j \x01(\v2\x1d.rootfence.internal.v1.ResumeH\x00R\x06resume\x12H\n" +
 	"\fstop_carrier\x18\x90\x03 \x01(\v2\".rootfence.internal.v1.StopCarrierH\x00R\vstopCarrier\x12N\n" +
-	"\x0efinish_carrier\x18\x91\x03 \x01(\v2$.rootfence.internal.v1.FinishCarrierH\x00R\rfinishCarrierB\t\n" +
+	"\x0efinish_carrier\x18\x91\x03 \x01(\v2$.rootfence.internal.v1.FinishCarrierH\x00R\rfinishCarrier\x12\x15\n" +
+	"\x04seal\x18\xa4\x03 \x01(\fH\x00R\x04sealB\t\n" +
 	"\acommand\"D\n" +
 	"\x05Batch\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.rootfence.internal.v1.ShardEntryR\aentries\"h\n" +
@@ -2660,7 +2704,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xa6\r\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\x9d\x0e\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2707,7 +2751,9 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04stop\x18\x90\x03 \x01(\v2!.rootfence.internal.v1.StopRecordR\x04stop\x125\n" +
 	"\x05stops\x18\x91\x03 \x03(\v2\x1e.rootfence.internal.v1.StopRefR\x05stops\x12<\n" +
 	"\astopped\x18\x92\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12>\n" +
-	"\bfinished\x18\x93\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bfinished\x1a9\n" +
+	"\bfinished\x18\x93\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bfinished\x126\n" +
+	"\x06sealed\x18\xa4\x03 \x01(\v2\x1d.rootfence.internal.v1.SealedR\x06sealed\x12=\n" +
+	"\tlast_seal\x18\xa5\x03 \x01(\v2\x1f.rootfence.internal.v1.SealLinkR\blastSeal\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -2752,7 +2798,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x129\n" +
 	"\x06record\x18\x02 \x01(\v2!.rootfence.internal.v1.RootRecordR\x06record\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\x9d\x05\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xd5\x05\n" +
 	"\bSinkRoot\x12\x1f\n" +
 	"\vfence_index\x18\x01 \x01(\x04R\n" +
 	"fenceIndex\x12\x1d\n" +
@@ -2768,7 +2814,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x0fsuspension_step\x18d \x01(\x04R\x0esuspensionStep\x122\n" +
 	"\x04only\x18\x90\x03 \x01(\v2\x1d.rootfence.internal.v1.SubsetR\x04only\x12<\n" +
 	"\astopped\x18\x91\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12&\n" +
-	"\x0edraining_stops\x18\x92\x03 \x03(\fR\rdrainingStops\x1aX\n" +
+	"\x0edraining_stops\x18\x92\x03 \x03(\fR\rdrainingStops\x126\n" +
+	"\x06sealed\x18\xa4\x03 \x01(\v2\x1d.rootfence.internal.v1.SealedR\x06sealed\x1aX\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
@@ -2885,12 +2932,14 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*StopRecord)(nil),        // 68: rootfence.internal.v1.StopRecord
 	(*StopRef)(nil),           // 69: rootfence.internal.v1.StopRef
 	(*CarrierSet)(nil),        // 70: rootfence.internal.v1.CarrierSet
-	(*commonv1.Survivor)(nil), // 71: rootfence.v1.Survivor
-	(*Release)(nil),           // 72: rootfence.internal.v1.Release
-	(*StopOrder)(nil),         // 73: rootfence.internal.v1.StopOrder
-	(*FeedItem)(nil),          // 74: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 75: rootfence.internal.v1.Extent
-	(*RowIndex)(nil),          // 76: rootfence.internal.v1.RowIndex
+	(*Sealed)(nil),            // 71: rootfence.internal.v1.Sealed
+	(*SealLink)(nil),          // 72: rootfence.internal.v1.SealLink
+	(*commonv1.Survivor)(nil), // 73: rootfence.v1.Survivor
+	(*Release)(nil),           // 74: rootfence.internal.v1.Release
+	(*StopOrder)(nil),         // 75: rootfence.internal.v1.StopOrder
+	(*FeedItem)(nil),          // 76: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 77: rootfence.internal.v1.Extent
+	(*RowIndex)(nil),          // 78: rootfence.internal.v1.RowIndex
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	3,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -2950,30 +2999,33 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	69, // 54: rootfence.internal.v1.RootRecord.stops:type_name -> rootfence.internal.v1.StopRef
 	70, // 55: rootfence.internal.v1.RootRecord.stopped:type_name -> rootfence.internal.v1.CarrierSet
 	70, // 56: rootfence.internal.v1.RootRecord.finished:type_name -> rootfence.internal.v1.CarrierSet
-	71, // 57: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	61, // 58: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	0,  // 59: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
-	72, // 60: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	73, // 61: rootfence.internal.v1.Holding.stop_order:type_name -> rootfence.internal.v1.StopOrder
-	74, // 62: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	30, // 63: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	20, // 64: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
-	18, // 65: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
-	13, // 66: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
-	31, // 67: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	75, // 68: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	76, // 69: rootfence.internal.v1.SinkRoot.index:type_name -> rootfence.internal.v1.RowIndex
-	59, // 70: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
-	70, // 71: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
-	32, // 72: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	25, // 73: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	33, // 74: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	23, // 75: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	71, // 57: rootfence.internal.v1.RootRecord.sealed:type_name -> rootfence.internal.v1.Sealed
+	72, // 58: rootfence.internal.v1.RootRecord.last_seal:type_name -> rootfence.internal.v1.SealLink
+	73, // 59: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	61, // 60: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	0,  // 61: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
+	74, // 62: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	75, // 63: rootfence.internal.v1.Holding.stop_order:type_name -> rootfence.internal.v1.StopOrder
+	76, // 64: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	30, // 65: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	20, // 66: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	18, // 67: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	13, // 68: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	31, // 69: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	77, // 70: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	78, // 71: rootfence.internal.v1.SinkRoot.index:type_name -> rootfence.internal.v1.RowIndex
+	59, // 72: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
+	70, // 73: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	71, // 74: rootfence.internal.v1.SinkRoot.sealed:type_name -> rootfence.internal.v1.Sealed
+	32, // 75: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	25, // 76: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	33, // 77: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	23, // 78: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -3022,6 +3074,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 		(*ShardEntry_Resume)(nil),
 		(*ShardEntry_StopCarrier)(nil),
 		(*ShardEntry_FinishCarrier)(nil),
+		(*ShardEntry_Seal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1462,6 +1462,8 @@ type RootDetail struct {
 	Stops         []*StopRef  `protobuf:"bytes,401,rep,name=stops,proto3" json:"stops,omitempty"`
 	Stopped       *CarrierSet `protobuf:"bytes,402,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Finished      *CarrierSet `protobuf:"bytes,403,opt,name=finished,proto3" json:"finished,omitempty"`
+	Sealed        *Sealed     `protobuf:"bytes,420,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	LastSeal      *SealLink   `protobuf:"bytes,421,opt,name=last_seal,json=lastSeal,proto3" json:"last_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1627,20 @@ func (x *RootDetail) GetStopped() *CarrierSet {
 func (x *RootDetail) GetFinished() *CarrierSet {
 	if x != nil {
 		return x.Finished
+	}
+	return nil
+}
+
+func (x *RootDetail) GetSealed() *Sealed {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *RootDetail) GetLastSeal() *SealLink {
+	if x != nil {
+		return x.LastSeal
 	}
 	return nil
 }
@@ -2466,7 +2482,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aInspect\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\bR\bmanifest\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\bR\bevidence\"\xbb\a\n" +
+	"\bevidence\x18\x03 \x01(\bR\bevidence\"\xb2\b\n" +
 	"\n" +
 	"RootDetail\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.rootfence.v1.RootR\x04root\x12\x1e\n" +
@@ -2491,7 +2507,9 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x04stop\x18\x90\x03 \x01(\v2!.rootfence.internal.v1.StopRecordR\x04stop\x125\n" +
 	"\x05stops\x18\x91\x03 \x03(\v2\x1e.rootfence.internal.v1.StopRefR\x05stops\x12<\n" +
 	"\astopped\x18\x92\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12>\n" +
-	"\bfinished\x18\x93\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bfinished\x1a:\n" +
+	"\bfinished\x18\x93\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bfinished\x126\n" +
+	"\x06sealed\x18\xa4\x03 \x01(\v2\x1d.rootfence.internal.v1.SealedR\x06sealed\x12=\n" +
+	"\tlast_seal\x18\xa5\x03 \x01(\v2\x1f.rootfence.internal.v1.SealLinkR\blastSeal\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\";\n" +
@@ -2629,10 +2647,12 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*StopRecord)(nil),             // 50: rootfence.internal.v1.StopRecord
 	(*StopRef)(nil),                // 51: rootfence.internal.v1.StopRef
 	(*CarrierSet)(nil),             // 52: rootfence.internal.v1.CarrierSet
-	(*leafv1.SignedLeaf)(nil),      // 53: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 54: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 55: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 56: rootfence.v1.AuditEvent
+	(*Sealed)(nil),                 // 53: rootfence.internal.v1.Sealed
+	(*SealLink)(nil),               // 54: rootfence.internal.v1.SealLink
+	(*leafv1.SignedLeaf)(nil),      // 55: rootfence.leaf.v1.SignedLeaf
+	(*leafv1.OpenPermit)(nil),      // 56: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 57: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 58: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	35, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
@@ -2667,21 +2687,23 @@ var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	51, // 29: rootfence.internal.v1.RootDetail.stops:type_name -> rootfence.internal.v1.StopRef
 	52, // 30: rootfence.internal.v1.RootDetail.stopped:type_name -> rootfence.internal.v1.CarrierSet
 	52, // 31: rootfence.internal.v1.RootDetail.finished:type_name -> rootfence.internal.v1.CarrierSet
-	24, // 32: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
-	41, // 33: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	40, // 34: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
-	31, // 35: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	32, // 36: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	53, // 37: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
-	53, // 38: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	54, // 39: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	55, // 40: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	56, // 41: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	53, // 32: rootfence.internal.v1.RootDetail.sealed:type_name -> rootfence.internal.v1.Sealed
+	54, // 33: rootfence.internal.v1.RootDetail.last_seal:type_name -> rootfence.internal.v1.SealLink
+	24, // 34: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
+	41, // 35: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	40, // 36: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
+	31, // 37: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	32, // 38: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	55, // 39: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
+	55, // 40: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
+	56, // 41: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	57, // 42: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	58, // 43: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }

@@ -124,9 +124,11 @@ func (x *Siblings) GetOrdinals() []uint32 {
 
 // Some of the carriers in one root's manifest.
 type Subset struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Carriers      *CarrierSet            `protobuf:"bytes,2,opt,name=carriers,proto3" json:"carriers,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Root     []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Carriers *CarrierSet            `protobuf:"bytes,2,opt,name=carriers,proto3" json:"carriers,omitempty"`
+	// Only with a fence: it is a seal's, whose leaves have counts and no digest of rows.
+	Seal          bool `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,11 +177,143 @@ func (x *Subset) GetCarriers() *CarrierSet {
 	return nil
 }
 
+func (x *Subset) GetSeal() bool {
+	if x != nil {
+		return x.Seal
+	}
+	return false
+}
+
+// The carriers that have left their birth root's manifest: those with ordinals from 1 to through, but for the listed
+// ones. Each is fenced and has drained, with no unknown or abandoned outcome. Like a CarrierSet, it never changes.
+type Sealed struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Birth   []byte                 `protobuf:"bytes,1,opt,name=birth,proto3" json:"birth,omitempty"`
+	Through uint32                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// Ascending.
+	Listed []uint32 `protobuf:"varint,3,rep,packed,name=listed,proto3" json:"listed,omitempty"`
+	// The union of their scopes.
+	Reach         uint64 `protobuf:"varint,4,opt,name=reach,proto3" json:"reach,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sealed) Reset() {
+	*x = Sealed{}
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealed) ProtoMessage() {}
+
+func (x *Sealed) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
+func (*Sealed) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Sealed) GetBirth() []byte {
+	if x != nil {
+		return x.Birth
+	}
+	return nil
+}
+
+func (x *Sealed) GetThrough() uint32 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Sealed) GetListed() []uint32 {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *Sealed) GetReach() uint64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+// Names a root's newest seal, whose digest covers the link to the one before it.
+type SealLink struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ManifestDigest []byte                 `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SealLink) Reset() {
+	*x = SealLink{}
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealLink) ProtoMessage() {}
+
+func (x *SealLink) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealLink.ProtoReflect.Descriptor instead.
+func (*SealLink) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SealLink) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SealLink) GetManifestDigest() []byte {
+	if x != nil {
+		return x.ManifestDigest
+	}
+	return nil
+}
+
 // Makes a RootRecord that of a stop. Its manifest has copies of its unshared carriers' entries, and it lists its
 // shared carriers as adopted.
 type StopRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The root whose authority it withdraws, and the carrier that was named.
+	// The root whose authority it withdraws, and the carrier that was named. A seal names none.
 	Root    []byte `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Carrier []byte `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	Name    string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
@@ -191,7 +325,7 @@ type StopRecord struct {
 
 func (x *StopRecord) Reset() {
 	*x = StopRecord{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +337,7 @@ func (x *StopRecord) String() string {
 func (*StopRecord) ProtoMessage() {}
 
 func (x *StopRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +350,7 @@ func (x *StopRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecord.ProtoReflect.Descriptor instead.
 func (*StopRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StopRecord) GetRoot() []byte {
@@ -249,16 +383,18 @@ func (x *StopRecord) GetOrdinals() []uint32 {
 
 // What a root keeps of one of its stops.
 type StopRef struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Carriers      *CarrierSet            `protobuf:"bytes,2,opt,name=carriers,proto3" json:"carriers,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Carriers *CarrierSet            `protobuf:"bytes,2,opt,name=carriers,proto3" json:"carriers,omitempty"`
+	// Of a final seal, the root keeps only the carriers that cannot leave, and nothing if there are none.
+	Seal          bool `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopRef) Reset() {
 	*x = StopRef{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +406,7 @@ func (x *StopRef) String() string {
 func (*StopRef) ProtoMessage() {}
 
 func (x *StopRef) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +419,7 @@ func (x *StopRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRef.ProtoReflect.Descriptor instead.
 func (*StopRef) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StopRef) GetId() []byte {
@@ -298,6 +434,13 @@ func (x *StopRef) GetCarriers() *CarrierSet {
 		return x.Carriers
 	}
 	return nil
+}
+
+func (x *StopRef) GetSeal() bool {
+	if x != nil {
+		return x.Seal
+	}
+	return false
 }
 
 // To the root's shard. The carrier's birth root is asked first. Reply: StopState.
@@ -316,7 +459,7 @@ type StopCarrier struct {
 
 func (x *StopCarrier) Reset() {
 	*x = StopCarrier{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +471,7 @@ func (x *StopCarrier) String() string {
 func (*StopCarrier) ProtoMessage() {}
 
 func (x *StopCarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +484,7 @@ func (x *StopCarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCarrier.ProtoReflect.Descriptor instead.
 func (*StopCarrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StopCarrier) GetRoot() []byte {
@@ -396,7 +539,7 @@ type StopOrder struct {
 
 func (x *StopOrder) Reset() {
 	*x = StopOrder{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +551,7 @@ func (x *StopOrder) String() string {
 func (*StopOrder) ProtoMessage() {}
 
 func (x *StopOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +564,7 @@ func (x *StopOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopOrder.ProtoReflect.Descriptor instead.
 func (*StopOrder) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StopOrder) GetActor() string {
@@ -450,7 +593,7 @@ type StopState struct {
 
 func (x *StopState) Reset() {
 	*x = StopState{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +605,7 @@ func (x *StopState) String() string {
 func (*StopState) ProtoMessage() {}
 
 func (x *StopState) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +618,7 @@ func (x *StopState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopState.ProtoReflect.Descriptor instead.
 func (*StopState) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StopState) GetRevocation() *commonv1.Revocation {
@@ -503,7 +646,7 @@ type FinishCarrier struct {
 
 func (x *FinishCarrier) Reset() {
 	*x = FinishCarrier{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +658,7 @@ func (x *FinishCarrier) String() string {
 func (*FinishCarrier) ProtoMessage() {}
 
 func (x *FinishCarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +671,7 @@ func (x *FinishCarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCarrier.ProtoReflect.Descriptor instead.
 func (*FinishCarrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FinishCarrier) GetRoot() []byte {
@@ -555,7 +698,7 @@ type OtherRoots struct {
 
 func (x *OtherRoots) Reset() {
 	*x = OtherRoots{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +710,7 @@ func (x *OtherRoots) String() string {
 func (*OtherRoots) ProtoMessage() {}
 
 func (x *OtherRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +723,7 @@ func (x *OtherRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherRoots.ProtoReflect.Descriptor instead.
 func (*OtherRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OtherRoots) GetRoots() [][]byte {
@@ -600,19 +743,29 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\x06births\x18\x01 \x03(\v2\x1f.rootfence.internal.v1.SiblingsR\x06births\"<\n" +
 	"\bSiblings\x12\x14\n" +
 	"\x05birth\x18\x01 \x01(\fR\x05birth\x12\x1a\n" +
-	"\bordinals\x18\x02 \x03(\rR\bordinals\"[\n" +
+	"\bordinals\x18\x02 \x03(\rR\bordinals\"o\n" +
 	"\x06Subset\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12=\n" +
-	"\bcarriers\x18\x02 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bcarriers\"j\n" +
+	"\bcarriers\x18\x02 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bcarriers\x12\x12\n" +
+	"\x04seal\x18\x03 \x01(\bR\x04seal\"f\n" +
+	"\x06Sealed\x12\x14\n" +
+	"\x05birth\x18\x01 \x01(\fR\x05birth\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\rR\athrough\x12\x16\n" +
+	"\x06listed\x18\x03 \x03(\rR\x06listed\x12\x14\n" +
+	"\x05reach\x18\x04 \x01(\x04R\x05reach\"C\n" +
+	"\bSealLink\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12'\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"j\n" +
 	"\n" +
 	"StopRecord\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
-	"\bordinals\x18\x04 \x03(\rR\bordinals\"X\n" +
+	"\bordinals\x18\x04 \x03(\rR\bordinals\"l\n" +
 	"\aStopRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12=\n" +
-	"\bcarriers\x18\x02 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bcarriers\"\xca\x01\n" +
+	"\bcarriers\x18\x02 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bcarriers\x12\x12\n" +
+	"\x04seal\x18\x03 \x01(\bR\x04seal\"\xca\x01\n" +
 	"\vStopCarrier\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\x126\n" +
@@ -648,26 +801,28 @@ func file_rootfence_internal_v1_stops_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_stops_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_stops_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rootfence_internal_v1_stops_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rootfence_internal_v1_stops_proto_goTypes = []any{
 	(*CarrierSet)(nil),          // 0: rootfence.internal.v1.CarrierSet
 	(*Siblings)(nil),            // 1: rootfence.internal.v1.Siblings
 	(*Subset)(nil),              // 2: rootfence.internal.v1.Subset
-	(*StopRecord)(nil),          // 3: rootfence.internal.v1.StopRecord
-	(*StopRef)(nil),             // 4: rootfence.internal.v1.StopRef
-	(*StopCarrier)(nil),         // 5: rootfence.internal.v1.StopCarrier
-	(*StopOrder)(nil),           // 6: rootfence.internal.v1.StopOrder
-	(*StopState)(nil),           // 7: rootfence.internal.v1.StopState
-	(*FinishCarrier)(nil),       // 8: rootfence.internal.v1.FinishCarrier
-	(*OtherRoots)(nil),          // 9: rootfence.internal.v1.OtherRoots
-	(*commonv1.Revocation)(nil), // 10: rootfence.v1.Revocation
+	(*Sealed)(nil),              // 3: rootfence.internal.v1.Sealed
+	(*SealLink)(nil),            // 4: rootfence.internal.v1.SealLink
+	(*StopRecord)(nil),          // 5: rootfence.internal.v1.StopRecord
+	(*StopRef)(nil),             // 6: rootfence.internal.v1.StopRef
+	(*StopCarrier)(nil),         // 7: rootfence.internal.v1.StopCarrier
+	(*StopOrder)(nil),           // 8: rootfence.internal.v1.StopOrder
+	(*StopState)(nil),           // 9: rootfence.internal.v1.StopState
+	(*FinishCarrier)(nil),       // 10: rootfence.internal.v1.FinishCarrier
+	(*OtherRoots)(nil),          // 11: rootfence.internal.v1.OtherRoots
+	(*commonv1.Revocation)(nil), // 12: rootfence.v1.Revocation
 }
 var file_rootfence_internal_v1_stops_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.CarrierSet.births:type_name -> rootfence.internal.v1.Siblings
 	0,  // 1: rootfence.internal.v1.Subset.carriers:type_name -> rootfence.internal.v1.CarrierSet
 	0,  // 2: rootfence.internal.v1.StopRef.carriers:type_name -> rootfence.internal.v1.CarrierSet
-	6,  // 3: rootfence.internal.v1.StopCarrier.order:type_name -> rootfence.internal.v1.StopOrder
-	10, // 4: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
+	8,  // 3: rootfence.internal.v1.StopCarrier.order:type_name -> rootfence.internal.v1.StopOrder
+	12, // 4: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -686,7 +841,7 @@ func file_rootfence_internal_v1_stops_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_stops_proto_rawDesc), len(file_rootfence_internal_v1_stops_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

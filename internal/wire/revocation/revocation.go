@@ -73,6 +73,9 @@ func Describe(r *apiv1.Revocation) string {
 
 // DescribeStop says whom a stop is about, as in "mailer (run/1/2) and 3 descendants under run/1".
 func DescribeStop(r *apiv1.Revocation) string {
+	if r.Stop.Carrier == "" {
+		return fmt.Sprintf("%s under %s", phrase.Count(r.Carriers, "ended carrier"), Name(r.Stop))
+	}
 	return fmt.Sprintf("%s (%s) and %s under %s",
 		r.Stop.Name, r.Stop.Carrier, phrase.Count(max(r.Carriers, 1)-1, "descendant"), Name(r.Stop))
 }

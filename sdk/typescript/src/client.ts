@@ -144,7 +144,7 @@ export class Client {
     return this.#acknowledged("Finish", { token }, (reply) => readRevocations(reply)[0] as Revocation, options);
   }
 
-  /** Records that the token's carrier has ended its work, and returns its id. It fences nothing, and needs no key. */
+  /** Records that the token's carrier has ended its work, so it may be sealed, and returns its id. Needs no key. */
   async finishCarrier(token: string, options: CallOptions = {}): Promise<string> {
     parseToken(token);
     return persist(async () => {

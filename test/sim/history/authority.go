@@ -27,6 +27,8 @@ type Root struct {
 	suspensions suspensions
 	stop
 	stops []*Root
+	// sealed is when its shard first applied a seal.
+	sealed moment
 
 	findings  map[string]finding
 	envelope  string
@@ -61,6 +63,8 @@ type Carrier struct {
 	parent *Carrier
 	// stopAsked and finishAsked are the first such requests that named it.
 	stopAsked, finishAsked moment
+	// mayBeSealed is the first seal that was allowed to take it.
+	mayBeSealed moment
 	// settledBy is the first root whose certificate said that it can never act again.
 	settledBy *Root
 	settledAt time.Duration

@@ -48,6 +48,7 @@ func (h *History) Certificate(root *Root) func(envelope string) *certificate.Cer
 }
 
 func (h *History) find(root *Root, entry certificate.Carrier, final bool, sent time.Duration) {
+	h.noteMember(root, entry.ID)
 	lasting := final || entry.Bucket != certificate.Indeterminate
 	earlier, known := root.findings[entry.ID]
 	// An indeterminate entry may be from a certificate that was overtaken on its way.
@@ -82,6 +83,7 @@ func (h *History) Judge(ledger []*apiv1.Receipt) {
 	for _, root := range h.Cuts() {
 		if root.under == nil {
 			finals = append(finals, root.final)
+			h.checkSeals(root, ledger)
 		}
 		h.checkFinal(root, tallies, abandoned)
 		CheckSurvivors(root, root.ending, root.final)
@@ -89,7 +91,7 @@ func (h *History) Judge(ledger []*apiv1.Receipt) {
 	for _, c := range h.Carriers {
 		for _, b := range c.bonds {
 			for _, cut := range c.cutsUnder(b.root) {
-				if _, listed := cut.findings[c.String()]; b.confirmed.seen && !listed {
+				if _, listed := cut.findings[c.String()]; b.confirmed.seen && !listed && !h.sealedBefore(cut, c) {
 					Violate(P4, "%s was held by %s, and is missing from the certificate of %s", c, b.root, cut)
 				}
 			}

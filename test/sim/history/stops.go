@@ -13,6 +13,8 @@ import (
 type stop struct {
 	under *Root
 	named *Carrier
+	// members is set for a seal, which names no carrier. It has those that the seal is known to have taken.
+	members map[string]bool
 }
 
 // Behind returns the root whose authority a revoke or a stop withdraws.
@@ -34,7 +36,7 @@ func (c *Carrier) lineUnder(root *Root) []*Carrier {
 func (c *Carrier) cutsUnder(root *Root) []*Root {
 	cuts := []*Root{root}
 	for _, s := range root.stops {
-		if slices.Contains(c.lineUnder(root), s.named) {
+		if slices.Contains(c.lineUnder(root), s.named) || s.members[c.String()] {
 			cuts = append(cuts, s)
 		}
 	}
@@ -43,7 +45,7 @@ func (c *Carrier) cutsUnder(root *Root) []*Root {
 
 // askedUnder is the first request that could take the root's authority from the carrier.
 func (c *Carrier) askedUnder(root *Root) moment {
-	first := root.asked
+	first := earlier(root.asked, c.mayBeSealed)
 	for _, ancestor := range c.lineUnder(root) {
 		first = earlier(first, ancestor.stopAsked)
 	}
@@ -78,6 +80,7 @@ func (h *History) Stop(c *Carrier) { c.stopAsked.mark(h.now()) }
 // Stopped records one root's answer to that request, and returns the stop or the revoke that it names.
 func (h *History) Stopped(c *Carrier, under *Root, status *apiv1.Revocation) *Root {
 	cut := h.HeardOf(status)
+	h.noteMember(cut, c.String())
 	if !slices.Contains(c.cutsUnder(under), cut) || !cut.Cut() {
 		Violate(P5, "the stop of %s under %s was answered with %v, which does not stop it", c, under, status)
 	}
@@ -87,12 +90,15 @@ func (h *History) Stopped(c *Carrier, under *Root, status *apiv1.Revocation) *Ro
 // HeardOf records a status that may be of a stop which no client knew.
 func (h *History) HeardOf(status *apiv1.Revocation) *Root {
 	id := ident.NewRoot(status.Root, status.Epoch)
-	if s := status.Stop; s != nil && h.roots[id] == nil {
+	if s := status.Stop; s != nil && h.roots[id] == nil && s.Carrier == "" {
+		h.addSeal(id, h.roots[ident.NewRoot(s.Root, s.Epoch)])
+	} else if s != nil && h.roots[id] == nil {
 		under, named := h.roots[ident.NewRoot(s.Root, s.Epoch)], h.carriers[s.Carrier]
 		if under == nil || named == nil || !named.stopAsked.seen {
 			Violate(P6, "nobody asked for the stop %v", status)
 		}
-		cut := &Root{ID: id, stop: stop{under, named}, asked: named.stopAsked, findings: map[string]finding{}}
+		cut := &Root{ID: id, asked: named.stopAsked, findings: map[string]finding{}}
+		cut.under, cut.named = under, named
 		h.roots[id], h.Stops, under.stops = cut, append(h.Stops, cut), append(under.stops, cut)
 	}
 	h.statusSince(h.roots[id], 0)(status)

@@ -19,7 +19,7 @@ var archiveMutants = []mutant{
 		{shardArchive + "archivist.go", "len(revisions.AmendmentRequests(detail)) > 0", "false"},
 	}},
 	{"TOMBSTONE_FORGETS_GRANTS", []edit{{sink + "archived.go", "if a.HasGrants {", "if false {"}}},
-	{"LEAF_WITHOUT_ROWS", []edit{{sink + "deliver.go", "if r.isArchived(root) {", "if false {"}}},
+	{"LEAF_WITHOUT_ROWS", []edit{{sink + "deliver.go", "if r.isArchived(root) || ", "if "}}},
 	{"SPAWN_BY_TOMBSTONE", []edit{
 		{shardArchive + "mover.go", "record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, epoch.Manifest",
 			"record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, nil"},

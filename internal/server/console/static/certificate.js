@@ -62,7 +62,8 @@ function summary(predicate, name, onDownload) {
   const effects = predicate.incomplete
     ? "whose effects it does not count, since its cluster was lost"
     : `${count(predicate.counts.effects, "known effect")} before the cut`;
-  const totals = ` ${count(predicate.carriers.length, "carrier")}, ${effects}.`;
+  const sealed = predicate.counts.sealed ? ` and ${number(predicate.counts.sealed)} sealed` : "";
+  const totals = ` ${count(predicate.carriers.length, "carrier")}${sealed}, ${effects}.`;
   const howToVerify = el(
     "p",
     {},

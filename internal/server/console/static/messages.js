@@ -46,7 +46,8 @@
  * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "not-fully-fenced" | "pending" | "indeterminate",
  *   carriers: Carrier[], observed?: string[],
  *   incomplete?: object, stop?: object,
- *   counts: {effects: number}, grounds?: Ground[], revision?: number, amendments?: Amendment[]}} Predicate
+ *   counts: {effects: number, sealed?: number},
+ *   grounds?: Ground[], revision?: number, amendments?: Amendment[]}} Predicate
  * @typedef {{service: string, carrier: string, outcome: string, amendedBy: string, note: string,
  *   amendedAt: string}} Amendment
  * @typedef {{service: string, outcome: string, count: number, declaration?: string, carrier?: string,

@@ -7,16 +7,26 @@ import { count } from "./format.js";
 import { address, epochParameters, go } from "./links.js";
 import { button, card, failure, field, form, named, notice, rootLink } from "./widgets.js";
 
+/** A seal names no carrier. @param {string} name @param {number} carriers */
+const stopped = (name, carriers) =>
+  name ? [named(name), ` and ${count(carriers - 1, "descendant")}`] : count(carriers, "ended carrier");
+
 /** @param {Revocation} revocation */
 const extent = ({ stop, carriers, root, epoch }) =>
   stop
-    ? [named(stop.name), ` and ${count(carriers - 1, "descendant")}, under `, rootLink(stop), `, epoch ${stop.epoch}`]
+    ? [stopped(stop.name, carriers), ", under ", rootLink(stop), `, epoch ${stop.epoch}`]
     : ["All of ", rootLink({ root, epoch }), " is revoked already"];
 
 /** @param {Revocation} revocation */
 export const stopNotice = (revocation) =>
   Boolean(revocation.stop) &&
-  notice("calm", "This is the stop of one carrier, and no root's revoke.", "It covers ", extent(revocation), ".");
+  notice(
+    "calm",
+    `This is ${revocation.stop?.name ? "the stop of one carrier" : "a seal"}, and no root's revoke.`,
+    "It covers ",
+    extent(revocation),
+    ".",
+  );
 
 /** @param {RootEpoch[]} cuts */
 const pageOf = (cuts) => address(cuts.length === 1 ? "root" : "revoke", epochParameters(cuts));

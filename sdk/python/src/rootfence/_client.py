@@ -169,7 +169,7 @@ class Client:
         return self._acknowledged("Finish", {"token": token}, read_revocations, retry_for)[0]
 
     def finish_carrier(self, token: str, *, retry_for: float = _RETRY_FOR) -> str:
-        """Record that the token's carrier has ended its work, and return its id. It fences nothing and needs no key."""
+        """Record that the token's carrier has ended its work, so it may be sealed. Return its id. Needs no key."""
         parse_token(token)
         return _persist(lambda: read_finished(self._authority("FinishCarrier", {"token": token})), retry_for)
 

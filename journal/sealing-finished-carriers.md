@@ -1,0 +1,58 @@
+# Sealing finished carriers
+
+## The problem
+
+A root's 10,001st spawn was refused for good, even if every carrier had finished. An agent with a carrier for each call got there within an hour.
+[The design of stops](stopping-one-carrier.md) had a model of the remedy: stop many finished carriers at once, and then forget them.
+
+The model leaves out four things that grow with a root's carriers. Each needed a decision.
+
+## The names
+
+A job that is delivered again must get its first carrier. So every spawn must know whether its name was ever used.
+
+| option | verdict |
+|---|---|
+| the names are only in the archive | Every new name needs a read of the store, so no spawn works while the store is down. A cluster with no archive cannot seal |
+| a short fingerprint on the disk, whose match starts a read of the archive | It saves about half the bytes below. A redelivered job then needs the store, and a cluster with no archive needs a second mechanism |
+| 16 bytes of SHA-256 on the disk, with the ordinal, kind and scope | Chosen. No spawn under a live root reads the archive, so a store that is absent, down or damaged changes nothing |
+
+Only the last was built. The names' text moves to the archive with the seal, which is a record among the roots. **So memory is flat, and the authority's disk is not.** The digests also stay after their root has been archived.
+A restore does not rebuild them, which is safe because it ends every root.
+
+## The tallies
+
+A root's leaf has a tally for each carrier, and a partition keeps them in memory for a busy root. A stop's leaf also has a digest of its own rows, for which it reads the root's rows from the first.
+
+| option | verdict |
+|---|---|
+| a seal's leaf covers its rows, and the root's leaf the rest | The root's digest runs over its rows as they come, so it would have to be computed again. Each seal reads the whole history. An export needs every seal's certificate |
+| a seal's leaf has only counts, and the root's leaf still covers every row | Chosen. The partition sums the sealed carriers' tallies under the ordinal 0, which no carrier has. No stored format changes, and no seal reads old rows |
+
+This makes the root's certificate stand alone, which the first design did not. The services sign the sum and the set that it is about, so the authority can hide neither an effect nor an unknown outcome among the sealed.
+The seals' certificates add only names and each carrier's counts. They form a chain, so the root's record has one link, and no list that grows.
+
+## The set
+
+Sealed ordinals are "all up to N, but for these". The exceptions are the older carriers that are still in the manifest, so the limit bounds them. The shard, the partitions and the verifier share this form.
+It also turns an ordinal into a place in the manifest with a subtraction or a binary search.
+
+## When to seal
+
+The first design sealed every 1,000 finishes. But a seal fences, and it costs a certificate, so a root that has room should have none.
+A root gets a seal once its sealable carriers are as many as its free places. That one rule leaves a root under half full alone, and still frees single places in a root that is nearly full of live carriers.
+
+## Rules that the model lacks
+
+- **A carrier with an unknown or abandoned outcome stays,** and so do its ancestors. Otherwise a later stop of its parent would be called quiescent.
+- **A carrier stays while another stop of it is pending,** since that stop's leaf is made from its tally. A later seal takes it.
+- **A step that follows its parent never waits for a seal.** Another root's revoke may be waiting for that step.
+- Carriers that were ever shared are not sealed. So the steps of a rebound workflow still fill their root.
+
+## What the simulator found
+
+- A manifest that was read back from the disk was numbered without its sealed set. A redelivered job got another job's carrier.
+- The same happened when a manifest was cached just as its root became a tombstone (seed 5500000016).
+- A root had listed a carrier for a rebind that the seal then overtook. Its revoke waited for ever for the birth root to let go (seed 5500000019). A sealed carrier now counts as drained.
+
+After those, one of 1,000 seeds failed, and no seal was involved. In seed 5500000362 a leader's steady clock jumps 4.5 s, so a declared time ends early. That promise assumes a steady clock. The seed passes without that jump.
