@@ -39,6 +39,7 @@ func (r *run) audit(ctx context.Context) *measure.Samples {
 	samples.Counts[measure.Certificates] = findings.Certificates
 	samples.Counts[measure.CertifiedCarriers] = findings.Carriers
 	samples.Counts[measure.IndeterminateCarriers] = findings.Indeterminate
+	samples.Counts[measure.SealedCarriers] = findings.Sealed
 	return samples
 }
 

@@ -94,6 +94,22 @@ func TestEveryKindOfTraffic(t *testing.T) {
 	}
 }
 
+func TestStopsFinishesAndStampedKeys(t *testing.T) {
+	w := parse(t,
+		`"duration_s": 3, "one_shot_fraction": 0.4, "finish_fraction": 0.7, "stamped_fraction": 0.5,
+		"external_services": [1], "storms": [{"at_s": 1, "roots": 20, "over_s": 2, "pick": "random"}],
+		"stops": [
+			{"at_s": 0.5, "carriers": 30, "over_s": 2, "pick": "random"},
+			{"at_s": 1, "carriers": 5, "pick": "busiest"}]`)
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Log: logTo(t),
+	})
+	requireClean(t, report, err, map[string]int64{"stops": 30, "finished_carriers": 20})
+	if value := report.Measures["stop_p99_ratio"]; value <= 0 || value.String() == "not measured" {
+		t.Errorf("stop_p99_ratio is %v", value)
+	}
+}
+
 func TestFloodsOverloadsAndDeadRoots(t *testing.T) {
 	w := parse(t, `"duration_s": 5, "external_services": [1], "dead_roots": 250,
 		"floods": [

@@ -67,6 +67,13 @@ func (s *summary) writeTraffic() {
 				storm["revokes"], storm["ack_p99_ms"], storm["certificate_p50_ms"], storm["certificate_p99_ms"])
 		}
 	}
+	if n["stops"] > 0 {
+		s.line("stops", "%d carriers; acknowledged in p50 %v ms, p99 %v ms; certified in p99 %v ms",
+			n["stops"], m["stop_ack_p50_ms"], m["stop_ack_p99_ms"], m["stop_certificate_p99_ms"])
+	}
+	if n["finished_carriers"] > 0 {
+		s.line("carriers", "%d finished; the revoked roots had sealed %d", n["finished_carriers"], n["sealed_carriers"])
+	}
 	if n["finishes"] > 0 {
 		s.line("finished", "%d roots ended by themselves, in p99 %v ms", n["finishes"], m["finish_p99_ms"])
 	}

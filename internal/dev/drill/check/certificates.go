@@ -14,12 +14,21 @@ import (
 // claims is the documented part of a certificate. The checker reads it as any
 // outside auditor would: from the payload, or from the verifier if the manifest is packed.
 type claims struct {
-	Root     string    `json:"root"`
-	Epoch    uint32    `json:"epoch"`
-	Final    bool      `json:"final"`
-	Verdict  string    `json:"verdict"`
-	Carriers []entry   `json:"carriers"`
-	Manifest *struct{} `json:"manifest"`
+	Root     string      `json:"root"`
+	Epoch    uint32      `json:"epoch"`
+	Final    bool        `json:"final"`
+	Verdict  string      `json:"verdict"`
+	Carriers []entry     `json:"carriers"`
+	Manifest *struct{}   `json:"manifest"`
+	Seals    *sealClaims `json:"seals"`
+	Counts   struct {
+		Effects uint64 `json:"effects"`
+	} `json:"counts"`
+	// Of is set in a stop's certificate.
+	Of struct {
+		Root    string `json:"root"`
+		Carrier string `json:"carrier"`
+	} `json:"stop"`
 }
 
 type entry struct {
@@ -27,6 +36,7 @@ type entry struct {
 	Name         string `json:"name"`
 	Parent       string `json:"parent"`
 	Bucket       string `json:"bucket"`
+	Ended        string `json:"ended"`
 	ReboundTo    string `json:"reboundTo"`
 	Accepted     uint64 `json:"accepted"`
 	Refused      uint64 `json:"refused"`
@@ -71,11 +81,15 @@ type tally struct{ committed, refused, read, notProcessed, unsettled uint64 }
 
 // judgeRoot holds the root's ledger against the record, and its certificates against both.
 func (j *judge) judgeRoot(ctx context.Context, root record.RootID) error {
-	if j.RevokeSent(root) == record.Never {
+	stops, sent := j.openStops(root), j.RevokeSent(root)
+	if sent == record.Never && len(stops) == 0 {
 		return j.readLedger(ctx, root, func(*apiv1.Receipt) {})
 	}
-	revoke := j.Roots.At(root).Revoke
-	final, export := j.open(root, revoke.Final)
+	var final *claims
+	var export Export
+	if sent != record.Never {
+		final, export = j.open(j.RootName(root), sent, j.Roots.At(root).Revoke.Final)
+	}
 	tallies := map[string]tally{}
 	var mismatch error
 	err := j.readLedger(ctx, root, func(receipt *apiv1.Receipt) {
@@ -83,7 +97,7 @@ func (j *judge) judgeRoot(ctx context.Context, root record.RootID) error {
 		switch receipt.Outcome {
 		case "committed":
 			t.committed++
-			j.judgeCommitted(receipt)
+			j.judgeCommitted(root, receipt)
 		case "refused":
 			t.refused++
 		case "read":
@@ -94,12 +108,21 @@ func (j *judge) judgeRoot(ctx context.Context, root record.RootID) error {
 			t.unsettled++
 		}
 		tallies[receipt.Carrier] = t
+		for _, stop := range stops {
+			stop.add(receipt)
+		}
 		if export != nil && mismatch == nil {
 			mismatch = export.Add(receipt)
 		}
 	})
-	if err != nil || final == nil {
+	if err != nil {
 		return err
+	}
+	for _, stop := range stops {
+		j.judgeStop(root, stop, tallies)
+	}
+	if final == nil {
+		return nil
 	}
 	if export != nil && mismatch == nil {
 		mismatch = export.Finish()
@@ -125,20 +148,22 @@ func (j *judge) readLedger(ctx context.Context, root record.RootID, visit func(*
 
 // judgeCommitted requires an external effect that a certificate counts to be real.
 // A live root's row need not be: it may have settled after the upstream was read.
-func (j *judge) judgeCommitted(receipt *apiv1.Receipt) {
+func (j *judge) judgeCommitted(root record.RootID, receipt *apiv1.Receipt) {
 	id, known := j.EffectKeyed(receipt.Key)
 	if known && j.Services[j.Effects.At(id).Service()].External && j.calls[id]&becameReal == 0 {
+		if stopped, _ := j.Stopped(j.Effects.At(id).Carrier); min(j.RevokeSent(root), stopped) == record.Never {
+			return
+		}
 		j.breach(record.BucketsTrue, "a revoked root's ledger counts an effect that never became real",
 			"%v", j.story(id))
 	}
 }
 
 // open returns what a certificate claims, or nil if it cannot be read. Export is nil unless it verifies.
-func (j *judge) open(root record.RootID, envelope string) (*claims, Export) {
-	name := j.RootName(root)
+func (j *judge) open(name string, sent record.Time, envelope string) (*claims, Export) {
 	if envelope == "" {
-		j.breach(record.CertificateComplete, "a revoked root has no final certificate",
-			"%s, first revoked at %v", name, j.RevokeSent(root))
+		j.breach(record.CertificateComplete, "a revoke or a stop has no final certificate",
+			"%s, first revoked at %v", name, sent)
 		return nil, nil
 	}
 	export, err := j.product.Verify(envelope)
@@ -172,10 +197,24 @@ func (j *judge) judgeFinal(root record.RootID, c *claims, tallies map[string]tal
 		}
 		j.judgeEntry(root, e, tallies[e.ID])
 	}
+	var effects uint64
+	for _, t := range tallies {
+		effects += t.committed
+	}
+	if c.Seals != nil && c.Counts.Effects != effects {
+		j.breach(record.BucketsTrue, "a certificate's count differs from the ledger",
+			"%s has %d effects with its sealed carriers', and the ledger has %d", name, c.Counts.Effects, effects)
+	}
 	for _, id := range j.members[root] {
-		if e := entries[j.Address(id)]; e == nil || e.Name != record.CarrierName(id) || e.Parent != j.parentOf(id) {
+		switch e := entries[j.Address(id)]; {
+		case e == nil && j.isSealed(c, root, id, tallies[j.Address(id)]):
+			j.sealed.Add(1)
+			delete(tallies, j.Address(id))
+		case e == nil || e.Name != record.CarrierName(id) || e.Parent != j.parentOf(id):
 			j.breach(record.CertificateComplete, "a certificate leaves out or misdescribes a confirmed carrier",
 				"%s has %+v for %s", name, e, j.Address(id))
+		default:
+			j.judgeEnding(e, id, j.RevokeSent(root))
 		}
 	}
 	for carrier := range tallies {
@@ -257,7 +296,7 @@ func (j *judge) judgeEarlier(root record.RootID, final map[string]*entry) {
 	if r.Revoke.Provisional == "" {
 		return
 	}
-	provisional, _ := j.open(root, r.Revoke.Provisional)
+	provisional, _ := j.open(j.RootName(root), j.RevokeSent(root), r.Revoke.Provisional)
 	if provisional == nil {
 		return
 	}

@@ -40,12 +40,14 @@ type Export interface {
 type Findings struct {
 	LedgerRows, DuplicateCommits          int64
 	Certificates, Carriers, Indeterminate int64
+	Sealed                                int64
 }
 
 // judge is the state of one audit.
 type judge struct {
 	*record.Record
 	product Product
+	endings
 
 	// replays holds, for an effect that was replayed, the further deliveries.
 	replays map[record.EffectID][]*record.Reply
@@ -58,7 +60,7 @@ type judge struct {
 	// settled is when a certificate that says that the carrier can never act again came to exist, at the latest.
 	settled []atomic.Int64
 
-	ledgerRows, duplicates, certificates, carriers, indeterminate atomic.Int64
+	ledgerRows, duplicates, certificates, carriers, indeterminate, sealed atomic.Int64
 }
 
 // Run judges a finished run, and adds each breach to its complaints. An error
@@ -71,6 +73,7 @@ func Run(ctx context.Context, r *record.Record, product Product) (Findings, erro
 		settled: make([]atomic.Int64, r.Carriers.Len()),
 	}
 	j.index()
+	j.indexEndings()
 	if err := j.judgeRoots(ctx); err != nil {
 		return Findings{}, err
 	}
@@ -79,10 +82,11 @@ func Run(ctx context.Context, r *record.Record, product Product) (Findings, erro
 	r.Calls.InParallel(workers, each(j.judgeCall))
 	r.Carriers.InParallel(workers, each(j.judgeSpawn))
 	r.Rebinds.InParallel(workers, each(j.judgeRebind))
+	r.Respawns.InParallel(workers, each(j.judgeRespawn))
 	j.judgeIsolations()
 	j.judgeProgress()
 	return Findings{
-		LedgerRows: j.ledgerRows.Load(), DuplicateCommits: j.duplicates.Load(),
+		LedgerRows: j.ledgerRows.Load(), DuplicateCommits: j.duplicates.Load(), Sealed: j.sealed.Load(),
 		Certificates: j.certificates.Load(), Carriers: j.carriers.Load(), Indeterminate: j.indeterminate.Load(),
 	}, nil
 }
@@ -190,9 +194,12 @@ func (j *judge) mayHold(root record.RootID, id record.CarrierID) (may bool) {
 }
 
 // liveHolder returns a root, other than except, that surely holds the carrier
-// and that nobody had asked to revoke by the given time. It returns NoRoot if there is none.
+// and that nobody had asked to revoke, or to stop it, by the given time. It returns NoRoot if there is none.
 func (j *judge) liveHolder(id record.CarrierID, at record.Time, except record.RootID) record.RootID {
 	live := record.NoRoot
+	if stopped, _ := j.Stopped(id); stopped <= at && stopped != record.Never {
+		return live
+	}
 	j.holders(id, func(root record.RootID, surely bool) {
 		if surely && root != except && j.RevokeSent(root) > at {
 			live = root

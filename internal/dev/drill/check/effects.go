@@ -153,7 +153,7 @@ func (j *judge) judgeAuthority(id record.EffectID, root record.RootID) {
 		j.breach(record.BucketsTrue,
 			"an effect was accepted under a root that does not hold its carrier", "%v", j.story(id))
 	}
-	if acked := j.Acked(root); firstSent > acked {
+	if acked := j.ackedFor(root, carrier); firstSent > acked {
 		j.breach(record.NothingAfterAck, "an effect that was first sent after the acknowledgement was accepted",
 			"%v; %s was acknowledged at %v", j.story(id), j.RootName(root), acked)
 	}
@@ -189,6 +189,8 @@ func (j *judge) judgeCall(i uint32) {
 	} else {
 		j.holders(e.Carrier, func(root record.RootID, _ bool) { acked = max(acked, j.Acked(root)) })
 	}
+	_, stopped := j.Stopped(e.Carrier)
+	acked = min(acked, stopped)
 	if call.Ended-j.Services[e.Service()].ClockError > acked {
 		j.breach(record.NothingAfterAck, "an upstream made an effect real after the acknowledgement",
 			"%v; acknowledged at %v, real at %v", j.story(call.Effect), acked, call.Ended)
@@ -212,7 +214,7 @@ func (s story) String() string {
 	var b strings.Builder
 	e := s.Effects.At(s.id)
 	fmt.Fprintf(&b,
-		"carrier %s, service %s, key %s", s.Address(e.Carrier), s.Services[e.Service()].Name, record.Key(s.id))
+		"carrier %s, service %s, key %s", s.Address(e.Carrier), s.Services[e.Service()].Name, s.KeyOf(s.id))
 	deliveries := s.deliveries(s.id, nil)
 	for _, reply := range deliveries[:min(len(deliveries), 5)] {
 		fmt.Fprintf(&b, "; sent at %v, %s at %v", reply.Sent, answerNames[reply.Answer], reply.Done)

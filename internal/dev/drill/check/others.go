@@ -17,9 +17,9 @@ func (j *judge) judgeSpawn(id record.CarrierID) {
 		j.breach(record.LiveUndisturbed,
 			"a live root was told REVOKED", "a spawn by %s at %v", j.RootName(c.Root), c.Done)
 	case c.Answer != record.Confirmed:
-	case c.Sent > j.Acked(c.Root):
+	case c.Sent > j.ackedFor(c.Root, id):
 		j.breach(record.NothingAfterAck, "a carrier was created after the acknowledgement",
-			"%s was asked for at %v; acknowledged at %v", j.Address(id), c.Sent, j.Acked(c.Root))
+			"%s was asked for at %v; acknowledged at %v", j.Address(id), c.Sent, j.ackedFor(c.Root, id))
 	case c.Parent != record.NoCarrier && !j.mayHold(c.Root, c.Parent):
 		j.breach(record.BucketsTrue, "a carrier was created under a root that does not hold its parent",
 			"%s, child of %s", j.Address(id), j.Address(c.Parent))

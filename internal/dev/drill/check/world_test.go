@@ -40,11 +40,14 @@ type world struct {
 }
 
 type predicate struct {
-	Root     string  `json:"root"`
-	Epoch    int     `json:"epoch"`
-	Final    bool    `json:"final"`
-	Verdict  string  `json:"verdict"`
-	Carriers []entry `json:"carriers"`
+	Root     string            `json:"root"`
+	Epoch    int               `json:"epoch"`
+	Final    bool              `json:"final"`
+	Verdict  string            `json:"verdict"`
+	Carriers []entry           `json:"carriers"`
+	Stop     map[string]string `json:"stop,omitempty"`
+	Seals    map[string]any    `json:"seals,omitempty"`
+	Counts   map[string]int    `json:"counts,omitempty"`
 }
 
 type entry struct {
@@ -54,6 +57,7 @@ type entry struct {
 	Bucket    string `json:"bucket"`
 	Accepted  int    `json:"accepted"`
 	ReboundTo string `json:"reboundTo"`
+	Ended     string `json:"ended"`
 }
 
 func newWorld() *world {
@@ -126,7 +130,7 @@ func (w *world) commit(id record.EffectID, root record.RootID, outcome ident.Out
 	row := &apiv1.Receipt{
 		Id: fmt.Sprintf("%s.0-%d", service.Name, w.sequence), Root: name, Epoch: record.Epoch,
 		Outcome: outcome.String(),
-		Carrier: w.Address(e.Carrier), Service: service.Name, Key: record.Key(id), PayloadDigest: digest[:],
+		Carrier: w.Address(e.Carrier), Service: service.Name, Key: w.KeyOf(id), PayloadDigest: digest[:],
 	}
 	w.ledger[name] = append(w.ledger[name], row)
 	if service.External {
@@ -144,7 +148,7 @@ func (w *world) makeReal(id record.EffectID) *record.UpstreamCall {
 // decide is the sink: the first answer if there is one, then the fence, then acceptance.
 func (w *world) decide(id record.EffectID) *apiv1.Receipt {
 	for _, rows := range w.ledger {
-		if at := slices.IndexFunc(rows, func(row *apiv1.Receipt) bool { return row.Key == record.Key(id) }); at >= 0 {
+		if at := slices.IndexFunc(rows, func(row *apiv1.Receipt) bool { return row.Key == w.KeyOf(id) }); at >= 0 {
 			return rows[at]
 		}
 	}

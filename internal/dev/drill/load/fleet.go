@@ -35,7 +35,10 @@ type root struct {
 	carriers, parents []record.CarrierID
 	// created counts the carriers that it has asked for, and open its one-shot effects that have not ended.
 	created, open int
-	holdsRebound  bool
+	// finished counts its carriers that have finished. Stopping has those that a stop has been planned for.
+	finished     int
+	stopping     map[record.CarrierID]bool
+	holdsRebound bool
 	// retired says that it has left its rank for good.
 	retired bool
 	// acked says that its revoke is acknowledged, and afterAck has the tasks that wait for that.
@@ -192,6 +195,9 @@ func (g *Generator) describeCarrier(carrier record.CarrierID, r *root, parent re
 
 // admit lists a carrier among the root's own. The caller has the root to itself.
 func (g *Generator) admit(r *root, carrier record.CarrierID) {
+	if r.stopping[g.rec.Carriers.At(carrier).Parent] {
+		return
+	}
 	r.carriers = append(r.carriers, carrier)
 	if g.tokens.depth(carrier) < g.w.DelegationDepth {
 		r.parents = append(r.parents, carrier)

@@ -69,6 +69,13 @@ func (g *Generator) Recheck() error {
 			g.replay(id, e.Root, g.anySink(e.Service()), untilDone, release)
 		}
 	}
+	for _, job := range g.redeliveries {
+		take()
+		g.busy.Go(func() {
+			defer release()
+			g.spawnAgain(job)
+		})
+	}
 	for _, r := range g.revoked {
 		if carrier := r.anyCarrier(rng); carrier != record.NoCarrier {
 			take()

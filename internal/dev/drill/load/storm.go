@@ -99,29 +99,35 @@ func (g *Generator) plan(rng *rand.Rand, index int, r, successor *root, due reco
 		g.rec.Roots.At(r.id).Repeat = repeat.Revoke
 		g.operate([]*job{repeat})
 	}
-	around := func(window workload.Millis) record.Time {
-		return due + between(rng, -window.Duration(), window.Duration())
-	}
 	r.mu.Lock()
 	carriers := r.carriers
 	r.mu.Unlock()
 	var moves []*move
 	for _, carrier := range carriers {
-		if chance(rng, g.w.RaceFraction) {
-			at, own := around(g.w.RaceWindow), fork(rng)
-			g.later(at, func() { g.attempt(own, r, carrier, at) })
-		}
-		if chance(rng, g.w.ZombieFraction) {
-			g.retryAsZombie(fork(rng), r, carrier, due+between(rng, 0, g.w.ZombieRetry.Duration()))
-		}
+		g.planRaces(rng, r, carrier, due)
 		if chance(rng, g.w.RebindFraction) {
 			moves = append(moves, &move{
-				rng: fork(rng), carrier: carrier, from: r, to: successor, due: around(g.w.RebindWindow),
+				rng: fork(rng), carrier: carrier, from: r, to: successor, due: around(rng, due, g.w.RebindWindow),
 			})
 		}
 	}
 	g.planMoves(moves)
 	return j
+}
+
+func around(rng *rand.Rand, due record.Time, window workload.Millis) record.Time {
+	return due + between(rng, -window.Duration(), window.Duration())
+}
+
+// planRaces may have a carrier race, or ignore, a revoke or a stop that is due at that time.
+func (g *Generator) planRaces(rng *rand.Rand, r *root, carrier record.CarrierID, due record.Time) {
+	if chance(rng, g.w.RaceFraction) {
+		at, own := around(rng, due, g.w.RaceWindow), fork(rng)
+		g.later(at, func() { g.attempt(own, r, carrier, at) })
+	}
+	if chance(rng, g.w.ZombieFraction) {
+		g.retryAsZombie(fork(rng), r, carrier, due+between(rng, 0, g.w.ZombieRetry.Duration()))
+	}
 }
 
 // planMoves schedules the rebinds of one root's carriers. It first creates a successor that does not exist yet.

@@ -250,6 +250,7 @@ func (g *Generator) sendOneShot(rng *rand.Rand, r *root, due, replayAt record.Ti
 			then()
 		}
 	}
+	finishes := g.w.FinishFraction > 0 && chance(rng, g.w.FinishFraction)
 	g.spawnFor(e, r, func(err error) {
 		if err != nil {
 			e.Done = g.rec.Now()
@@ -258,6 +259,16 @@ func (g *Generator) sendOneShot(rng *rand.Rand, r *root, due, replayAt record.Ti
 		}
 		// The child of a parent that has just been rebound belongs to the successor.
 		e.Root = g.rec.Carriers.At(carrier).Root
+		if finishes {
+			g.sendAndRepeat(id, replayAt, func() {
+				if e.Answer == record.Confirmed { // Otherwise a replay may yet be its first effect.
+					g.finishCarrier(r, carrier, end)
+				} else {
+					end()
+				}
+			})
+			return
+		}
 		if e.Root == r.id {
 			r.mu.Lock()
 			g.admit(r, carrier)

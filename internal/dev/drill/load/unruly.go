@@ -118,7 +118,7 @@ func (p rawEffects) Encode(calls []raw.Call, first uint64) (_ []byte, err error)
 		if commits[i].Token, err = client.Narrow(tokens[i], p.service.name); err != nil {
 			return nil, err
 		}
-		commits[i].Key, commits[i].Payload = record.Key(record.EffectID(call)), p.Payload(record.EffectID(call))
+		commits[i].Key, commits[i].Payload = p.rec.KeyOf(record.EffectID(call)), p.Payload(record.EffectID(call))
 		wrapped[i].Id, wrapped[i].Commit, batch.Calls[i] = first+uint64(i), &commits[i], &wrapped[i]
 	}
 	return batch.MarshalVT()

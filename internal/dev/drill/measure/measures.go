@@ -58,6 +58,9 @@ func (s *Samples) Measures() map[string]Value {
 		m[name] = s.Peaks[name]
 	}
 	m["paced_certificate_net_p99_ms"] = s.Waits[pacedNet].Percentile(99)
+	m["stop_ack_p50_ms"], m["stop_ack_p99_ms"] = s.Waits[stopAck].Percentile(50), s.Waits[stopAck].Percentile(99)
+	m["stop_certificate_p99_ms"] = s.Waits[stopCertificate].Percentile(99)
+	m["stop_p99_ratio"] = ratio(m["stop_ack_p99_ms"], whole.Ack.Percentile(99))
 	s.addWorstStorm(m)
 	s.addGroups(m)
 	s.addExcess(m, max(calmP99, calmFloor))

@@ -65,38 +65,43 @@ func sum(seconds []Second) Second {
 
 // Names in Samples.Waits.
 const (
-	pacedNet     = "paced_certificate_net"
-	finish       = "finish"
-	operatorLate = "operator_late"
-	calm         = "live_calm"
-	stormy       = "live_storm"
-	flooded      = "live_flood"
-	refusal      = "refusal"
+	pacedNet        = "paced_certificate_net"
+	finish          = "finish"
+	stopAck         = "stop_ack"
+	stopCertificate = "stop_certificate"
+	operatorLate    = "operator_late"
+	calm            = "live_calm"
+	stormy          = "live_storm"
+	flooded         = "live_flood"
+	refusal         = "refusal"
 )
 
 // Names in Samples.Counts. The exported ones are for the caller of Take to fill in.
 const (
-	liveOffered   = "live_offered"
-	liveConfirmed = "live_confirmed"
-	liveFailed    = "live_failed"
-	liveOvertaken = "live_overtaken"
-	liveLost      = "live_lost_reply"
-	timedEffects  = "timed_effects_confirmed"
-	timedSpawns   = "timed_spawns_confirmed"
-	allEffects    = "effects_sent"
-	setupCarriers = "setup_carriers"
-	replays       = "replays"
-	rebinds       = "rebinds_confirmed"
-	revokes       = "revokes"
-	finishes      = "finishes"
-	obstructed    = "revokes_with_obstacle"
-	faults        = "faults"
-	leaseProbes   = "lease_probes"
+	liveOffered      = "live_offered"
+	liveConfirmed    = "live_confirmed"
+	liveFailed       = "live_failed"
+	liveOvertaken    = "live_overtaken"
+	liveLost         = "live_lost_reply"
+	timedEffects     = "timed_effects_confirmed"
+	timedSpawns      = "timed_spawns_confirmed"
+	allEffects       = "effects_sent"
+	setupCarriers    = "setup_carriers"
+	replays          = "replays"
+	rebinds          = "rebinds_confirmed"
+	revokes          = "revokes"
+	finishes         = "finishes"
+	stops            = "stops"
+	finishedCarriers = "finished_carriers"
+	obstructed       = "revokes_with_obstacle"
+	faults           = "faults"
+	leaseProbes      = "lease_probes"
 
 	LedgerRows            = "ledger_rows"
 	DuplicateCommits      = "duplicate_commits"
 	Certificates          = "certificates"
 	CertifiedCarriers     = "certified_carriers"
+	SealedCarriers        = "sealed_carriers"
 	IndeterminateCarriers = "indeterminate_carriers"
 )
 
@@ -126,7 +131,9 @@ func newSamples(seconds int) *Samples {
 		Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{},
 		Confirmations: map[string]map[int]activity{}, Refused: map[string]Refusal{},
 	}
-	for _, name := range []string{pacedNet, finish, operatorLate, calm, stormy, flooded, refusal} {
+	for _, name := range []string{
+		pacedNet, finish, stopAck, stopCertificate, operatorLate, calm, stormy, flooded, refusal,
+	} {
 		s.Waits[name] = Histogram{}
 	}
 	s.extend(seconds)

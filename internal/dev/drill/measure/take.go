@@ -50,6 +50,7 @@ func Take(r *record.Record, w *workload.Workload) *Samples {
 	s := t.blank()
 	t.excuseAdded(s)
 	t.takeRevokes(s)
+	t.takeEndings(s)
 	t.takeCounts(s)
 	t.takeRefusedAttempts(s)
 
@@ -147,7 +148,7 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 		case e.Answer == record.Confirmed:
 			confirmed++
 			wait = e.Done - e.Due - standIn.took
-		case t.RevokeSent(e.Root) <= e.Done:
+		case t.wasOvertaken(e):
 			overtaken++
 			continue
 		default:
@@ -178,6 +179,23 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 		}
 	}
 	return s
+}
+
+// wasOvertaken reports that the effect's root was being revoked, or its carrier stopped, when it ended.
+func (t *taker) wasOvertaken(e *record.Effect) bool {
+	stopped, _ := t.Stopped(e.Carrier)
+	return min(t.RevokeSent(e.Root), stopped) <= e.Done
+}
+
+func (t *taker) takeEndings(s *Samples) {
+	s.Counts[stops], s.Counts[finishedCarriers] = int64(len(t.Stops)), int64(t.Finishes.Len())
+	for _, stop := range t.Stops {
+		s.Waits[operatorLate].Add(since(stop.Due, stop.Sent))
+		s.Waits[stopAck].Add(since(stop.Due, stop.Acked))
+		if stop.ID != "" || stop.Acked == 0 {
+			s.Waits[stopCertificate].Add(since(stop.Due, stop.Certified))
+		}
+	}
 }
 
 // began returns when the generator first acted on an effect: for a one-shot, that is its spawn.

@@ -35,6 +35,8 @@ const (
 type Order struct {
 	Due   record.Time
 	Roots []string
+	// Carrier, in the place of Roots, is one to stop. Its acknowledgement has the stop's id as its text.
+	Carrier string
 	// Repeat marks a second operator, who fetches no provisional certificate.
 	Repeat bool
 }
@@ -98,7 +100,11 @@ func (t *task) run(ctx context.Context) {
 	}
 	pause.For(ctx, t.Due-t.now())
 	t.tell(Sent, 0, "")
-	t.revoke(ctx, open)
+	if t.Carrier != "" {
+		t.stop(ctx)
+	} else {
+		t.revoke(ctx, open)
+	}
 	t.fetches.Wait()
 	t.tell(Done, 0, "")
 }

@@ -18,10 +18,10 @@ const (
 	unscramble = 0xf1de83e19937733d // scramble * unscramble = 1 mod 2^64
 )
 
-// KeyBytes is the length of every key.
+// KeyBytes is the length of a key without a stamp.
 const KeyBytes = 16
 
-// Key returns the idempotency key of an effect.
+// Key returns the idempotency key of an effect, if that has no stamp.
 func Key(id EffectID) string { return string(AppendKey(make([]byte, 0, KeyBytes), id)) }
 
 // AppendKey appends what Key returns.
@@ -29,13 +29,6 @@ func AppendKey(b []byte, id EffectID) []byte {
 	var raw [KeyBytes / 2]byte
 	binary.BigEndian.PutUint64(raw[:], (uint64(id)+1)*scramble)
 	return hex.AppendEncode(b, raw[:])
-}
-
-// EffectKeyed returns the effect that has the key, if the run made one.
-func (r *Record) EffectKeyed(key string) (EffectID, bool) {
-	raw, err := strconv.ParseUint(key, 16, 64)
-	id := raw*unscramble - 1
-	return EffectID(id), err == nil && len(key) == KeyBytes && id < uint64(r.Effects.Len())
 }
 
 // ReceiptID is a receipt's id in eight bytes. Equal ids have equal ReceiptIDs, and 0 is none.

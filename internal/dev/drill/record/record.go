@@ -62,6 +62,8 @@ type Record struct {
 	Services []Service
 	// Start and End bound timed traffic.
 	Start, End Time
+	// StampedFraction of the effects have a UUIDv7 as their key.
+	StampedFraction float64
 
 	Roots    Slab[RootID, Root]
 	Carriers Slab[CarrierID, Carrier]
@@ -69,6 +71,10 @@ type Record struct {
 	Replays  Slab[uint32, Replay]
 	Rebinds  Slab[uint32, Rebind]
 	Calls    Slab[uint32, UpstreamCall]
+	Finishes Slab[uint32, Finish]
+	Respawns Slab[uint32, Respawn]
+	// Stops has each stop under the carrier that it names.
+	Stops map[CarrierID]*Stop
 
 	// Reconnections has the start of each mass reconnection, and when the last caller was back.
 	Reconnections []Request

@@ -76,6 +76,14 @@ func (w *Workload) Validate() error {
 	for i, s := range w.Storms {
 		w.validateStorm(p, fmt.Sprintf("storms[%d].", i), s)
 	}
+	for i, s := range w.Stops {
+		key := fmt.Sprintf("stops[%d].", i)
+		within(p, key+"at_s", s.At, 0, w.Duration)
+		within(p, key+"carriers", s.Carriers, 0, maxCarriers)
+		within(p, key+"over_s", s.Over, 0, maxSeconds)
+		oneOf(p, key+"pick", s.Pick, Random, Busiest)
+		p.require(w.StartCarriers.High > 0, "%scarriers are drawn from start_carriers; raise that", key)
+	}
 	for i, s := range w.Surges {
 		key := fmt.Sprintf("surges[%d].", i)
 		within(p, key+"at_s", s.At, 0, w.Duration)
@@ -121,6 +129,10 @@ func (w *Workload) validateLimits(p *problems) {
 		switch {
 		case slices.Contains(stormMeasures, name):
 			p.require(len(w.Storms) > 0, idle, name, "add a storm; finish_p99_ms is for roots that end by themselves")
+		case name == "stop_ack_p99_ms", name == "stop_certificate_p99_ms":
+			p.require(len(w.Stops) > 0, idle, name, "add stops")
+		case name == "stop_p99_ratio":
+			p.require(len(w.Stops) > 0 && len(w.Storms) > 0, idle, name, "add both stops and a storm")
 		case name == "finish_p99_ms":
 			p.require(w.OneShotFraction > 0, idle, name, "set one_shot_fraction")
 		case name == "reconnect_ms":
@@ -187,6 +199,10 @@ func (w *Workload) validateTraffic(p *problems) {
 	p.require(w.OneShotFraction == 0 || w.StartCarriers.Low < w.CarriersPerRoot,
 		"one_shot_fraction needs room for new carriers, and every root starts full; "+
 			"raise carriers_per_root above start_carriers[0]")
+	within(p, "finish_fraction", w.FinishFraction, 0, 1)
+	p.require(w.FinishFraction == 0 || w.OneShotFraction > 0,
+		"finish_fraction is about one-shot carriers, and there are none; set one_shot_fraction")
+	within(p, "stamped_fraction", w.StampedFraction, 0, 1)
 	logNormal(p, "payload_bytes", w.PayloadBytes, maxPayloadP99)
 	within(p, "replay_fraction", w.ReplayFraction, 0, 1)
 	ordered(p, "replay_delay_s", w.ReplayDelay, maxSeconds)

@@ -51,6 +51,8 @@ type Workload struct {
 	CarrierSkew       float64       `json:"carrier_skew"`
 	ServiceSkew       float64       `json:"service_skew"`
 	OneShotFraction   float64       `json:"one_shot_fraction"`
+	FinishFraction    float64       `json:"finish_fraction,omitempty"`
+	StampedFraction   float64       `json:"stamped_fraction,omitempty"`
 	PayloadBytes      Pair[int]     `json:"payload_bytes"`
 	ReplayFraction    float64       `json:"replay_fraction"`
 	ReplayDelay       Pair[Seconds] `json:"replay_delay_s"`
@@ -73,6 +75,7 @@ type Workload struct {
 
 	Peaks         []Peak             `json:"peaks,omitempty"`
 	Storms        []Storm            `json:"storms,omitempty"`
+	Stops         []Stops            `json:"stops,omitempty"`
 	Surges        []Surge            `json:"surges,omitempty"`
 	Floods        []Flood            `json:"floods,omitempty"`
 	Overloads     []Overload         `json:"overloads,omitempty"`
@@ -133,6 +136,19 @@ type Storm struct {
 // Due returns when the storm's nth revoke is due, from the start of timed traffic.
 func (s Storm) Due(n int) time.Duration {
 	return (s.At + s.Over*Seconds(n)/Seconds(s.Roots)).Duration()
+}
+
+// Stops stops single carriers, each with its descendants, while their roots run on.
+type Stops struct {
+	At       Seconds `json:"at_s"`
+	Carriers int     `json:"carriers"`
+	Over     Seconds `json:"over_s"`
+	Pick     Pick    `json:"pick"`
+}
+
+// Due returns when the nth stop is due, from the start of timed traffic.
+func (s Stops) Due(n int) time.Duration {
+	return Storm{At: s.At, Roots: s.Carriers, Over: s.Over}.Due(n)
 }
 
 // Surge is extra load from the busiest roots.
@@ -248,6 +264,7 @@ var LimitNames = []string{
 	"flood_p99_ratio", "flooder_ack_max_ms", "overload_loss_fraction", "refusal_p99_ms", "back_to_normal_ms",
 	"leader_changes", "ack_max_ms", "list_max_ms", "leader_busy_share", "follower_busy_share",
 	"cpu_us_per_effect", LatenessLimit, "partition_outage_ms", "reconnect_ms", "finish_p99_ms",
+	"stop_ack_p99_ms", "stop_certificate_p99_ms", "stop_p99_ratio",
 }
 
 // LatenessLimit is the limit that says how late the generator may be. It is defaultLateness if the file has none.
@@ -320,6 +337,9 @@ func (w *Workload) FirstEvent() time.Duration {
 	for _, s := range w.Storms {
 		first = min(first, s.At)
 	}
+	for _, s := range w.Stops {
+		first = min(first, s.At)
+	}
 	for _, s := range w.Surges {
 		first = min(first, s.At)
 	}
@@ -375,6 +395,10 @@ func (w *Workload) Share(i, n int) *Workload {
 	part.Storms, part.Surges = slices.Clone(w.Storms), slices.Clone(w.Surges)
 	for k := range part.Storms {
 		part.Storms[k].Roots = of(w.Storms[k].Roots)
+	}
+	part.Stops = slices.Clone(w.Stops)
+	for k := range part.Stops {
+		part.Stops[k].Carriers = of(w.Stops[k].Carriers)
 	}
 	for k, whole := range w.Surges {
 		part.Surges[k].Roots = of(whole.Roots)
