@@ -37,6 +37,10 @@ type Conn struct {
 	calls Hold
 	doubt atomic.Int32
 
+	// These are for BeginSoleCall. stuck says that the address was stuck at the first call.
+	firstCallAt atomic.Int64
+	stuck       atomic.Bool
+
 	// sending is set once writes are queued.
 	sending atomic.Pointer[sendQueue]
 

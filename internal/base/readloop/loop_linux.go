@@ -78,11 +78,12 @@ func (p *loop) run(ctx context.Context) {
 	context.AfterFunc(ctx, p.poller.interrupt)
 	buffer := make([]byte, readSize)
 	for ctx.Err() == nil {
+		began := time.Now()
 		left := 0
 		for i := range p.lines {
 			left += p.serve(&p.lines[i], buffer)
 		}
-		left += p.guests.release(left > 0)
+		left += p.guests.release(left > 0, time.Since(began))
 		switch now := time.Now(); {
 		case left > 0:
 			// The answers to earlier calls go first, so that a backlog gathers here, where it is measured.
@@ -163,7 +164,7 @@ func (p *loop) end() {
 	p.loans = nil
 	p.mu.Unlock()
 	p.poller.close()
-	for p.guests.release(false) > 0 { //nolint:revive // The condition does the work.
+	for p.guests.release(false, 0) > 0 { //nolint:revive // The condition does the work.
 	}
 	for _, l := range loans {
 		l.recall()

@@ -19,7 +19,8 @@ import (
 func Listener(ctx context.Context, inner net.Listener) (net.Listener, error) {
 	l := &listener{Listener: inner}
 	// Go looks at its own poller promptly only while some thread has nothing else to do.
-	for range max(runtime.GOMAXPROCS(0)/2, 1) {
+	threads := runtime.GOMAXPROCS(0)
+	for range threads - threads/4 {
 		p, err := newPoller()
 		if err != nil {
 			return nil, err

@@ -118,7 +118,8 @@ func newPool(c *config.Edge, memoryLimit int64) *connlimit.Pool {
 		KnownBytes:     max(known, rpcserver.LargestRequestBytes),
 		AnonymousBytes: max(known/anonymousPart, rpcserver.LargestRequestBytes),
 		// No replica shares these processors, so handshakes may take twice their part on a node.
-		StartsPerSecond: 2 * connlimit.StartsForProcessors(),
+		StartsPerSecond:  2 * connlimit.StartsForProcessors(),
+		FreeStuckCallers: true,
 	})
 }
 

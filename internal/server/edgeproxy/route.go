@@ -29,7 +29,8 @@ func (p *Proxies) Handler(next http.Handler) http.Handler {
 		handler := p.find(service).handler
 		switch {
 		case handler != nil:
-			connlimit.FromContext(r.Context()).AwaitRound(readloop.Request, r.Context().Done())
+			servePaced(handler, w, r)
+			return
 		case service == "" || !p.isExternal(service) && !p.mayBeNew(service, r):
 			handler = next
 		default:
@@ -37,6 +38,22 @@ func (p *Proxies) Handler(next http.Handler) http.Handler {
 		}
 		handler.ServeHTTP(w, r)
 	})
+}
+
+// servePaced keeps a proxy to its share of a busy edge.
+func servePaced(proxy http.Handler, w http.ResponseWriter, r *http.Request) {
+	conn := connlimit.FromContext(r.Context())
+	if conn.BeginSoleCall() {
+		rpc.WriteProblem(w, errBusy, "")
+		return
+	}
+	defer func() {
+		if r.Context().Err() != nil {
+			conn.NoteHangUp()
+		}
+	}()
+	conn.AwaitRound(readloop.Request, r.Context().Done())
+	proxy.ServeHTTP(w, r)
 }
 
 // labelOf returns "" for a request that cannot be for a proxy.

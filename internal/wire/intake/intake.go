@@ -51,7 +51,7 @@ type Batch struct {
 	// KeyIsValid may be set if the server knows the key. That gives it room at the door, and no right.
 	KeyIsValid bool
 	Calls      []Call
-	// Pressure is that of the loop which read the batch, if one did.
+	// Pressure says how much of its new work the server that read it wants refused.
 	Pressure readloop.Pressure
 	// InOrder lets a node's Take wait until it has passed the calls to their groups, so that the next batch
 	// follows them. It is for a gRPC stream, whose reader has nothing else to read.

@@ -77,7 +77,9 @@ func serveMirror(t testing.TB, hot bool, held chan func()) *mirror {
 	m.api = api
 	apiv1.RegisterSinkServer(api, apiv1.UnimplementedSinkServer{})
 	apiv1.RegisterAuthorityServer(api, apiv1.UnimplementedAuthorityServer{})
-	pool := connlimit.New(connlimit.Limits{Connections: 1000, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30})
+	pool := connlimit.New(connlimit.Limits{
+		Connections: 1000, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30, FreeStuckCallers: held != nil,
+	})
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -248,6 +250,27 @@ func FuzzHotAnswersEqualConnects(f *testing.F) {
 			sameAnswers(t, hot, cold, hotCommit+text, 1<<20)
 		}
 	})
+}
+
+func TestCallersThatKeepHangingUpAreRefusedAtOnce(t *testing.T) {
+	m := serveMirror(t, true, make(chan func()))
+	for began := time.Now(); time.Since(began) < time.Minute; {
+		conn, got := m.dial(t), make(chan []string, 1)
+		fmt.Fprint(conn, hotCommit)
+		_ = conn.CloseWrite()
+		go func() { got <- responses(conn) }()
+		select {
+		case answer := <-m.held:
+			t.Cleanup(answer)
+			conn.Close()
+		case all := <-got:
+			if len(all) != 1 || !strings.HasPrefix(all[0], "429") {
+				t.Errorf("a call that the backend never saw got %q", all)
+			}
+			return
+		}
+	}
+	t.Error("no call was refused")
 }
 
 func TestAStopAnswersTheHotCallsUnderWay(t *testing.T) {

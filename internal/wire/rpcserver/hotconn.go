@@ -69,6 +69,9 @@ func (c *hotConn) run() {
 		}
 	}
 	c.mu.Lock()
+	if c.open != nil && c.Gone() {
+		c.limited.NoteHangUp()
+	}
 	for c.open != nil {
 		c.answered.Wait()
 	}
@@ -207,6 +210,9 @@ func (c *hotConn) take(m *single, header http.Header, request []byte) {
 	batch.Service = cmp.Or(header.Get(rpc.ServiceHeader), config.Service)
 	if config.Callers.ByKey != nil && c.limited.Anonymous() {
 		c.limited.Identify(config.Callers.ByKey(batch.Key))
+	}
+	if batch.Pressure = readloop.Calm; c.limited.BeginSoleCall() {
+		batch.Pressure = readloop.Shedding
 	}
 	call := intake.Call{Ticket: intake.Ticket{Caller: c, Op: m.op}, Request: m.askWhole(request)}
 	batch.Calls = append(batch.Calls[:0], call)
