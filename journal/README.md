@@ -184,6 +184,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The independent check, and what it found](independent-check.md)
 - [A drill of a real fleet](a-drill-of-a-real-fleet.md)
 - [The real fleet through edges](the-real-fleet-through-edges.md)
+- [Edges in overload, and what a call costs them](edges-in-overload.md)
 - [A record of calls through edges, held against the promises](a-record-through-edges.md)
 - [Frames, their server, and the door](frames-server.md)
 - [A revoke that hung because two copies of one cluster met](two-copies-of-one-cluster.md)

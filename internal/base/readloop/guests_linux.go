@@ -16,7 +16,7 @@ const longRound, longestRound = 3 * tick, 24 * tick
 // run would leave the loop almost no time, even to refuse.
 type guests struct {
 	mu sync.Mutex
-	// mustWait says that the last round left sockets or guests waiting.
+	// mustWait says that the last round left a backlog of sockets, or any guest.
 	mustWait bool
 	// waiting has a channel for each, the next one first, which is closed to release it.
 	waiting [guestCount]list.List
@@ -46,7 +46,7 @@ func (s *Socket) AwaitRound(kind Guest, gone <-chan struct{}) {
 }
 
 // release ends a round, and returns how many guests still wait.
-func (g *guests) release(socketsWait bool, took time.Duration) (left int) {
+func (g *guests) release(backlog bool, took time.Duration) (left int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for kind := range g.waiting {
@@ -56,6 +56,6 @@ func (g *guests) release(socketsWait bool, took time.Duration) (left int) {
 		}
 		left += waiting.Len()
 	}
-	g.mustWait = socketsWait || left > 0
+	g.mustWait = backlog || left > 0
 	return left
 }

@@ -17,12 +17,14 @@ const (
 	tick = time.Millisecond
 	// A loop is busy if it has read busyReads times within busyWindow. Otherwise it reads each message at once.
 	busyReads, busyWindow = 64, 32 * time.Millisecond
-	// A line is behind once it has not been empty for that many rounds and turns. A pause of the process lasts for
-	// only one round, and a few callers take few turns.
-	behindRounds, behindTurns = 8, 512
-	// Its first socket must also have waited for behindWait. Past sheddingWait, the line gets more of each round,
-	// for refusals alone: a tick for each waitPerShedding ticks of waiting. The wait settles where that suffices.
-	behindWait, sheddingWait, waitPerShedding = 100 * time.Millisecond, 150 * time.Millisecond, 10
+	// A line is behind once, throughout behindAfter, it has had manySockets and each has waited for longWait.
+	// A stall leaves a backlog that is gone sooner, and to refuse it would only bring it back as retries.
+	longWait, behindAfter, manySockets = 200 * time.Millisecond, time.Second, 64
+	// Past sheddingWait such a line gets more of each round, for refusals alone: a tick for each waitPerShedding
+	// ticks of waiting. The wait settles where that suffices.
+	sheddingWait, waitPerShedding = 300 * time.Millisecond, 20
+	// Guests wait once a line has not been empty for that many rounds.
+	backlogRounds = 16
 )
 
 // loop reads the sockets that are lent to it.
@@ -44,8 +46,10 @@ type loop struct {
 // line has the sockets with unread bytes, the longest waiting first.
 type line struct {
 	waiting []turn
-	// These count from when it was last empty.
-	rounds, turns int
+	// rounds counts from when it was last empty.
+	rounds int
+	// lateSince is when it began to have many sockets that wait long, or zero if it has not.
+	lateSince time.Time
 }
 
 type turn struct {
@@ -79,11 +83,12 @@ func (p *loop) run(ctx context.Context) {
 	buffer := make([]byte, readSize)
 	for ctx.Err() == nil {
 		began := time.Now()
-		left := 0
+		left, backlog := 0, false
 		for i := range p.lines {
 			left += p.serve(&p.lines[i], buffer)
+			backlog = backlog || p.lines[i].rounds >= backlogRounds
 		}
-		left += p.guests.release(left > 0, time.Since(began))
+		left += p.guests.release(backlog, time.Since(began))
 		switch now := time.Now(); {
 		case left > 0:
 			// The answers to earlier calls go first, so that a backlog gathers here, where it is measured.
@@ -122,11 +127,11 @@ func (p *loop) serve(q *line, buffer []byte) (left int) {
 	began, all := time.Now(), q.waiting
 	for now := began; len(q.waiting) > 0; now = time.Now() {
 		next := q.waiting[0]
-		pressure, inTime := q.judge(now.Sub(next.since), now.Sub(began))
+		pressure, inTime := q.judge(now, now.Sub(began))
 		if !inTime {
 			break
 		}
-		q.waiting[0], q.waiting, q.turns = turn{}, q.waiting[1:], q.turns+1
+		q.waiting[0], q.waiting = turn{}, q.waiting[1:]
 		if next.loan.queued = next.loan.serve(buffer, pressure); next.loan.queued {
 			q.waiting = append(q.waiting, turn{next.loan, now})
 		}
@@ -138,10 +143,16 @@ func (p *loop) serve(q *line, buffer []byte) (left int) {
 	return len(q.waiting)
 }
 
-// judge takes how long the line's first socket has waited, and how much of this round the line has spent.
-func (q *line) judge(waited, spent time.Duration) (_ Pressure, inTime bool) {
+// judge is for the line's first socket, when the line has spent so much of this round.
+func (q *line) judge(now time.Time, spent time.Duration) (_ Pressure, inTime bool) {
+	waited := now.Sub(q.waiting[0].since)
+	if waited < longWait || len(q.waiting) < manySockets {
+		q.lateSince = time.Time{}
+	} else if q.lateSince.IsZero() {
+		q.lateSince = now
+	}
 	switch {
-	case q.rounds < behindRounds || q.turns < behindTurns || waited < behindWait || q.waiting[0].loan.line != Pipelined:
+	case q.lateSince.IsZero() || now.Sub(q.lateSince) < behindAfter || q.waiting[0].loan.line != Pipelined:
 		return Calm, spent < tick
 	case spent < tick:
 		return Behind, true

@@ -137,27 +137,27 @@ func pressures(t *testing.T, in Line, sockets int, cost func(turn int) time.Dura
 }
 
 func TestALoopThatIsBehindShedsPipelinedWorkButNeverAll(t *testing.T) {
-	const cost = 100 * time.Microsecond
+	const cost, late = 100 * time.Microsecond, 5000
+	const calm = int((longWait + behindAfter) / cost)
 	each := func(int) time.Duration { return cost }
-	told := pressures(t, Pipelined, 3000, each)
-	late := 3000 - int(sheddingWait/cost)
-	if told[Calm] != int(behindWait/cost) || told[Shedding] < late/2 || told[Shedding] > late*9/10 {
+	told := pressures(t, Pipelined, calm+late, each)
+	if told[Calm] != calm+manySockets-1 || told[Behind] < 3*int(tick/cost) || told[Shedding] < late/2 {
 		t.Errorf("the readers were told %v", told)
 	}
-	if told := pressures(t, OneAtATime, 3000, each); told[Calm] != 3000 {
+	if told := pressures(t, OneAtATime, calm+late, each); told[Calm] != calm+late {
 		t.Errorf("readers of one call at a time were told %v", told)
 	}
 }
 
 func TestNeitherAPauseNorAFewSlowReadersCountAsBeingBehind(t *testing.T) {
-	paused := pressures(t, Pipelined, 1000, func(turn int) time.Duration {
+	paused := pressures(t, Pipelined, 10_000, func(turn int) time.Duration {
 		if turn == 0 {
 			return time.Minute
 		}
-		return 5 * time.Microsecond
+		return 50 * time.Microsecond
 	})
-	slow := pressures(t, Pipelined, 100, func(int) time.Duration { return time.Second })
-	if paused[Calm] != 1000 || slow[Calm] != 100 {
+	slow := pressures(t, Pipelined, 50, func(int) time.Duration { return time.Second })
+	if paused[Calm] != 10_000 || slow[Calm] != 50 {
 		t.Errorf("after a pause the readers were told %v, and slow ones %v", paused, slow)
 	}
 }
