@@ -3,14 +3,10 @@ package readloop
 import (
 	"container/list"
 	"sync"
-	"time"
 )
 
-// guestsPerRound of each kind take about a tick.
-var guestsPerRound = [guestCount]int{Request: 8, Handshake: 2}
-
-// A round counts as one more for each longRound that it has taken, up to longestRound.
-const longRound, longestRound = 3 * tick, 24 * tick
+// guestsPerRound of each kind take up to a tick.
+var guestsPerRound = [guestCount]int{Request: 8, Handshake: 1}
 
 // guests are goroutines that wait for a loop's rounds before they do costly work. Thousands that were all ready to
 // run would leave the loop almost no time, even to refuse.
@@ -46,12 +42,12 @@ func (s *Socket) AwaitRound(kind Guest, gone <-chan struct{}) {
 }
 
 // release ends a round, and returns how many guests still wait.
-func (g *guests) release(backlog bool, took time.Duration) (left int) {
+func (g *guests) release(backlog bool) (left int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for kind := range g.waiting {
 		waiting := &g.waiting[kind]
-		for range min(waiting.Len(), guestsPerRound[kind]*int(1+min(took, longestRound)/longRound)) {
+		for range min(waiting.Len(), guestsPerRound[kind]) {
 			close(waiting.Remove(waiting.Front()).(chan struct{}))
 		}
 		left += waiting.Len()

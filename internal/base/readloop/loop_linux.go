@@ -82,13 +82,12 @@ func (p *loop) run(ctx context.Context) {
 	context.AfterFunc(ctx, p.poller.interrupt)
 	buffer := make([]byte, readSize)
 	for ctx.Err() == nil {
-		began := time.Now()
 		left, backlog := 0, false
 		for i := range p.lines {
 			left += p.serve(&p.lines[i], buffer)
 			backlog = backlog || p.lines[i].rounds >= backlogRounds
 		}
-		left += p.guests.release(backlog, time.Since(began))
+		left += p.guests.release(backlog)
 		switch now := time.Now(); {
 		case left > 0:
 			// The answers to earlier calls go first, so that a backlog gathers here, where it is measured.
@@ -175,7 +174,7 @@ func (p *loop) end() {
 	p.loans = nil
 	p.mu.Unlock()
 	p.poller.close()
-	for p.guests.release(false, 0) > 0 { //nolint:revive // The condition does the work.
+	for p.guests.release(false) > 0 { //nolint:revive // The condition does the work.
 	}
 	for _, l := range loans {
 		l.recall()

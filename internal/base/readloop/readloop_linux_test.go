@@ -166,7 +166,7 @@ func TestGuestsWaitOnlyWhileALoopHasABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &Socket{loop: new(loop)}
 		s.AwaitRound(Request, nil)
-		s.loop.guests.release(true, 0)
+		s.loop.guests.release(true)
 		gone := make(chan struct{})
 		close(gone)
 		s.AwaitRound(Request, gone)
@@ -174,7 +174,7 @@ func TestGuestsWaitOnlyWhileALoopHasABacklog(t *testing.T) {
 			go s.AwaitRound(Request, nil)
 		}
 		synctest.Wait()
-		first, second := s.loop.guests.release(true, 0), s.loop.guests.release(false, 0)
+		first, second := s.loop.guests.release(true), s.loop.guests.release(false)
 		if first != 1 || second != 0 {
 			t.Errorf("two rounds left %d and %d guests waiting", first, second)
 		}
