@@ -29,7 +29,7 @@ const (
 func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 	settings := c.Runtime
 	if settings.HugePages {
-		if err := useHugePages(ctx); err != nil {
+		if err := tuning.UseHugePages(ctx); err != nil {
 			log.Warn("running without huge pages, which costs more CPU", "error", err)
 		}
 	}

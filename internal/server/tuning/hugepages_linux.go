@@ -1,4 +1,4 @@
-package node
+package tuning
 
 import (
 	"context"
@@ -26,9 +26,9 @@ const (
 	touchEvery                    = 50 * time.Millisecond
 )
 
-// useHugePages asks Linux to back the heap with huge pages as it grows, until ctx ends. Go has no setting for that,
+// UseHugePages asks Linux to back the heap with huge pages as it grows, until ctx ends. Go has no setting for that,
 // so it allocates blocks, marks them untouched, and lets them go: the heap then grows into those addresses.
-func useHugePages(ctx context.Context) error {
+func UseHugePages(ctx context.Context) error {
 	// With strict accounting the blocks would count as memory in use, and might not be had at all.
 	mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
 	if err != nil || strings.TrimSpace(string(mode)) == "2" {

@@ -1,4 +1,4 @@
-package node
+package tuning
 
 import (
 	"runtime"
@@ -17,7 +17,7 @@ func TestMarkingTheHeapForHugePagesDoesNotTouchIt(t *testing.T) {
 	garbage = nil
 	runtime.GC()
 	before := peak()
-	if err := useHugePages(t.Context()); err != nil {
+	if err := UseHugePages(t.Context()); err != nil {
 		t.Logf("this system has no huge pages: %v", err)
 	}
 	if grown := peak() - before; grown > 512<<20 {

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package tuning
+
+import "context"
+
+// UseHugePages does nothing on this system.
+func UseHugePages(context.Context) error { return nil }
