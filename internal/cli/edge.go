@@ -32,6 +32,7 @@ batches. It decides nothing, and has no key that checks tokens or signs. See doc
 				slog.Warn("running at the usual priority, so a busy edge may delay this machine's nodes", "error", err)
 			}
 			edge.ShareCores(command.Context(), c)
+			edge.UseHugePages(command.Context(), slog.Default())
 			return edge.Run(command.Context(), c, slog.Default())
 		},
 	}

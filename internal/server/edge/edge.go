@@ -62,6 +62,15 @@ func GiveWay() error {
 	return priority.LowerTo(os.Getpid(), own+Niceness)
 }
 
+// UseHugePages saves about a tenth of the process's CPU, since each call touches another connection's memory.
+// journal/edges-in-overload.md has the figures.
+func UseHugePages(ctx context.Context, log *slog.Logger) {
+	const maxHeap = 2 << 30
+	if err := tuning.UseHugePages(ctx, maxHeap); err != nil {
+		log.Info("running without huge pages, which costs more CPU", "error", err)
+	}
+}
+
 // Run runs an edge until ctx ends, which is no error. Its port opens once a node has answered.
 func Run(ctx context.Context, c *config.Edge, log *slog.Logger) (err error) {
 	if os.Getenv("GOGC") == "" {

@@ -29,7 +29,8 @@ const (
 func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 	settings := c.Runtime
 	if settings.HugePages {
-		if err := tuning.UseHugePages(ctx); err != nil {
+		const maxHugeHeap = 16 << 30
+		if err := tuning.UseHugePages(ctx, maxHugeHeap); err != nil {
 			log.Warn("running without huge pages, which costs more CPU", "error", err)
 		}
 	}

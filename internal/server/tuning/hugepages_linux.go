@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// maxHugeHeap bounds the runtime's bookkeeping for the range, which is about a thousandth of it.
-	maxHugeHeap = 16 << 30
 	// Go zeroes, and so touches, all of a block that begins in memory that was used before. Hence many small ones.
 	hugeBlock = 16 << 20
 	hugePage  = 2 << 20
@@ -28,7 +26,8 @@ const (
 
 // UseHugePages asks Linux to back the heap with huge pages as it grows, until ctx ends. Go has no setting for that,
 // so it allocates blocks, marks them untouched, and lets them go: the heap then grows into those addresses.
-func UseHugePages(ctx context.Context) error {
+// It marks at most maxHeap bytes, and the runtime's bookkeeping takes about a thousandth of that.
+func UseHugePages(ctx context.Context, maxHeap int64) error {
 	// With strict accounting the blocks would count as memory in use, and might not be had at all.
 	mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
 	if err != nil || strings.TrimSpace(string(mode)) == "2" {
@@ -38,7 +37,7 @@ func UseHugePages(ctx context.Context) error {
 	if err := unix.Sysinfo(&system); err != nil {
 		return err
 	}
-	pages, err := markBlocks(min(int64(system.Totalram)*int64(system.Unit)/2, maxHugeHeap) / hugeBlock)
+	pages, err := markBlocks(min(int64(system.Totalram)*int64(system.Unit)/2, maxHeap) / hugeBlock)
 	// Until they are freed the blocks count as heap, and touchAhead would touch them all.
 	debug.FreeOSMemory()
 	if err == nil {

@@ -17,7 +17,7 @@ func TestMarkingTheHeapForHugePagesDoesNotTouchIt(t *testing.T) {
 	garbage = nil
 	runtime.GC()
 	before := peak()
-	if err := UseHugePages(t.Context()); err != nil {
+	if err := UseHugePages(t.Context(), 16<<30); err != nil {
 		t.Logf("this system has no huge pages: %v", err)
 	}
 	if grown := peak() - before; grown > 512<<20 {

@@ -5,4 +5,4 @@ package tuning
 import "context"
 
 // UseHugePages does nothing on this system.
-func UseHugePages(context.Context) error { return nil }
+func UseHugePages(context.Context, int64) error { return nil }
