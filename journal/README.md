@@ -43,6 +43,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Every start is suspect](restart-rule.md)
 - [A clean stop leaves a farewell with its peers](farewell.md)
 - [A pass from the leader takes the place of a silent member's answer](a-pass-from-the-leader.md)
+- [A killed process finds a keepsake in its machine's memory](keepsakes.md)
 - [The cluster replaces a silent node by itself](repair-without-a-person.md)
 - [After a restart of a whole group, only cuts go on until the store answers](rollback-without-the-store.md)
 - [One log for all of a node's groups](shared-log.md)

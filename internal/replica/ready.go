@@ -196,7 +196,9 @@ func (r *replica) write(rec *record, local []*raftpb.Message, remote []outgoing)
 		priority = Quiet
 	}
 	r.writes++
-	r.node.writer.submit(write{record: rec, queued: r.node.shell.Now(), durable: func() {
+	r.restart.kept = r.keepsake()
+	job := write{record: rec, group: r.id, keepsake: r.restart.kept, queued: r.node.shell.Now()}
+	job.durable = func() {
 		for _, o := range remote {
 			o.send(r.node)
 		}
@@ -206,5 +208,6 @@ func (r *replica) write(rec *record, local []*raftpb.Message, remote []outgoing)
 				r.raft.feed(local...)
 			}
 		})
-	}})
+	}
+	r.node.writer.submit(job)
 }

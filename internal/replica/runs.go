@@ -25,6 +25,8 @@ type peer struct {
 	// run is 0 until a greeting echoes nonce. The nonce changes whenever run does,
 	// so a run that is adopted was alive after the one before it.
 	run, nonce uint64
+	// previousRun is the one that was adopted before run.
+	previousRun uint64
 	// echo is the peer's own nonce.
 	echo   uint64
 	report *report
@@ -71,6 +73,7 @@ func (rs *runs) greet(p *peer, g greeting) (fresh bool) {
 		if !p.isStopping() {
 			p.left = nil // It was for the run that has now ended.
 		}
+		p.previousRun = p.run
 		p.run, p.nonce, p.fitSince = g.run, rs.nonce(), 0
 	}
 	return true

@@ -72,8 +72,9 @@ type Config struct {
 	Shell  Shell
 	Disk   disk.FS
 	Volume store.Volume
-	// Marks may be nil.
-	Marks Marks
+	// Marks and Keepsakes may be nil.
+	Marks     Marks
+	Keepsakes Keepsakes
 	// Open has the state machine for each kind of group.
 	Open map[string]Open
 	// CanRun, if set, reports whether Open can make the group's machine.

@@ -142,7 +142,10 @@ func (w *world) damageDisks() {
 		return
 	}
 	for _, n := range victims {
-		n.crash(true)
+		kept := n.keepsakes
+		if n.crash(true); n.id%2 == 0 { // These machines stay up while their disks are changed.
+			n.keepsakes = kept
+		}
 		n.damage()
 		w.after(oneOf(w.random, w.jitter(), w.faultLength()), n.start)
 	}

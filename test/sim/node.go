@@ -21,6 +21,8 @@ type node struct {
 	id topology.NodeID
 	media
 	backups []media
+	// keepsakes is lost with the power.
+	keepsakes replicatest.Keepsakes
 	// process is nil while the node is down.
 	process *process
 	// gone: it never comes back. tampered: its disk has been damaged or replaced at some time.
@@ -65,7 +67,7 @@ func (n *node) start() {
 		Self: n.id, Map: mapOf(n.state), Shell: p, Disk: n.log, Volume: failingVolume{n.volume, n},
 		Open: p.spyOn(w.machinesWith(archived)), Log: slog.New(logHandler{node: n}), Tuning: w.plan.tuning,
 		Peers:          access.Peers{Map: func() *topology.Map { return p.Map() }, Certified: w.certified},
-		HighestVersion: highestVersion, Marks: &n.marks,
+		HighestVersion: highestVersion, Marks: &n.marks, Keepsakes: &n.keepsakes,
 	})
 	must(err)
 	p.followControl()
@@ -86,6 +88,7 @@ func (n *node) crash(losePower bool) {
 	}
 	if losePower {
 		n.log.Crash(n.w.random)
+		n.keepsakes = ""
 	} else if n.w.stormy {
 		n.w.network.closePort(n.id)
 	}

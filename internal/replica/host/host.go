@@ -103,6 +103,12 @@ func Start(config Config) (*Host, error) {
 		Open: h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
 		Peers: config.Peers, HighestVersion: config.HighestVersion,
 	}
+	memory := KeepsakesPath(config.Map.Proto.ClusterId, config.Map.Proto.Generation, config.Self)
+	if data.keepsakes, err = openKeepsakes(memory, config.DataDir); err == nil {
+		node.Keepsakes = data.keepsakes
+	} else {
+		config.Log.Warn("if this process is killed, the next will wait for members that are down", "error", err)
+	}
 	injectIntoNode(&node)
 	if err = data.checkUser(userOf(&config), config.Map); err == nil {
 		h.Node, err = replica.Start(node)

@@ -114,7 +114,7 @@ func TestVouchingEndsTheWaitForADeadMember(t *testing.T) {
 	r.must(r.Kill("authority-2"))
 	r.refused("node safe-to-restart authority-1", "tickets.0 on authority-2 does not answer")
 
-	r.must(r.Restart("authority-1"))
+	r.must(r.Reboot("authority-1"))
 	r.await("status", "control on authority-1 waits to hear from authority-2")
 	stranger := r.connect("rfk_unknown").Cluster(client.Options{Node: "authority-1"})
 	if _, err := stranger.Vouch(

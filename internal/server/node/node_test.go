@@ -57,7 +57,7 @@ func expect(url, key string, status int, texts ...string) error {
 func TestReadinessSaysWhatTheNodeWaitsFor(t *testing.T) {
 	cluster := startTickets(t)
 	readyz := cluster.File.Nodes[0].URL + "/readyz"
-	check(t, expect(readyz, "", http.StatusOK, "ready"), cluster.Kill("authority-2"), cluster.Restart("authority-0"))
+	check(t, expect(readyz, "", http.StatusOK, "ready"), cluster.Kill("authority-2"), cluster.Reboot("authority-0"))
 	localtest.Eventually(t, func() error {
 		return expect(readyz, "", http.StatusServiceUnavailable,
 			"tickets.0: waiting to hear from authority-2\n", "API keys: not confirmed")

@@ -1,6 +1,6 @@
 # A node that crashes while another is down waits for it
 
-Status: open.
+Status: fixed in part.
 
 **Found by** reading. With A down, B is killed and started again on its own disk. The group stops until A is back or an operator vouches: test/cases/disks/second-crash-waits-for-a-person.py.
 
@@ -19,4 +19,6 @@ A [farewell](../../farewell.md) escapes this only because B promises C, before i
 | B tells C of each vote and acknowledgement first | Every commit would need all three members |
 | B promises C to ignore A until further notice, once A has been silent | Not built. It is a farewell that stands while B runs, and would cover an A that has long been down. But only C could release B, so if C dies and A was only cut off, the group stops where it now goes on |
 
-**Open.** Start the other node, or vouch.
+**Fixed for a process that is only killed.** The machine's memory tells the two histories apart: see [keepsakes](../../keepsakes.md). Five replicas get past it with [a pass](../../a-pass-from-the-leader.md).
+
+**Open after a reboot,** in a group of three that [repair](../../repair-without-a-person.md) has not yet made whole. The script now shows that. Start the other node, or vouch.

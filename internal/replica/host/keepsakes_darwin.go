@@ -1,0 +1,3 @@
+package host
+
+func isInMemory(string) bool { return false }
