@@ -1247,6 +1247,8 @@ type NodeStatus struct {
 	// What its configuration and secrets let it hold.
 	Authority bool     `protobuf:"varint,6,opt,name=authority,proto3" json:"authority,omitempty"`
 	Services  []string `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
+	// Those of its services whose present settings it cannot use, as when it lacks their credential file.
+	UnusableServices []string `protobuf:"bytes,300,rep,name=unusable_services,json=unusableServices,proto3" json:"unusable_services,omitempty"`
 	// The revision of the secrets that it started with.
 	SecretsRevision uint64 `protobuf:"varint,8,opt,name=secrets_revision,json=secretsRevision,proto3" json:"secrets_revision,omitempty"`
 	// Its groups refuse new work, to keep room for fences and certificates.
@@ -1370,6 +1372,13 @@ func (x *NodeStatus) GetAuthority() bool {
 func (x *NodeStatus) GetServices() []string {
 	if x != nil {
 		return x.Services
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnusableServices() []string {
+	if x != nil {
+		return x.UnusableServices
 	}
 	return nil
 }
@@ -3149,7 +3158,7 @@ func (x *RemoveNodeRequest) GetStopped() bool {
 type AddServiceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	// At least three. Each partition gets three of them.
+	// At least as many as a group has members.
 	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// 1 when unset.
 	Partitions uint32 `protobuf:"varint,3,opt,name=partitions,proto3" json:"partitions,omitempty"`
@@ -3277,7 +3286,7 @@ type GrowServiceRequest struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// How many it should have in all.
 	Partitions uint32 `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	// None, or at least three. Each new partition gets three of them, or of the nodes that hold the service.
+	// None, or at least as many as a group has members. Without any, those that hold the service are used.
 	Nodes         []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4006,7 +4015,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x98\b\n" +
+	"\x14GetNodeStatusRequest\"\xc6\b\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -4018,7 +4027,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\fkeys_current\x18\x04 \x01(\bR\vkeysCurrent\x127\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.rootfence.v1.ReplicaStatusR\breplicas\x12\x1c\n" +
 	"\tauthority\x18\x06 \x01(\bR\tauthority\x12\x1a\n" +
-	"\bservices\x18\a \x03(\tR\bservices\x12)\n" +
+	"\bservices\x18\a \x03(\tR\bservices\x12,\n" +
+	"\x11unusable_services\x18\xac\x02 \x03(\tR\x10unusableServices\x12)\n" +
 	"\x10secrets_revision\x18\b \x01(\x04R\x0fsecretsRevision\x12\x1e\n" +
 	"\vlow_on_disk\x18\t \x01(\bR\tlowOnDisk\x12\x1a\n" +
 	"\bstopping\x18( \x01(\bR\bstopping\x12$\n" +

@@ -55,6 +55,10 @@ func (s *Server) repair(
 }
 
 func (s *Server) viewOf(m *topology.Map, c *cluster) repair.View {
+	return c.forRepair(m, s.config.Cache.State().Fingerprints)
+}
+
+func (c *cluster) forRepair(m *topology.Map, keys *apiv1.KeyFingerprints) repair.View {
 	ids := map[string]topology.NodeID{}
 	for _, n := range m.Proto.Nodes {
 		ids[n.Name] = topology.NodeID(n.Id)
@@ -65,13 +69,14 @@ func (s *Server) viewOf(m *topology.Map, c *cluster) repair.View {
 		}
 		return found
 	}
-	fit := c.fitForRepair(m, s.config.Cache.State().Fingerprints)
+	fit := c.fitForRepair(m, keys)
 	view := repair.View{
 		Answers: func(id topology.NodeID) bool {
 			return c.nodes[m.NodeName(id)] != nil || c.hidden[m.NodeName(id)] != ""
 		},
 		Accepts: func(id topology.NodeID, g *topology.Group) bool {
-			return fit[id] && canHold(c.nodes[m.NodeName(id)], g.Kind, g.Service)
+			n := c.nodes[m.NodeName(id)]
+			return fit[id] && canHold(n, g.Kind, g.Service) && !slices.Contains(n.UnusableServices, g.Service)
 		},
 		Groups: map[topology.GroupID]repair.Standing{},
 	}

@@ -200,12 +200,13 @@ func (s *Server) refusalOf(service string, settings *apiv1.ProxySettings) string
 }
 
 // settingsProblems names the node's proxies that refuse every request, or still send a credential that was replaced.
-func (s *Server) settingsProblems() (problems []string) {
+func (s *Server) settingsProblems() (problems, unusable []string) {
 	for _, service := range s.hosted.Load().services {
 		if why := s.refusalOf(service, control.FindSettings(s.config.Cache.State(), service)); why != "" {
 			problems = append(problems, fmt.Sprintf("node %s cannot use the settings of %s: %s",
 				s.config.Cache.Map().NodeName(s.config.Self), service, why))
+			unusable = append(unusable, service)
 		}
 	}
-	return problems
+	return problems, unusable
 }
