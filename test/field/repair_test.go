@@ -97,7 +97,13 @@ func (s *site) forgetAndRejoin(victim string, d damage, traffic *fleet.Traffic) 
 
 	s.harm(victim, d)
 	s.cutOff(holder)
-	s.Must(s.Cluster.Restart(victim))
+	// A disk that is wholly empty or old must wait even if its machine has stayed up. Other damage may spare all
+	// that the victim has promised, and it would then be right to rejoin.
+	if d.name == "empty" || d.name == "rolled-back" {
+		s.Must(s.Cluster.Restart(victim))
+	} else {
+		s.Must(s.Cluster.Reboot(victim))
+	}
 	s.Until(victim+" has started", func() bool {
 		s.Must(s.Cluster.Crashes())
 		return s.readiness(victim) != 0
