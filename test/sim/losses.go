@@ -20,8 +20,8 @@ import (
 // services are added and grow, keys are rotated, and the store forgets.
 const FirstChangingSeed = 3_000_000_000
 
-// addedNodes host the service that is added.
-const addedNodes = 3
+// addedNodes is the most that host the service which is added: one for each replica.
+const addedNodes = 5
 
 func drawChanges(p *plan, random *rand.Rand) {
 	p.archive.rotates, p.archive.forgets = random.IntN(2) == 0, random.IntN(2) == 0
@@ -77,7 +77,7 @@ func (w *world) addService() {
 	name := w.plan.addedService
 	add := &apiv1.AddServiceRequest{Service: listedService(name)}
 	var newcomers []*node
-	for range addedNodes {
+	for range w.plan.control {
 		n := &node{w: w, id: topology.NodeID(len(w.nodes) + 1), media: w.blankMedia(), gone: true}
 		n.backups = []media{n.clone()}
 		w.nodes, newcomers, add.Nodes = append(w.nodes, n), append(newcomers, n), append(add.Nodes, nodeName(n.id))
