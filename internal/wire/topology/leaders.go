@@ -37,7 +37,8 @@ func CheckLeaderZones(zones []string, nodes []*apiv1.Node) error {
 	}
 	for i, zone := range zones {
 		if !slices.Contains(known, zone) {
-			return fmt.Errorf("no node is in the leader zone %.80q; choose among %.400s", zone, strings.Join(known, ", "))
+			return fmt.Errorf("no node is in the leader zone %.80q; choose among %.400s",
+				zone, strings.Join(known, ", "))
 		}
 		if slices.Contains(zones[:i], zone) {
 			return fmt.Errorf("the leader zone %q is named twice; name each once", zone)
