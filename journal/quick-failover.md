@@ -26,10 +26,27 @@ The second rule keeps every edge from being dropped when a group is down for all
 
 All are from a shared machine. The drills are the small real fleet through edges, at 3,000 effects and 80 revokes a second, on 8 cores. `workloads/failover-killed.json` and `failover-silent.json` have the same faults at full size.
 
-| fault | before: slowest certificate in ms; failed effects | after |
+Each run is the slowest certificate in ms, with the failed effects of 42,298 in brackets. The machine's load average was 100 to 750 in most runs. A run is *crowded* if its generator was late or its median effect took over 100 ms.
+
+| fault | before | after |
 |---|---|---|
-| two leaders' processes are killed | 695; 0 | 53; 0 |
-| a host is cut off | 778; 7 | 780; 0 |
+| two leaders' processes are killed | 695 (0) | 53 (0), 85 (0), 143 (0) |
+| the same, crowded | 3,430 (388) | over 1,280 (1), 909 (6) |
+| a host is paused | 613 (0) | crowded: 742 (0) |
+| a host is cut off, and its edge is unready after 2 s | 778 (7), 773 (6) | 780 (0), 813 (2); crowded: 1,680 (9), 6,420 (9,590) |
+| the same, after 1 s | | 674 (1); crowded: 3,000 (454) |
+
+Five more runs gave no result within their 100 s. So these runs do not show that a host can be cut off with no failed effect, and that needs a quiet machine.
+
+With the limit at 2 s, effects still failed at the stranded edge's proxy. It refuses a retry at once while the first call waits, so five attempts were spent in 2.5 s. Hence the limit of 1 s, which applies only once a stranded node has answered.
+The one failure after that was `IN_PROGRESS`, which we take for a permit that the lost edge held.
+
+Without edges, at 1,000 effects a second and on shared cores, a whole machine was killed and paused six times each:
+
+| slowest acknowledgement, ms | before | after |
+|---|---|---|
+| killed | 610 to 643 | 42, 74, 145, 332, 364 and 407, while clean stops took up to 442 |
+| paused | 588 to 687 | 560 to 658 |
 
 ## What went wrong on the way
 
@@ -40,4 +57,4 @@ All are from a shared machine. The drills are the small real fleet through edges
 
 - **A shorter wait for a silent leader.** A follower could campaign as soon as it refuses a candidate with a shorter log, which would save 100 ms in about half of those elections. But a leader that stalls for 450 to 550 ms now survives in that half, and a crowded machine would lose more leaders.
 - **A large process** closes its sockets only after the kernel has freed its memory. We did not measure that time.
-- **An edge that is cut off** is unready after about 2.5 s, not in an election's time. Its callers' retries must outlast that and the balancer's own checks.
+- **An edge that is cut off** is unready after 1 to 2.5 s, and not in an election's time. Its callers' retries must outlast that and the balancer's own checks.
