@@ -17,7 +17,7 @@ A job that is delivered again must get its first carrier. So every spawn must kn
 | a short fingerprint on the disk, whose match starts a read of the archive | It saves about half the bytes below. A redelivered job then needs the store, and a cluster with no archive needs a second mechanism |
 | 16 bytes of SHA-256 on the disk, with the ordinal, kind and scope | Chosen. No spawn under a live root reads the archive, so a store that is absent, down or damaged changes nothing |
 
-Only the last was built. The names' text moves to the archive with the seal, which is a record among the roots. **So memory is flat, and the authority's disk is not.** The digests also stay after their root has been archived.
+Only the last was built. The names' text moves to the archive with the seal, which is a record among the roots. **So no name stays in memory, but the authority's disk grows with them.** The digests also stay after their root has been archived.
 A restore does not rebuild them, which is safe because it ends every root.
 
 ## The tallies
@@ -42,12 +42,36 @@ It also turns an ordinal into a place in the manifest with a subtraction or a bi
 The first design sealed every 1,000 finishes. But a seal fences, and it costs a certificate, so a root that has room should have none.
 A root gets a seal once its sealable carriers are as many as its free places. That one rule leaves a root under half full alone, and still frees single places in a root that is nearly full of live carriers.
 
+With that rule alone, a busy root's manifest stayed between 3,000 and 5,000 carriers. Eight roots with 4,944 each were acknowledged in 6.7 to 9.9 ms, and eight new roots of 300 carriers in 3.3 to 5.0 ms, on 8 cores of a shared machine.
+That is about twice as slow. So a root that has had a seal now gets another whenever 2,048 carriers have ended.
+
 ## Rules that the model lacks
 
 - **A carrier with an unknown or abandoned outcome stays,** and so do its ancestors. Otherwise a later stop of its parent would be called quiescent.
 - **A carrier stays while another stop of it is pending,** since that stop's leaf is made from its tally. A later seal takes it.
 - **A step that follows its parent never waits for a seal.** Another root's revoke may be waiting for that step.
 - Carriers that were ever shared are not sealed. So the steps of a rebound workflow still fill their root.
+
+## Ten million jobs
+
+`experiments/longroot` ran ten million jobs under one root, on three local processes with an archive. Each job was spawned, made one effect and finished.
+This was one run on a crowded machine, with no cores set aside. Its rate followed the machine's load, from 1,200 to 10,900 jobs a second, so it says nothing about speed.
+
+| | acknowledged | certified | certificate |
+|---|---|---|---|
+| five new roots of 300 carriers | 6.1, 4.3, 4.1, 4.9 and 4.1 ms | 5.2 to 8.2 ms | 10 kB |
+| the old root, with 1,664 listed and 9,998,336 sealed | 6.2 ms | 11.8 ms | 63 kB |
+
+The old root's certificate verified offline. It counted exactly ten million effects, after its first 300 jobs had been delivered again.
+
+| millions of jobs | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| the largest node's anonymous memory, MB | 613 | 735 | 613 | 794 | 747 | 716 | 800 | 1,001 | 874 | 1,081 |
+
+**That is 1.8 times the memory for ten times the jobs, so the run does not show flat memory.** The samples include garbage and caches that were still filling, and no heap profile was taken.
+Reading the code afterwards found one leak: the cache of records did not weigh a seal's lists of ordinals, which take 16 kB. It matters most without an archive. It is fixed, and the run was not repeated.
+
+The drill's `long-lived-roots` ran at 4,000 effects a second, with an authority node and a sink node killed, an outage of the archive and a restore. It sealed 182,272 carriers, with no violation and no failed effect.
 
 ## What the simulator found
 

@@ -48,6 +48,7 @@ func weighRoot(record *pb.RootRecord) int {
 	const recordBytes, itemBytes, sharedBytes = 384, 32, 512
 	size := recordBytes + len(record.Cut.GetReason()) + proto.Size(record.Survivors) + len(record.RecalledManifest)
 	size += itemBytes * (len(record.Services) + len(record.Partitions) + len(record.OtherIssuers))
+	size += 4 * (countEnded(record) + len(record.Stop.GetOrdinals()) + len(record.Sealed.GetListed()))
 	for name, value := range record.Labels {
 		size += itemBytes + len(name) + len(value)
 	}
