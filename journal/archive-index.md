@@ -26,6 +26,11 @@ A restored cluster needs none, since no old token reaches it.
 A page has about 4,000 entries. Past 4 million rows, both the pages and their number grow with the square root of the rows, so that the list fits in one entry.
 A root with one extent gets no index, and its tombstone is as small as before.
 
+## Figures
+
+One run, on a crowded machine: a root of 11 million rows and 810 extents left in 71 s, for a bucket whose reads took 100 ms. A replay then took 0.3 s, and a new key got `REVOKED` in 0.1 s,
+each at the first try. Beside ten of its workers, all 37 replays of a small root succeeded.
+
 ## One path for all that is read
 
 The archive used to answer a call by itself, in a second copy of the decision's control flow. Now a decision notes which keys it lacked, the leader fetches those,

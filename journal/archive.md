@@ -89,7 +89,9 @@ A second run, on busier cores, had p99s of 32 and 42 ms.
 - The first runs against SeaweedFS timed out, and its growing of volumes got the blame. A new server takes one write, and then holds a later one until it is 15 s old.
 - A soak of 100 s showed disks that did not level off. Pebble compacts after 16 checkpoints, and the run had made about that many.
 
-## What it does not do
+## What it did not do
+
+[A later design](moving-live-rows.md) moves live rows too.
 
 **The rows of a live root stay**, and so do its upstreams' answers. So does an ended root while a carrier that it held runs under another: one carrier that is
 rebound from run to run keeps them all. Both need a live carrier's key to be in the archive, and then the rule above no longer holds. It would take:

@@ -69,6 +69,7 @@ func (w *world) archiveFor(p *process) *archive.Config {
 		SweepBatches: w.plan.archive.sweepBatches, BatchBytes: w.plan.archive.batchBytes, Sizes: w.plan.archive.sizes,
 	}
 	w.giveKeys(c)
+	c.Random = w.fillSecret
 	c.Go = func(job func()) {
 		if w.atOnce {
 			job()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
@@ -23,8 +24,12 @@ func (w *world) operate(e *history.Effect, op sink.Op) (*sink.Result, error) {
 	result, err := w.sendInBatch(w.partitionOf(e), op)
 	if err == nil {
 		err = result.Err()
+		switch {
+		case !errors.Is(err, reason.Unavailable):
+		case w.plan.moves && strings.Contains(err.Error(), "archive"):
+			w.note("a key waits for the archive")
 		// A deposed leader may not have the newest grant, and its refusal is only temporary.
-		if errors.Is(err, reason.Unavailable) && w.groups[w.partitionOf(e)].staleRequestAt < sent {
+		case w.groups[w.partitionOf(e)].staleRequestAt < sent:
 			w.history.NoRoot(e, sent)
 		}
 	}

@@ -64,6 +64,8 @@ type plan struct {
 	repairAfter time.Duration
 	// seals has many short jobs fill their roots.
 	seals bool
+	// moves has most keys carry their time, and old keys sent again.
+	moves bool
 	// addedService joins the services during the storm.
 	addedService string
 	// addsBeside puts it on the nodes of the first service, and not on new ones.

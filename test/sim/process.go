@@ -44,8 +44,11 @@ func (p *process) Now() replica.Instant {
 	return p.clock()
 }
 
+// wallStart is the true time at which a run begins.
+var wallStart = time.Unix(1_800_000_000, 0)
+
 func (p *process) WallTime() time.Time {
-	return time.Unix(1_800_000_000, 0).Add(p.time() + p.node.wallOffset)
+	return wallStart.Add(p.time() + p.node.wallOffset)
 }
 
 func (p *process) Random() uint64 { return p.w.random.Uint64() }

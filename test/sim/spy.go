@@ -70,6 +70,7 @@ func (s *spy) Apply(entry replica.Entry) any {
 	}
 	s.next = at + 1
 	s.noteDrafts(entry)
+	s.noteMoves(entry)
 	s.process.w.applying = s
 	defer func() { s.process.w.applying = nil }()
 	return s.Machine.Apply(entry)

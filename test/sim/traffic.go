@@ -68,6 +68,9 @@ func (w *world) sendTraffic() {
 	if w.plan.seals {
 		actions = append(actions, weighted{"jobs", 30, w.raceJobs})
 	}
+	if w.plan.moves {
+		actions = append(actions, weighted{"old replay", 12, w.replayOld})
+	}
 	for w.stormy {
 		if w.busy < maxBusy {
 			w.launch(actions.draw(w.random).run)
@@ -106,7 +109,7 @@ func (w *world) spawnSome(parent *history.Carrier) {
 }
 
 func (w *world) useSome(carrier *history.Carrier) {
-	effect := w.history.Effect(carrier, oneOf(w.random, carrier.Services...), w.name("key"))
+	effect := w.history.Effect(carrier, oneOf(w.random, carrier.Services...), w.newKey())
 	payload := "pay"
 	if effect.Service == payments && w.chance(0.15) {
 		payload = history.Overdraft

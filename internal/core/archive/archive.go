@@ -55,7 +55,7 @@ const MaxObject = 1 << 30
 // Config is what the groups of one node need. A nil one means that the node has no archive.
 type Config struct {
 	Store Store
-	// After is how long an ended root stays on the nodes.
+	// After is how long an ended root stays on the nodes, and the rows of any root.
 	After time.Duration
 	// Signers has the key of each hosted service, and that of certificate.Authority.
 	Signers map[string]certificate.Signer
@@ -77,6 +77,8 @@ type Config struct {
 	Go func(job func())
 	// Together runs n parts of such a job at once, and waits for them. Without it they take turns.
 	Together func(n int, do func(i int))
+	// Random fills a new secret.
+	Random func(secret []byte)
 	// Stop ends the node, because its history is not the archive's.
 	Stop func(error)
 }

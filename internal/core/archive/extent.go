@@ -95,7 +95,7 @@ func appendRows(rows []ledger.Row, root ident.Root, data []byte, keep func(*ledg
 	return rows, nil
 }
 
-// ReadExtent returns an extent's rows with a sequence above after, in order.
+// ReadExtent returns an extent's rows with a sequence above after, in order and without upstreams' answers.
 func (f Folder) ReadExtent(root ident.Root, extent *pb.Extent, after uint64) ([]ledger.Row, error) {
 	item, err := f.Read(extent.Index)
 	if err != nil {
@@ -110,7 +110,10 @@ func (f Folder) ReadExtent(root ident.Root, extent *pb.Extent, after uint64) ([]
 			return nil, err
 		}
 	}
-	rows, err := appendRows(nil, root, index.rows, func(row *ledger.Row) bool { return row.Sequence > after })
+	rows, err := appendRows(nil, root, index.rows, func(row *ledger.Row) bool {
+		row.Result = row.ExportedResult()
+		return row.Sequence > after
+	})
 	slices.SortFunc(rows, func(a, b ledger.Row) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return rows, err
 }

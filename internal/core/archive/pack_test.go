@@ -39,7 +39,7 @@ func TestARootsLastPackNeedsItsEarlierOnes(t *testing.T) {
 	objects := manyObjects{data: map[string]string{}}
 	f, last := Folder{Store: objects}, &Pack{}
 	objects.data[f.packName(1)] = "rows"
-	last.RestsOn([]*pb.Location{&pb.Location{Pack: 1}})
+	last.RestsOn([]*pb.Location{{Pack: 1}})
 	must.Do(t, f.upload(last))
 	clear(objects.data)
 	if err := f.upload(last); !IsLoss(err) {

@@ -19,6 +19,10 @@ func (s Sizes) Extent() int { return cmp.Or(s.ExtentBytes, PackBytes/extentsPerP
 // Pack returns the size at which a pack is full.
 func (s Sizes) Pack() int { return extentsPerPack * s.Extent() }
 
+// MoveRows returns how many rows a root must have on the nodes before the old ones move, about 4,000.
+// Each move leaves some 200 bytes there for good.
+func (s Sizes) MoveRows() uint64 { return uint64(s.Extent()>>10 + 1) }
+
 // IndexPages returns how many pages an index of that many rows gets. A page has about 4,000 entries. Those of a large
 // index have more, since the list of pages stays on the nodes and must fit in an entry of the log.
 func (s Sizes) IndexPages(rows uint64) int {

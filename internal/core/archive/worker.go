@@ -42,6 +42,8 @@ type Host struct {
 	// Move archives roots that are due. It calls done with an entry that says what became of the first few of them.
 	// After an error it is given the same roots again.
 	Move func(from Queue, roots []ident.Root, done func(entry *pb.ArchiveEntry, moved int, err error))
+	// MoveOld, if set, takes one step of a pass that moves old rows. The entry may be nil.
+	MoveOld func(done func(entry *pb.ArchiveEntry, passEnded bool, err error))
 }
 
 // Worker is the part of a leader that talks to the object store. Without a Config it only refuses reads.
@@ -58,6 +60,7 @@ type Worker struct {
 	sealedAt           replica.Instant
 	seal, ship, sweep  task
 	move, check, audit task
+	age                task
 	// clockZero is when the stream's clock would have read 0.
 	clockZero replica.Instant
 	// moveTurn is the place, in worked, of the queue that goes first next time.
@@ -121,6 +124,9 @@ func (w *Worker) runTasks(now replica.Instant) replica.Instant {
 	wake := w.run(&w.seal, now, (*Worker).sealBatch)
 	if !w.host.Stream.Started() {
 		return wake
+	}
+	if w.host.MoveOld != nil {
+		wake = min(wake, w.run(&w.age, now, (*Worker).moveOldRows))
 	}
 	return min(wake, w.run(&w.ship, now, (*Worker).shipBatch), w.run(&w.move, now, (*Worker).moveRoots),
 		w.run(&w.audit, now, (*Worker).auditStore), w.run(&w.sweep, now, (*Worker).sweepKeys), w.answerAskers(now))
@@ -288,7 +294,7 @@ func (w *Worker) Measure(g *pb.Gauges) *pb.Gauges {
 	if w.uploaded < s.state.Sealed {
 		a.LagMs = uint64(max(w.host.Leader.WallTime().UnixMilli()-s.info(w.uploaded+1).TimeMs, 0))
 	}
-	for _, t := range []*task{&w.move, &w.ship} {
+	for _, t := range []*task{&w.age, &w.move, &w.ship} {
 		if t.failure != nil {
 			a.Failure = failureText(t.failure)
 			a.FailingMs = uint64((w.host.Leader.Now() - t.failingSince).Milliseconds())

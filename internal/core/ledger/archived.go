@@ -16,6 +16,13 @@ func AppendArchived(b []byte, root ident.Root, row *Row) []byte {
 	return appendRow(b, root, &public, origin{})
 }
 
+// AppendEncrypted is AppendArchived with an upstream's answer in a form that only the nodes can read.
+func AppendEncrypted(b []byte, root ident.Root, row *Row, answer []byte) []byte {
+	encrypted := *row
+	encrypted.Result = answer
+	return appendRow(b, root, &encrypted, origin{})
+}
+
 // ReadArchived reads what AppendArchived wrote, and reports whether it is well formed. The row points into the buffer.
 func ReadArchived(in *codec.Reader, root ident.Root, row *Row) bool {
 	readRow(in, root, row, origin{})

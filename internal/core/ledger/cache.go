@@ -189,7 +189,7 @@ func (c *cache) trim() {
 			continue
 		}
 		c.owed--
-		if !rl.used && rl.pendingRows() == 0 && (c.crowded() || rl.indexed().filtersWeight > 0) {
+		if !rl.used && !rl.isPending() && (c.crowded() || rl.indexed().filtersWeight > 0) {
 			c.evict(rl)
 		} else {
 			rl.used = false
@@ -233,7 +233,7 @@ func (c *cache) afterCheckpoint() {
 	for _, rl := range c.retired {
 		switch {
 		case !rl.retired:
-		case rl.pendingRows() == 0:
+		case !rl.isPending():
 			c.evict(rl)
 		default:
 			waiting = append(waiting, rl)

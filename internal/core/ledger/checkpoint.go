@@ -23,6 +23,7 @@ type checkpoint struct {
 	erased   map[ident.Root]bool
 	findable bool
 	sealed   map[ident.Root]func(ident.Carrier) bool
+	rowsMove bool
 
 	// Write leaves these for Done.
 	after     meta
@@ -64,14 +65,15 @@ func (l *Ledger) Checkpoint() store.Checkpoint {
 	return &checkpoint{
 		unlisted: unlisted, erased: erased, directory: l.directory, findable: l.frozen.newest != nil,
 		ledger: l, tallies: tallies, tuning: l.tuning, before: l.meta, rows: l.rows, sealed: maps.Clone(l.sealed),
-		history: history{state: l.state, stored: l.stored, lastChained: l.lastChained, frozen: l.frozen},
+		history:  history{state: l.state, stored: l.stored, lastChained: l.lastChained, frozen: l.frozen},
+		rowsMove: l.RowsMove,
 	}
 }
 
 // Write implements store.Checkpoint.
 func (c *checkpoint) Write(w store.Writer) {
 	c.after, c.updates = c.before, nil
-	if c.rows == c.before.rows && len(c.before.replaced)+len(c.unlisted)+len(c.erased) == 0 {
+	if len(c.history.frozen.roots)+len(c.before.replaced)+len(c.unlisted)+len(c.erased) == 0 {
 		return
 	}
 	for _, r := range c.before.replaced {
@@ -106,6 +108,7 @@ func (c *checkpoint) Done() {
 	}
 	l.meta, l.stored, l.frozen, l.spare = c.after, c.rows, nil, c.spare
 	l.directory = c.directory
+	l.checkpoints++
 	l.cache.charge(c.tailGrowth)
 	for i := range c.updates {
 		c.updates[i].install()
@@ -142,7 +145,7 @@ type rootWriter struct {
 	noise   uint64
 	// The sorted new entries must outlive the sorts of the pages that they go to.
 	freshSorter, pageSorter sorter
-	fresh, page             []entry
+	fresh, timely, page     []entry
 	key, value, tags        []byte
 	changes                 directoryChanges
 	row                     Row
@@ -172,9 +175,13 @@ func (w *rootWriter) writeRoots() {
 func (w *rootWriter) write(rl pendingRoot, rows uint64) {
 	root, h, tail := rl.name(), &rl.indexed().head, rl.tail.Load()
 	inTail := rl.rowsBefore - h.indexed.rows
-	if inTail+rows >= w.tuning.indexRows {
+	if moved := w.history.frozen.moves[rl.RootLedger]; inTail+rows >= w.tuning.indexRows || moved != 0 {
 		w.updates = append(w.updates, w.indexTail(rl, rows))
-		w.changes.replace(root, w.writeHead(root, &w.updates[len(w.updates)-1].head), nil)
+		update := &w.updates[len(w.updates)-1]
+		if moved != 0 {
+			w.dropMoved(update, moved)
+		}
+		w.changes.replace(root, w.writeHead(root, &update.head), nil)
 		return
 	}
 	w.tags = w.tags[:0]
@@ -240,31 +247,47 @@ func (w *rootWriter) indexTail(rl pendingRoot, rows uint64) headUpdate {
 		tallies, after = w.history.storedTallies(root)
 		mustHold(after == s.head.folded.sequence, "a root's tallies and its head disagree")
 	}
-	w.fresh = w.fresh[:0]
+	w.fresh, w.timely, end.sequence = w.fresh[:0], w.timely[:0], s.head.indexed.sequence
+	var newestStamp int64
+	take := func(e entry, row *Row) {
+		var stamp int64
+		if w.rowsMove {
+			stamp = row.TimelyStamp()
+		}
+		if end.sequence = e.sequence; stamp == 0 {
+			w.fresh = append(w.fresh, e)
+		} else {
+			w.timely, newestStamp = append(w.timely, e), max(newestStamp, stamp)
+		}
+	}
 	// A busy root was indexed by the last checkpoint too, and has no stored row to read back.
 	if rl.rowsBefore > s.head.indexed.rows || after < s.head.indexed.sequence {
 		w.history.scanStored(root, after, func(row *Row) bool {
 			if row.Sequence > s.head.indexed.sequence {
-				w.fresh = append(w.fresh, entry{w.hasher.sum(row.Carrier, row.Key), row.Sequence})
+				take(entry{w.hasher.sum(row.Carrier, row.Key), row.Sequence}, row)
 			}
 			return !folds || tallies.add(row)
 		})
 	}
-	end.sequence = w.writeChunks(root, rows, func(r record, sequence uint64) {
-		w.fresh = append(w.fresh, entry{r.fingerprint(), sequence})
-		if folds {
+	w.writeChunks(root, rows, func(r record, sequence uint64) {
+		if folds || w.rowsMove {
 			r.read(root, &w.row)
+		}
+		if take(entry{r.fingerprint(), sequence}, &w.row); folds {
 			tallies.add(&w.row)
 		}
 	})
-	mustHold(uint64(len(w.fresh)) == end.rows-s.head.indexed.rows, "rows are missing from a root's tail")
+	mustHold(uint64(len(w.fresh)+len(w.timely)) == end.rows-s.head.indexed.rows, "rows are missing from a root's tail")
 	if tallies != nil {
 		tallies.seal(w.sealed[root])
 		w.value = appendTallies(w.value[:0], tallies, end.sequence)
 		w.out.Set(rootKey(talliesPrefix, root), w.value)
 		s.head.folded, s.head.tallies = end, uint64(tallies.len())
 	}
-	w.addToRuns(&s, w.freshSorter.sort(w.fresh, 0, 1<<fingerprintBits))
+	split, bounds := s.head.firstTimely(), run{after: s.head.indexed.sequence, last: end.sequence}
+	plain := w.addToRuns(&s, s.head.runs[:split], w.fresh, bounds)
+	bounds.newestStamp = uint64(newestStamp)
+	s.head.runs = slices.Concat(plain, w.addToRuns(&s, s.head.runs[split:], w.timely, bounds))
 	s.head.indexed = end
 	return s
 }

@@ -119,6 +119,14 @@ func appendHead(b []byte, h *head) []byte {
 	for _, r := range h.runs {
 		b = codec.AppendNumbers(b, r.id, r.entries, r.after, r.inputs, r.writtenPages)
 	}
+	if h.moved == 0 && h.firstTimely() == len(h.runs) {
+		return b
+	}
+	// The rest is from version 6, and begins with what is no run's id.
+	b = codec.AppendNumbers(b, 0, h.moved, h.dropped)
+	for _, r := range h.runs {
+		b = codec.AppendNumbers(b, r.last, r.newestStamp)
+	}
 	return b
 }
 
@@ -126,8 +134,8 @@ func decodeHead(value []byte) (h head) {
 	r := codec.Reader{Rest: value}
 	readNumbers(&r, &h.indexed.rows, &h.indexed.sequence, &h.folded.rows, &h.folded.sequence, &h.tallies)
 	var indexed uint64
-	for len(r.Rest) > 0 {
-		var next run
+	for len(r.Rest) > 0 && r.Rest[0] != 0 {
+		next := run{last: h.indexed.sequence}
 		readNumbers(&r, &next.id, &next.entries, &next.after, &next.inputs, &next.writtenPages)
 		mustHold(next.inputs <= uint64(len(h.runs)) && next.entries <= h.indexed.rows, "a run is malformed")
 		if next.finished() {
@@ -135,7 +143,13 @@ func decodeHead(value []byte) (h head) {
 		}
 		h.runs = append(h.runs, next)
 	}
-	mustHold(!r.Failed && indexed == h.indexed.rows, "a root's head is malformed")
+	if len(r.Rest) > 0 {
+		readNumbers(&r, new(uint64), &h.moved, &h.dropped)
+		for i := range h.runs {
+			readNumbers(&r, &h.runs[i].last, &h.runs[i].newestStamp)
+		}
+	}
+	mustHold(!r.Failed && len(r.Rest) == 0 && indexed+h.dropped == h.indexed.rows, "a root's head is malformed")
 	return h
 }
 

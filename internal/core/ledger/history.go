@@ -11,6 +11,8 @@ type history struct {
 	state store.Reader
 	// stored is the last sequence of the last checkpoint that is done.
 	stored uint64
+	// checkpoints counts those that are done, since the start.
+	checkpoints uint64
 	// lastChained is the last sequence of the rows from version 1, which keep that version's digests.
 	lastChained uint64
 	// frozen is being written by a checkpoint, and active takes new rows.
@@ -19,7 +21,7 @@ type history struct {
 
 // storedHistory returns a copy that reads only the store.
 func (h *history) storedHistory() history {
-	return history{state: h.state, stored: h.stored, lastChained: h.lastChained}
+	return history{state: h.state, stored: h.stored, checkpoints: h.checkpoints, lastChained: h.lastChained}
 }
 
 func (h *history) scanStored(root ident.Root, after uint64, visit func(*Row) bool) bool {

@@ -36,9 +36,10 @@ type IndexPlan struct {
 	Pages          int
 }
 
-// IndexPages makes the pages from the first on, until visit returns false.
-func (r *Rows) IndexPages(plan IndexPlan, first int, visit func(page []byte, entries int) bool) {
-	cursors, paged := r.cursors(), pagedAs(plan.Pages)
+// IndexPages makes the pages from the first on, until visit returns false. It also tells visit how many entries a
+// page has, and how many were read for it.
+func (r *Rows) IndexPages(plan IndexPlan, first int, visit func(page []byte, entries, read int) bool) {
+	cursors, paged := r.cursors(plan), pagedAs(plan.Pages)
 	var pageSorter sorter
 	var all []entry
 	for number := first; number < plan.Pages; number++ {
@@ -53,24 +54,25 @@ func (r *Rows) IndexPages(plan IndexPlan, first int, visit func(page []byte, ent
 				page, least = append(page, e), min(least, e.sequence)
 			}
 		}
-		if !visit(appendPage(binary.AppendUvarint(nil, least), pageSorter.sort(page, from, to), least), len(page)) {
+		encoded := appendPage(binary.AppendUvarint(nil, least), pageSorter.sort(page, from, to), least)
+		if !visit(encoded, len(page), len(all)) {
 			return
 		}
 	}
 }
 
-// cursors returns one for each run, and one for the rows that no run has yet.
-func (r *Rows) cursors() (cursors []cursor) {
+// cursors returns one for each run that the plan needs, and one for the rows that no run has yet.
+func (r *Rows) cursors(plan IndexPlan) (cursors []cursor) {
 	h, hasher := r.storedHead(), r.hasher
 	for i := range h.runs {
-		if h.runs[i].finished() {
-			cursors = append(cursors, cursor{run: &h.runs[i]})
+		if run := &h.runs[i]; run.finished() && run.last > plan.After && run.after < plan.Through {
+			cursors = append(cursors, cursor{run: run})
 		}
 	}
 	var rest []entry
 	r.Scan(h.indexed.sequence, func(row *Row) bool {
 		rest = append(rest, entry{hasher.sum(row.Carrier, row.Key), row.Sequence})
-		return true
+		return row.Sequence < plan.Through
 	})
 	return append(cursors, cursor{rest: new(sorter).sort(rest, 0, 1<<fingerprintBits)})
 }

@@ -15,6 +15,7 @@
 // fingerprints are in memory. Then a checkpoint indexes them: it adds them to the
 // root's runs, which are sorted fingerprints behind filters, and folds them into
 // the root's stored tallies. The directory lets a start read every tail in one scan.
+// Old rows may then move to the archive (moved.go).
 package ledger
 
 import (
@@ -49,6 +50,9 @@ type Ledger struct {
 	// FirstVersion is set by package sink, while it appends the rows of version 1's entries.
 	// They come before all others.
 	FirstVersion bool
+	// RowsMove is set by package sink once Move may be called. Timely rows then get runs of their own, which older
+	// releases cannot read.
+	RowsMove bool
 	// Appended, if set, hears of each new row. It must neither call the ledger nor keep its arguments.
 	// Any first row of a root is maybeFirst.
 	Appended func(root ident.Root, row *Row, maybeFirst bool)

@@ -2,26 +2,28 @@ package ledger
 
 import "slices"
 
-// addToRuns adds sorted entries to a root's runs. Runs are merged as a binary counter
+// addToRuns adds entries to a root's runs. Runs are merged as a binary counter
 // carries, so there are few of them and an entry is rewritten few times. The work
 // is bounded whatever the root's size: a larger merge goes on when later tails are indexed.
-func (w *rootWriter) addToRuns(s *headUpdate, fresh []entry) {
+//
+// It takes and returns one of the head's lists. Bounds describes the entries.
+func (w *rootWriter) addToRuns(s *headUpdate, runs []run, fresh []entry, bounds run) []run {
+	if len(fresh) == 0 {
+		return runs
+	}
 	budget := max(w.tuning.mergeEntries, 8*uint64(len(fresh)))
-	runs := slices.Clone(s.head.runs)
+	runs, fresh = slices.Clone(runs), w.freshSorter.sort(fresh, 0, 1<<fingerprintBits)
 
 	if last := len(runs) - 1; last > 0 && runs[last].finished() {
 		if from, entries := mergeFrom(runs[:last], runs[last].entries, ^uint64(0)); from < last {
-			slow := w.newRun(entries, runs[from].after)
+			slow := w.newRun(entries, runs[last], runs[from:])
 			slow.inputs = uint64(len(runs) - from)
 			runs = append(runs, slow)
 		}
 	}
 
 	from, entries := mergeFrom(runs, uint64(len(fresh)), budget)
-	newest := w.newRun(entries, s.head.indexed.sequence)
-	if from < len(runs) {
-		newest.after = runs[from].after
-	}
+	newest := w.newRun(entries, bounds, runs[from:])
 	w.writePages(s, &newest, runs[from:], fresh, newest.pages())
 	runs = w.replace(runs, from, len(runs), newest)
 
@@ -36,7 +38,7 @@ func (w *rootWriter) addToRuns(s *headUpdate, fresh []entry) {
 			i = first
 		}
 	}
-	s.head.runs = runs
+	return runs
 }
 
 // mergeFrom returns where the runs start that newer entries should be merged
@@ -52,9 +54,15 @@ func mergeFrom(runs []run, newer, limit uint64) (from int, entries uint64) {
 	return from, entries
 }
 
-func (w *rootWriter) newRun(entries, after uint64) run {
+// newRun returns one whose bounds take in those of all the others.
+func (w *rootWriter) newRun(entries uint64, newest run, older []run) run {
 	w.after.lastRun++
-	return run{id: w.after.lastRun, entries: entries, after: after}
+	r := run{id: w.after.lastRun, entries: entries, after: newest.after, last: newest.last}
+	r.newestStamp = newest.newestStamp
+	for _, o := range older {
+		r.after, r.newestStamp = min(r.after, o.after), max(r.newestStamp, o.newestStamp)
+	}
+	return r
 }
 
 // replace is slices.Replace, and leaves the old runs' pages for the next checkpoint to delete.

@@ -25,8 +25,9 @@ type generation struct {
 	newest *splitSlots
 	// noise keeps prefetching reads from being compiled away.
 	noise uint64
-	// roots are those with a row here.
+	// roots are those with a row here, or a move. Moves has the sequence of each one's last.
 	roots []pendingRoot
+	moves map[*RootLedger]uint64
 	// hot are those of them with at least tuning.hotRows.
 	hot []*RootLedger
 	// skips has every rowsPerSkip-th row of each root, so that a scan need not follow all the links.
@@ -144,16 +145,22 @@ func (g *generation) spanOf(rl *RootLedger) *span {
 	return &rl.spans[g.number%2]
 }
 
-// add returns the number of rows that the root now has in this generation.
-func (g *generation) add(rl *RootLedger, f fingerprint, row *Row) uint64 {
-	block := g.blockWithRoom(recordHeader + maxEncodedSize(row))
-	start := g.ends[block]
-	at := placeOf(block, start)
+// include returns the root's span, and keeps the root in memory until the generation is stored.
+func (g *generation) include(rl *RootLedger) *span {
 	s := &rl.spans[g.number%2]
 	if s.generation != g.number {
 		*s = span{generation: g.number, owner: uint32(len(g.roots))}
 		g.roots, rl.listed = append(g.roots, pendingRoot{rl, rl.rows, rl.listed}), true
 	}
+	return s
+}
+
+// add returns the number of rows that the root now has in this generation.
+func (g *generation) add(rl *RootLedger, f fingerprint, row *Row) uint64 {
+	block := g.blockWithRoom(recordHeader + maxEncodedSize(row))
+	start := g.ends[block]
+	at := placeOf(block, start)
+	s := g.include(rl)
 	r := appendRow(g.blocks[block][start:start+recordHeader], rl.name(), row, origin{})
 	// Each of the first two numbers overruns its field, which the next one mends.
 	binary.LittleEndian.PutUint64(r[previousOfRootAt:], uint64(s.last))

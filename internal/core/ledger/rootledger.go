@@ -114,6 +114,11 @@ func (rl *RootLedger) pendingRows() uint64 {
 	return rl.ledger.active.spanOf(rl).rows + rl.ledger.frozen.spanOf(rl).rows
 }
 
+// isPending reports that a checkpoint has yet to store rows of the root, or a move.
+func (rl *RootLedger) isPending() bool {
+	return rl.ledger.active.spanOf(rl) != &emptySpan || rl.ledger.frozen.spanOf(rl) != &emptySpan
+}
+
 // rootState is what a root needs from the store before Find and Append: a bounded amount.
 type rootState struct {
 	head head

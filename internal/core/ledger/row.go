@@ -53,6 +53,9 @@ func (r *Row) AgentKey() []byte {
 // Exported reports whether exports and digests have the row.
 func (r *Row) Exported() bool { return r.Outcome.Accepted() && r.Amends == 0 }
 
+// HasAnswer reports that Result is an upstream's answer.
+func (r *Row) HasAnswer() bool { return r.Attempt != 0 && len(r.Result) > 0 }
+
 // ExportedResult is an atomic service's result. An upstream's answer may hold secrets, and is only for replays.
 func (r *Row) ExportedResult() []byte {
 	if r.Attempt != 0 {

@@ -63,9 +63,9 @@ func (r *Rows) Summary() Summary {
 	return set.summary()
 }
 
-// SummaryOf sums the rows of some carriers, as the leaf of the stop with that id has them. Unless those carriers have
-// no rows, it reads the root's rows up to their last.
-func (r *Rows) SummaryOf(id ident.Root, wanted func(ident.Carrier) bool) Summary {
+// SummaryOf sums the rows of some carriers, as the leaf of their stop has them. It adds to a sum that has all of their
+// moved rows. If they have others, it reads the root's rows up to their last.
+func (r *Rows) SummaryOf(moved *Sum, wanted func(ident.Carrier) bool) Summary {
 	whole, left := r.Summary(), uint64(0)
 	own := whole.Counts(wanted)
 	for i := range own.Chains {
@@ -76,9 +76,9 @@ func (r *Rows) SummaryOf(id ident.Root, wanted func(ident.Carrier) bool) Summary
 	}
 	// No tally says who has such a row.
 	readsAll := slices.ContainsFunc(whole.Grounds, func(g Ground) bool { return !g.Outcome.Accepted() })
-	set := newTallySet(id, &r.stored.lastChained)
-	if left > 0 || readsAll {
-		r.Scan(0, func(row *Row) bool {
+	set := moved.set
+	if left -= moved.exported; left > 0 || readsAll {
+		r.Scan(moved.Through, func(row *Row) bool {
 			if wanted(row.Carrier) && set.add(row) && row.Exported() {
 				left--
 			}

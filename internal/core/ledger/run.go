@@ -3,6 +3,7 @@ package ledger
 import (
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
@@ -13,8 +14,16 @@ type head struct {
 	// The runs index the rows up to indexed, and the stored tallies sum those up to folded.
 	indexed, folded point
 	tallies         uint64
-	// runs are oldest first. Each finished one is about twice the size of the next, or more.
+	// runs has two lists: first the runs of any rows, and then those of timely rows alone. Each list is oldest first,
+	// and each finished run in it is about twice the size of the next, or more.
 	runs []run
+	// moved is the sequence of the last Move, and dropped counts the entries of the runs that have gone with the rows.
+	moved, dropped uint64
+}
+
+// firstTimely returns where the second list begins.
+func (h *head) firstTimely() int {
+	return sort.Search(len(h.runs), func(i int) bool { return h.runs[i].newestStamp != 0 })
 }
 
 // point is a position in a root's history.
@@ -24,8 +33,10 @@ type point struct{ rows, sequence uint64 }
 // into pages by equal ranges of fingerprints, so it needs no table of contents.
 type run struct {
 	id, entries uint64
-	// after is below the sequence of every entry.
-	after uint64
+	// after is below the sequence of every entry, and last is below none.
+	after, last uint64
+	// newestStamp is set in a run of timely rows.
+	newestStamp uint64
 	// A large merge takes several checkpoints. Until it ends, inputs counts the runs
 	// just before this one that it will replace, and lookups use those.
 	inputs, writtenPages uint64

@@ -71,6 +71,8 @@ type Search struct {
 	inTail  bool
 	indexed uint64
 	pages   []searchedPage
+	// The store may lack the rows up to moved.
+	moved uint64
 
 	// These are what Run found.
 	found  []Row
@@ -93,7 +95,7 @@ func (rl *RootLedger) planSearch(q *query) *Search {
 	rl.loadIfNew()
 	h := rl.indexed()
 	inTail := rl.tail.Load().Has(q.fingerprint.tag()) && rl.storedAfter(h.indexed)
-	pages := candidatePages(h.runs, q.fingerprint, l.cache.hasRoomForFilters())
+	pages := candidatePages(h.runs, q, l.cache.hasRoomForFilters())
 	if rl.loaded && !inTail && pages == nil {
 		return nil
 	}
@@ -101,7 +103,7 @@ func (rl *RootLedger) planSearch(q *query) *Search {
 		query: query{ident.Carrier{Birth: cloneRoot(q.carrier.Birth), Ordinal: q.carrier.Ordinal},
 			bytes.Clone(q.key), q.fingerprint},
 		root: cloneRoot(rl.name()), stored: l.storedHistory(),
-		inTail: inTail, indexed: h.indexed.sequence, pages: pages,
+		inTail: inTail, indexed: h.indexed.sequence, pages: pages, moved: rl.movedThrough(),
 	}
 	if !rl.loaded {
 		s.fresh = new(newHasher(l.meta.hashKey, l.tuning.hashMask))
@@ -109,9 +111,16 @@ func (rl *RootLedger) planSearch(q *query) *Search {
 	return s
 }
 
-func candidatePages(runs []run, f fingerprint, roomForFilters bool) (pages []searchedPage) {
+func candidatePages(runs []run, q *query, roomForFilters bool) (pages []searchedPage) {
+	f, stamp := q.fingerprint, uint64(0)
+	if n := len(runs); n > 0 && runs[n-1].newestStamp != 0 {
+		stamp = uint64(StampOf(q.key))
+	}
 	for i := range runs {
 		r := &runs[i]
+		if r.newestStamp != 0 && (stamp == 0 || stamp > r.newestStamp) {
+			continue
+		}
 		number := r.pageOf(f)
 		if known := r.filters[number]; r.finished() && (known == nil || known.mayHave(f)) {
 			pages = append(pages, searchedPage{
@@ -127,7 +136,7 @@ func candidatePages(runs []run, f fingerprint, roomForFilters bool) (pages []sea
 func (s *Search) Run() {
 	if s.fresh != nil {
 		s.loaded = s.stored.readRootState(s.root, s.fresh, s.consider)
-		s.pages = candidatePages(s.loaded.head.runs, s.fingerprint, false)
+		s.pages, s.moved = candidatePages(s.loaded.head.runs, &s.query, false), s.loaded.head.moved
 	} else if s.inTail {
 		s.stored.scanStored(s.root, s.indexed, s.consider)
 	}
@@ -148,9 +157,13 @@ func (s *Search) searchPage(p *searchedPage) {
 		p.filters = filterRange{p.number, []filter{newFilter(decodePage(nil, page, p.run.after))}}
 	}
 	for e := range pageEntries(page, p.run.after) {
-		if e.fingerprint > s.fingerprint {
-			break
-		} else if e.fingerprint == s.fingerprint {
+		switch {
+		case e.fingerprint > s.fingerprint:
+			return
+		case e.fingerprint < s.fingerprint:
+		case e.sequence <= s.moved:
+			s.found = append(s.found, Row{Sequence: e.sequence})
+		default:
 			s.stored.visitStored(s.root, e.sequence, s.consider)
 		}
 	}
@@ -175,7 +188,7 @@ func (s *Search) visitFound(visit func(*Row) bool) bool {
 // Learn keeps in memory what a search has read of its root's index, so that the next lookup needs no search.
 func (l *Ledger) Learn(s *Search) {
 	rl := l.Root(s.root)
-	if s.fresh != nil && !rl.loaded && s.stored.stored == l.stored {
+	if s.fresh != nil && !rl.loaded && s.stored.checkpoints == l.checkpoints {
 		rl.open(s.loaded)
 	}
 	for _, p := range s.pages {

@@ -73,8 +73,9 @@ func newArchivingWorld(t *testing.T) archivingWorld {
 	w := archivingWorld{coretest.NewWorld(t), &objects{data: map[string][]byte{}}}
 	w.Layout.Proto.Generation = 1
 	w.SinkArchive = &archive.Config{
-		Store: w.store, After: archiveAfter, Signers: w.Signers, Trust: w.Trust, Sizes: archive.Sizes{ExtentBytes: 2048},
-		Go: func(job func()) { job() }, Stop: w.Must,
+		Store: w.store, After: archiveAfter, Signers: w.Signers, Trust: w.Trust,
+		Sizes: archive.Sizes{ExtentBytes: 2048},
+		Go:    func(job func()) { job() }, Stop: w.Must, Random: func(secret []byte) { copy(secret, "secret") },
 	}
 	w.Restart()
 	return w
@@ -87,7 +88,7 @@ func (w archivingWorld) partition(service string, c ident.Carrier) *topology.Gro
 // archive revokes the carrier's root, and tells its partition what a shard would once it has archived that.
 func (w archivingWorld) archive(service string, c ident.Carrier) {
 	w.Acknowledge(c.Birth)
-	w.Run(time.Second)
+	w.Run(archiveAfter / 2)
 	const unusedShard = 1000
 	w.Ask(w.partition(service, c), &pb.Deliver{Shard: unusedShard, Items: []*pb.FeedItem{{Final: []byte(c.Birth)}}})
 	w.Run(2 * archiveAfter)

@@ -80,7 +80,8 @@ func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replic
 		if r.isArchived(root) || r.hasLostTallies(root) {
 			continue // Only a deposed shard asks, and a leaf without the rows would be false.
 		}
-		if len(roots) < leavesPerJob && r.leavesUnderWay[root] == 0 && !slices.Contains(roots, root) && r.fenced(root) {
+		if len(roots) < leavesPerJob && r.leavesUnderWay[root] == 0 && !slices.Contains(roots, root) &&
+			r.fenced(root) && r.archivist.hasLeaf(root) {
 			roots = append(roots, root)
 		}
 	}

@@ -1,7 +1,10 @@
 package sink
 
 import (
+	"slices"
 	"sort"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/archive"
@@ -12,18 +15,6 @@ import (
 
 // An operation whose key may be in the archive steps aside, as for a search of the store. The leader fetches what the
 // decision lacked, and then screens the operation again.
-
-// question asks the archive for the rows that an operation's carrier has under one root, with exactly one key.
-type question struct {
-	root ident.Root
-	key  string
-}
-
-// finding is the archive's verified answer. One without rows proves that there are none.
-type finding struct {
-	question
-	rows []ledger.Row
-}
 
 // fetch takes an operation for which screen has just returned inArchive.
 func (a *archivist) fetch(carrier ident.Carrier, w waitingOp) {
@@ -38,9 +29,8 @@ func (a *archivist) fetch(carrier ident.Carrier, w waitingOp) {
 		w.request.flush()
 	})
 	for _, q := range questions {
-		l := &lookup{archivist: a, carrier: carrier, finding: finding{question: q}}
-		record := a.roots.Get(string(q.root))
-		l.search(record.Index, record.Extents, func(err error) {
+		l := &lookup{archivist: a, carrier: carrier, finding: finding{question: q.question}}
+		l.start(q.matches, func(err error) {
 			w.findings = append(w.findings, l.finding)
 			answered(err)
 		})
@@ -64,41 +54,94 @@ func (a *archivist) nextResume(now replica.Instant) replica.Instant {
 	return replica.Never
 }
 
-// lookup gathers one finding.
+// lookup gathers one finding. It reads a page of each index that may have the key, and then the extents in those.
 type lookup struct {
 	*archivist
 	finding
 	carrier ident.Carrier
+	// moved and last are the root's as they were when it began. Only an archived root has last extents.
+	moved *pb.Moved
+	last  []*pb.Extent
+	// named has the extents to read.
+	named []*pb.Extent
 }
 
-// search reads one page of the index, and then the extents that the page names. Without an index it reads them all.
-func (l *lookup) search(index *pb.RowIndex, extents []*pb.Extent, done func(error)) {
-	if index == nil {
-		l.readExtents(extents, done)
-		return
+func (l *lookup) start(matches []uint64, done func(error)) {
+	record, key := l.roots.Get(string(l.root)), []byte(l.key)
+	l.moved, l.last = record.Moved, record.Extents
+	var indexes []*pb.RowIndex
+	add := func(hashKey []byte, pages []*pb.Location, extents []*pb.Extent) {
+		if len(pages) > 0 {
+			indexes = append(indexes, &pb.RowIndex{HashKey: hashKey, Pages: pages})
+		} else {
+			l.named = append(l.named, extents...)
+		}
 	}
-	query := l.ledger.QueryIndex(index.HashKey, len(index.Pages), l.carrier, []byte(l.key))
-	l.Read(index.Pages[query.Page], func(page []byte, err error) {
+	add(record.Index.GetHashKey(), record.Index.GetPages(), record.Extents)
+	if covers(l.moved.GetStamps(), key) {
+		for _, span := range l.spansOf(l.root) {
+			if covers(span.Stamps, key) {
+				rows := l.movedAfter(l.stream.Generation(), l.root, span.Through-1)
+				add(span.HashKey, rows.IndexPages, rows.Extents)
+			}
+		}
+	}
+	l.name(matches)
+	read := archive.Gather(len(indexes), func(err error) {
 		if err != nil {
 			done(err)
-			return
+		} else {
+			l.readExtents(done)
 		}
-		var named []*pb.Extent
-		for _, sequence := range query.Sequences(page) {
-			named = append(named, extentFrom(extents, sequence))
-		}
-		l.readExtents(named, done)
 	})
+	for _, index := range indexes {
+		query := l.ledger.QueryIndex(index.HashKey, len(index.Pages), l.carrier, key)
+		l.Read(index.Pages[query.Page], func(page []byte, err error) {
+			if err == nil {
+				l.name(query.Sequences(page))
+			}
+			read(err)
+		})
+	}
 }
 
-func (l *lookup) readExtents(extents []*pb.Extent, done func(error)) {
-	read := archive.Gather(len(extents), done)
-	for _, extent := range extents {
+// name adds the extents that have these sequences.
+func (l *lookup) name(sequences []uint64) {
+	for _, sequence := range sequences {
+		extents := l.last
+		if sequence <= l.moved.GetThrough() {
+			extents = l.movedAfter(l.stream.Generation(), l.root, sequence-1).Extents
+		}
+		extent := extentFrom(extents, sequence)
+		if !slices.ContainsFunc(l.named, func(e *pb.Extent) bool { return proto.Equal(e, extent) }) {
+			l.named = append(l.named, extent)
+		}
+	}
+}
+
+func (l *lookup) readExtents(done func(error)) {
+	read := archive.Gather(len(l.named), done)
+	for _, extent := range l.named {
 		l.FindRows(l.root, extent, l.carrier, []byte(l.key), func(rows []ledger.Row, err error) {
+			for i := 0; err == nil && i < len(rows); i++ {
+				err = l.decrypt(&rows[i])
+			}
 			l.rows = append(l.rows, rows...)
 			read(err)
 		})
 	}
+}
+
+// decrypt removes the upstream's answer if the root has left, and its key with it.
+func (l *lookup) decrypt(row *ledger.Row) (err error) {
+	switch key := l.moved.GetAnswerKey(); {
+	case !row.HasAnswer():
+	case key == nil:
+		row.Result = nil
+	default:
+		row.Result, err = archive.NewAnswers(key).Decrypt(row.Sequence, row.Result)
+	}
+	return err
 }
 
 // extentFrom returns the first extent that may have a row with that sequence, or a later one. There must be one.

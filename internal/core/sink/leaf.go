@@ -24,6 +24,8 @@ type leafSource struct {
 	only                  *pb.Subset
 	// sealed is nil for a stop.
 	sealed *pb.Sealed
+	// moved is set for a stop, by makeLeaves.
+	moved *ledger.Sum
 }
 
 func (s *leafSource) summary() ledger.Summary {
@@ -34,7 +36,7 @@ func (s *leafSource) summary() ledger.Summary {
 		return s.rows.Summary().Sealed(s.root, s.sealed.Has)
 	}
 	if s.only != nil {
-		return s.rows.SummaryOf(s.root, s.only.Covers)
+		return s.rows.SummaryOf(s.moved, s.only.Covers)
 	}
 	return s.rows.Summary()
 }
@@ -46,7 +48,7 @@ func (m *machine) leafSource(id ident.Root) leafSource {
 		rows.Retire()
 	}
 	source := leafSource{
-		id, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil, only, fence.Sealed,
+		id, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil, only, fence.Sealed, nil,
 	}
 	for _, p := range slices.SortedFunc(slices.Values(m.permits.within(root, only)), byAttempt) {
 		permit := &leafv1.OpenPermit{Carrier: p.carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}

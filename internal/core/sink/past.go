@@ -66,12 +66,16 @@ func (m *machine) search(s carrierRoots, key []byte, attempt uint64, holder []by
 		p.found, p.visit = &m.result, p.consider
 	}
 	p.attempt, p.holder, p.done, p.sawFailure = attempt, holder, false, false
+	lacked := len(m.lacking)
 	for i := 0; i <= len(s.granted) && !p.done; i++ {
 		p.root = s.carrier.Birth
 		if i > 0 {
 			p.root = viewRoot(s.granted[i-1])
 		}
 		m.findUnder(s, p.root, key, p.visit)
+	}
+	if p.done { // No row in the archive could change the answer.
+		m.lacking = m.lacking[:lacked]
 	}
 	return m.result.Row.Outcome != 0
 }

@@ -24,9 +24,9 @@ type waitingOp struct {
 	position int
 	// root is empty unless it would create an effect. It is the birth root, and once screened the authorizing one.
 	root ident.Root
-	// searches and findings have what the store and the archive have said about its key.
+	// searches and lookedUp have what the store and the archive have said about its key.
 	searches []*ledger.Search
-	findings []finding
+	lookedUp
 	// fingerprint is that of its key, while it is on its way through the log.
 	fingerprint uint64
 	// reserved says that an Admit has room for a permit under root, and fresh that its key has no past.
@@ -221,7 +221,7 @@ func (r *role) proposeOps(work []waitingOp, view slotRanges, done func()) {
 	for i := range work {
 		size += len(work[i].encoded)
 	}
-	entry := append(make([]byte, 0, 4*binary.MaxVarintLen64+len(view)+size), entryOps)
+	entry := beginOpsEntry(make([]byte, 0, 4*binary.MaxVarintLen64+len(view)+size), work)
 	entry = codec.AppendBytes(binary.AppendUvarint(entry, uint64(r.leader.WallTime().UnixMilli())), view)
 	entry = codec.AppendNumbers(entry, uint64(len(work)), uint64(size))
 	for i := range work {
@@ -237,6 +237,11 @@ func (r *role) proposeOps(work []waitingOp, view slotRanges, done func()) {
 		at := r.conditions()
 		r.leaveLog(work)
 		r.answerOps(work, func(i int) []byte {
+			if Status(out.result(i)[0]) == inArchive { // Rows have left since it was screened.
+				r.reserved.release(&work[i])
+				r.archivist.fetched = append(r.archivist.fetched, work[i])
+				return nil
+			}
 			if out.permits[i] == nil || !work[i].request.answersAtOnce() {
 				return out.result(i)
 			}
@@ -290,10 +295,13 @@ func (r *role) answerNow(w *waitingOp, status Status) {
 	r.reserved.release(w)
 }
 
+// answerOps leaves an operation unanswered if its result is nil.
 func (r *role) answerOps(work []waitingOp, result func(i int) []byte) {
 	for i := range work {
 		w := &work[i]
-		w.request.answer(w.position, result(i))
+		if encoded := result(i); encoded != nil {
+			w.request.answer(w.position, encoded)
+		}
 		r.reserved.release(w)
 	}
 	for i := range work {

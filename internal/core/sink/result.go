@@ -111,7 +111,7 @@ func (r *Result) Decode(in *codec.Reader) {
 }
 
 var refusals = map[Status]error{
-	inArchive: reason.Unavailable.Errorf("this carrier has ended, and the archive has not said whether this key " +
+	inArchive: reason.Unavailable.Errorf("this key may be in the archive, which has not said whether it " +
 		"was used; try again, or have an operator run `rootfence archive check`"),
 	revoked: reason.Revoked.Errorf(
 		"every root of this carrier is revoked, and this effect did not happen; stop the carrier"),

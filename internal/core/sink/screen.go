@@ -45,7 +45,7 @@ const unsearched Status = 0xff
 // only from facts that no later entry can change: a settled row, or a key that
 // is absent after its carrier has ended.
 func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
-	r.result = Result{}
+	r.result, r.findings, w.moves = Result{}, w.findings, 0
 	if op.Kind == Check {
 		return r.explainCheck(op, r.check(r.permits.find(op.Carrier, op.Key), op.Attempt, at))
 	}
@@ -58,7 +58,11 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 		return status
 	}
 	if !op.createsEffect() {
-		return cmp.Or(r.checkFreesKey(op), r.checkEndsHold(op))
+		status := cmp.Or(r.checkFreesKey(op), r.checkEndsHold(op))
+		if status == 0 && r.movesOf(s) != 0 && r.needsPast(op) {
+			status, _ = r.recall(op, w, s)
+		}
+		return status
 	}
 	refusal := r.admit(op, w, s, at)
 	if refusal == 0 && !at.itsTurn {
@@ -66,10 +70,10 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 	}
 	status, _ := r.recall(op, w, s)
 	w.fresh = status == 0 && !r.past.sawFailure
-	switch {
-	case status == 0:
+	switch status {
+	case 0:
 		return refusal
-	case status == Permitted: // It may have been settled meanwhile, which only the log can tell.
+	case Permitted: // It may have been settled meanwhile, which only the log can tell.
 		r.reserved.release(w)
 		w.root = ""
 		return 0
@@ -103,22 +107,39 @@ func (r *role) admit(op *Op, w *waitingOp, s carrierRoots, at conditions) (refus
 // recall answers from the key's past, and reads neither the store nor the archive. If what has been read for the
 // operation is not enough, it returns unsearched with the searches, or inArchive with the questions in r.lacking.
 func (r *role) recall(op *Op, w *waitingOp, s carrierRoots) (status Status, needed []*ledger.Search) {
-	ended := r.needsArchive(op, s)
 	r.result, r.findings, r.lacking = Result{}, w.findings, nil
+	ended := r.needsArchive(op, s)
 	needed = r.ledger.WithoutReads(w.searches, func() {
-		if ended {
-			status = r.answerEnded(op, s)
-		} else {
+		switch {
+		case ended:
+			status = r.answerFromPast(op, s)
+		case op.createsEffect():
 			status = r.known(op, s)
+		default:
+			status = r.repeated(op, s)
 		}
 	})
-	switch r.findings = nil; {
+	switch {
 	case len(needed) > 0:
 		return unsearched, needed
-	case len(r.lacking) > 0:
+	case len(r.lacking) == 0:
+		w.moves = r.movesOf(s)
+	case ended || r.needsPast(op):
 		return inArchive, nil
 	}
 	return status, nil
+}
+
+// repeated answers a Settle, GiveUp or Amend that a row has decided for good, and otherwise returns 0.
+func (r *role) repeated(op *Op, s carrierRoots) Status {
+	status := r.answerFromPast(op, s)
+	if status != Replayed && status != keyReused {
+		return 0
+	}
+	if op.Kind == Settle {
+		r.releaseUnused(op)
+	}
+	return status
 }
 
 // hasRoomForPermit estimates the root's other permits at this one's size. That matters only to a root near its share.

@@ -50,7 +50,7 @@ func NewArchive(location string, after time.Duration) (a *Archive, err error) {
 	return a, cmp.Or(err, a.check())
 }
 
-// After returns how long an ended root stays on the nodes.
+// After returns how long an ended root stays on the nodes, and at least how long the rows of a live one do.
 func (a *Archive) After() time.Duration {
 	return cmp.Or(time.Duration(a.AfterMs)*time.Millisecond, DefaultArchiveAfter)
 }

@@ -72,6 +72,8 @@ type checker struct {
 	items  *inventory
 	// readRows has the rows that were held against a certificate. A root's stops need the same ones.
 	readRows map[rowsKey]bool
+	// spans has the keys of each root's spans, in order.
+	spans map[rowsKey][]rowsKey
 	// lostGenerations has the errors of earlier ones that are missing, and givenUp the objects not to look for.
 	lostGenerations map[string]error
 	givenUp         map[string]bool
@@ -99,6 +101,7 @@ func Check(ctx context.Context, store archive.Store, trust *certificate.Trust, f
 	c := newChecker(ctx, store, trust, followKeys)
 	c.readStreams(newest)
 	c.passOverGivenUp(newest)
+	c.spans = c.items.spans()
 	isGivenUp := func(key itemKey, at *pb.Location) bool { return c.isGivenUp(key.group, at) }
 	maps.DeleteFunc(c.items.blocks, isGivenUp)
 	maps.DeleteFunc(c.items.epochs, isGivenUp)
@@ -396,16 +399,20 @@ func verifyRevisions(d *pb.RootDetail, trust *certificate.Trust) (verified *cert
 // checkLedger holds an epoch's rows against its certificate, once every partition has packed them.
 func (c *checker) checkLedger(d *pb.RootDetail, verified *certificate.Certificate, total *uint64) error {
 	root := authority.RootBehind(d)
-	keyOf := func(partition uint32) rowsKey { return rowsKey{d.Generation, c.groups[partition].Name, root} }
+	keysOf := func(partition uint32) []rowsKey {
+		key := rowsKey{sink.RowsName{Generation: d.Generation, Root: root}, c.groups[partition].Name}
+		return append(slices.Clip(c.spans[key]), key)
+	}
 	c.mu.Lock()
 	// A seal's rows are held against its root's certificate.
 	waiting := d.Loss != nil || d.Stop.IsSeal() || slices.ContainsFunc(d.Partitions, func(partition uint32) bool {
 		if c.groups[partition] == nil {
 			return true
 		}
-		key := keyOf(partition)
-		return !c.items.rows[key].GetPacked() || slices.ContainsFunc(c.items.rows[key].Extents,
-			func(extent *pb.Extent) bool { return c.isGivenUp(key.partition, extent.Index) })
+		return slices.ContainsFunc(keysOf(partition), func(key rowsKey) bool {
+			return !c.items.rows[key].GetPacked() || slices.ContainsFunc(c.items.rows[key].Extents,
+				func(extent *pb.Extent) bool { return c.isGivenUp(key.partition, extent.Index) })
+		})
 	})
 	c.mu.Unlock()
 	if waiting {
@@ -414,12 +421,14 @@ func (c *checker) checkLedger(d *pb.RootDetail, verified *certificate.Certificat
 	rows, err := certificate.NewLedgerCheck(verified)
 	for _, partition := range d.Partitions {
 		names := sink.Names{Cluster: d.Cluster, Group: c.groups[partition]}
-		err = errors.Join(err, c.eachPackedRow(keyOf(partition), func(row *ledger.Row) error {
-			if !row.Exported() || rows == nil {
-				return nil
-			}
-			return rows.Add(certificate.RowOf(names.Receipt(root, row)))
-		}))
+		for _, key := range keysOf(partition) {
+			err = errors.Join(err, c.eachPackedRow(key, func(row *ledger.Row) error {
+				if !row.Exported() || rows == nil {
+					return nil
+				}
+				return rows.Add(certificate.RowOf(names.Receipt(root, row)))
+			}))
+		}
 	}
 	if err == nil {
 		_, err = rows.Finish()
@@ -427,10 +436,11 @@ func (c *checker) checkLedger(d *pb.RootDetail, verified *certificate.Certificat
 	return c.count(total, err)
 }
 
-// eachPackedRow visits a root's rows at one partition, and notes that they have been read.
+// eachPackedRow visits the rows that a key names, and notes that they have been read.
 func (c *checker) eachPackedRow(key rowsKey, visit func(*ledger.Row) error) error {
 	c.mu.Lock()
 	extents, pages := c.items.rows[key].GetExtents(), c.items.rows[key].GetIndexPages()
+	moved := c.items.rows[key].GetMovedThrough()
 	c.readRows[key] = true
 	c.mu.Unlock()
 	for _, page := range pages {
@@ -442,7 +452,7 @@ func (c *checker) eachPackedRow(key rowsKey, visit func(*ledger.Row) error) erro
 		if c.isGivenUp(key.partition, extent.Index) {
 			continue
 		}
-		rows, err := c.folder(key.partition).ReadExtent(key.root, extent, 0)
+		rows, err := c.folder(key.partition).ReadExtent(key.Root, extent, moved)
 		for i := 0; err == nil && i < len(rows); i++ {
 			err = visit(&rows[i])
 		}

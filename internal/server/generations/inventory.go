@@ -1,6 +1,7 @@
 package generations
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"path"
@@ -18,11 +19,10 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// rowsKey names the rows of one root at one partition.
+// rowsKey names the rows of one root at one partition, or one span of them.
 type rowsKey struct {
-	generation uint32
-	partition  string
-	root       ident.Root
+	sink.RowsName
+	partition string
 }
 
 // itemKey names an item that a group's notes may name many times.
@@ -63,11 +63,26 @@ func (v *inventory) take(g *topology.Group, note archive.Note) error {
 		}
 		return err
 	}
-	generation, root, rows, err := sink.RowsOf(note)
-	if rows.GetPacked() || len(rows.GetExtents()) > 0 {
-		v.rows[rowsKey{generation, g.Name, root}] = rows
+	name, rows, err := sink.RowsOf(note)
+	if rows.GetPacked() || len(rows.GetExtents()) > 0 || rows.GetMovedThrough() > 0 {
+		v.rows[rowsKey{name, g.Name}] = rows
 	}
 	return err
+}
+
+// spans returns the keys of each root's spans, in order, by the key of the root's other rows.
+func (v *inventory) spans() map[rowsKey][]rowsKey {
+	byRoot := map[rowsKey][]rowsKey{}
+	for key := range v.rows {
+		if root := key; key.Span != 0 {
+			root.Span = 0
+			byRoot[root] = append(byRoot[root], key)
+		}
+	}
+	for _, keys := range byRoot {
+		slices.SortFunc(keys, func(a, b rowsKey) int { return cmp.Compare(a.Span, b.Span) })
+	}
+	return byRoot
 }
 
 // packs returns the names of the packs that have the items, by their folder.

@@ -3,6 +3,7 @@ package generations
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -47,6 +48,7 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	k.groups = &archive.Config{
 		Store: k.claimed(), After: c.Archive.After(), KeyChanges: c.Keys.Changes,
 		Go: func(job func()) { go job() }, Together: together, Stop: k.stop,
+		Random: func(secret []byte) { _, _ = rand.Read(secret) }, // It never fails.
 	}
 	k.groups = k.GroupsOf(c)
 	k.survey(ctx, m)

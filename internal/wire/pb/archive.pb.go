@@ -650,7 +650,9 @@ type ArchiveEntry struct {
 	// From version 5: the leader signs with this key, and the one before it may have used another.
 	SigningKey string `protobuf:"bytes,20,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
 	// From version 6: the leader's reading of the stream's clock. See StreamState.
-	ClockMs       int64 `protobuf:"varint,21,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,21,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// From version 6: old rows of roots that stay on a partition.
+	Moves         []*MovedRows `protobuf:"bytes,22,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +834,507 @@ func (x *ArchiveEntry) GetClockMs() int64 {
 	return 0
 }
 
+func (x *ArchiveEntry) GetMoves() []*MovedRows {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// A root's next span is in the archive, and leaves the ledger.
+type MovedRows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Span          *RowSpan               `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Rows          *ArchivedRows          `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Total         *Moved                 `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedRows) Reset() {
+	*x = MovedRows{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedRows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedRows) ProtoMessage() {}
+
+func (x *MovedRows) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedRows.ProtoReflect.Descriptor instead.
+func (*MovedRows) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MovedRows) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *MovedRows) GetSpan() *RowSpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *MovedRows) GetRows() *ArchivedRows {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *MovedRows) GetTotal() *Moved {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+// The numbers from the first to the last.
+type Range struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Range) Reset() {
+	*x = Range{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Range) ProtoMessage() {}
+
+func (x *Range) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Range.ProtoReflect.Descriptor instead.
+func (*Range) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Range) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Range) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// Sums up a root's spans. It stays on the nodes.
+type Moved struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sequence of the last row that has moved, and the number of those rows.
+	Through uint64 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Rows    uint64 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Stamps  *Range `protobuf:"bytes,3,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	// The carriers that have such rows, and were born under another root.
+	Others *CarrierSet `protobuf:"bytes,4,opt,name=others,proto3" json:"others,omitempty"`
+	// Encrypts the upstreams' answers. A tombstone has none.
+	AnswerKey     []byte `protobuf:"bytes,5,opt,name=answer_key,json=answerKey,proto3" json:"answer_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moved) Reset() {
+	*x = Moved{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moved) ProtoMessage() {}
+
+func (x *Moved) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moved.ProtoReflect.Descriptor instead.
+func (*Moved) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Moved) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Moved) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Moved) GetStamps() *Range {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+func (x *Moved) GetOthers() *CarrierSet {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *Moved) GetAnswerKey() []byte {
+	if x != nil {
+		return x.AnswerKey
+	}
+	return nil
+}
+
+// Consecutive rows of a root that moved to the archive together. It stays on the nodes.
+type RowSpan struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Through uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	// Of the keys of its timely rows.
+	Stamps *Range `protobuf:"bytes,2,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	// Of its carriers that were born under the root.
+	Ordinals *Range `protobuf:"bytes,3,opt,name=ordinals,proto3" json:"ordinals,omitempty"`
+	// As in RowIndex.
+	HashKey       []byte `protobuf:"bytes,4,opt,name=hash_key,json=hashKey,proto3" json:"hash_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowSpan) Reset() {
+	*x = RowSpan{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowSpan) ProtoMessage() {}
+
+func (x *RowSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowSpan.ProtoReflect.Descriptor instead.
+func (*RowSpan) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RowSpan) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *RowSpan) GetStamps() *Range {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+func (x *RowSpan) GetOrdinals() *Range {
+	if x != nil {
+		return x.Ordinals
+	}
+	return nil
+}
+
+func (x *RowSpan) GetHashKey() []byte {
+	if x != nil {
+		return x.HashKey
+	}
+	return nil
+}
+
+type RowSpans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*RowSpan             `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowSpans) Reset() {
+	*x = RowSpans{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowSpans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowSpans) ProtoMessage() {}
+
+func (x *RowSpans) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowSpans.ProtoReflect.Descriptor instead.
+func (*RowSpans) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RowSpans) GetSpans() []*RowSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// What a partition's leader has found in the archive for the operations of one entry.
+type Lookups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lookups       []*Lookup              `protobuf:"bytes,1,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lookups) Reset() {
+	*x = Lookups{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lookups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lookups) ProtoMessage() {}
+
+func (x *Lookups) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lookups.ProtoReflect.Descriptor instead.
+func (*Lookups) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Lookups) GetLookups() []*Lookup {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+type Lookup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operation's, in the entry.
+	Position uint32 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The sum of Moved.through over the carrier's roots, when the findings were all there was.
+	Moves         uint64     `protobuf:"varint,2,opt,name=moves,proto3" json:"moves,omitempty"`
+	Findings      []*Finding `protobuf:"bytes,3,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lookup) Reset() {
+	*x = Lookup{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lookup) ProtoMessage() {}
+
+func (x *Lookup) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
+func (*Lookup) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Lookup) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Lookup) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *Lookup) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+// The rows of one key that a root had moved, up to a sequence.
+type Finding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Rows          []byte                 `protobuf:"bytes,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Finding) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Finding) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Finding) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Finding) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type CopiedRows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -842,7 +1345,7 @@ type CopiedRows struct {
 
 func (x *CopiedRows) Reset() {
 	*x = CopiedRows{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1357,7 @@ func (x *CopiedRows) String() string {
 func (*CopiedRows) ProtoMessage() {}
 
 func (x *CopiedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1370,7 @@ func (x *CopiedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedRows.ProtoReflect.Descriptor instead.
 func (*CopiedRows) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopiedRows) GetRoot() []byte {
@@ -902,7 +1405,7 @@ type ArchivedRoot struct {
 
 func (x *ArchivedRoot) Reset() {
 	*x = ArchivedRoot{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1417,7 @@ func (x *ArchivedRoot) String() string {
 func (*ArchivedRoot) ProtoMessage() {}
 
 func (x *ArchivedRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1430,7 @@ func (x *ArchivedRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRoot.ProtoReflect.Descriptor instead.
 func (*ArchivedRoot) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchivedRoot) GetRoot() []byte {
@@ -991,7 +1494,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1506,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1519,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Extent) GetIndex() *Location {
@@ -1045,7 +1548,7 @@ type RowIndex struct {
 
 func (x *RowIndex) Reset() {
 	*x = RowIndex{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1560,7 @@ func (x *RowIndex) String() string {
 func (*RowIndex) ProtoMessage() {}
 
 func (x *RowIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1573,7 @@ func (x *RowIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowIndex.ProtoReflect.Descriptor instead.
 func (*RowIndex) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RowIndex) GetHashKey() []byte {
@@ -1100,7 +1603,7 @@ type ExtentIndex struct {
 
 func (x *ExtentIndex) Reset() {
 	*x = ExtentIndex{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1615,7 @@ func (x *ExtentIndex) String() string {
 func (*ExtentIndex) ProtoMessage() {}
 
 func (x *ExtentIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1628,7 @@ func (x *ExtentIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentIndex.ProtoReflect.Descriptor instead.
 func (*ExtentIndex) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtentIndex) GetRows() []byte {
@@ -1164,14 +1667,16 @@ type ArchivedRows struct {
 	// Set by a restore: a row for each permit that was open, oldest first.
 	OpenPermits []byte `protobuf:"bytes,6,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
 	// From version 6: those of the extents' RowIndex.
-	IndexPages    []*Location `protobuf:"bytes,7,rep,name=index_pages,json=indexPages,proto3" json:"index_pages,omitempty"`
+	IndexPages []*Location `protobuf:"bytes,7,rep,name=index_pages,json=indexPages,proto3" json:"index_pages,omitempty"`
+	// From version 6: the rows up to this sequence are in the root's spans, each of which has an ArchivedRows of its own.
+	MovedThrough  uint64 `protobuf:"varint,8,opt,name=moved_through,json=movedThrough,proto3" json:"moved_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivedRows) Reset() {
 	*x = ArchivedRows{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1688,7 @@ func (x *ArchivedRows) String() string {
 func (*ArchivedRows) ProtoMessage() {}
 
 func (x *ArchivedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1701,7 @@ func (x *ArchivedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRows.ProtoReflect.Descriptor instead.
 func (*ArchivedRows) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchivedRows) GetPacked() bool {
@@ -1248,6 +1753,13 @@ func (x *ArchivedRows) GetIndexPages() []*Location {
 	return nil
 }
 
+func (x *ArchivedRows) GetMovedThrough() uint64 {
+	if x != nil {
+		return x.MovedThrough
+	}
+	return 0
+}
+
 // Says that an epoch had not ended, as far as the archive knows, when its cluster was lost.
 type Loss struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1261,7 +1773,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1785,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1798,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_archive_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Loss) GetCluster() string {
@@ -1314,7 +1826,7 @@ var File_rootfence_internal_v1_archive_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/archive.proto\x12\x15rootfence.internal.v1\"\x86\x01\n" +
+	"#rootfence/internal/v1/archive.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/stops.proto\"\x86\x01\n" +
 	"\bLocation\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1377,7 +1889,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"signingKey\x12\x1f\n" +
 	"\vsigned_from\x18\x12 \x01(\x04R\n" +
 	"signedFrom\x12\x19\n" +
-	"\bclock_ms\x18\x13 \x01(\x03R\aclockMs\"\xac\x05\n" +
+	"\bclock_ms\x18\x13 \x01(\x03R\aclockMs\"\xe4\x05\n" +
 	"\fArchiveEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x12\n" +
@@ -1404,7 +1916,41 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\frecall_piece\x18\x13 \x01(\fR\vrecallPiece\x12\x1f\n" +
 	"\vsigning_key\x18\x14 \x01(\tR\n" +
 	"signingKey\x12\x19\n" +
-	"\bclock_ms\x18\x15 \x01(\x03R\aclockMs\"Y\n" +
+	"\bclock_ms\x18\x15 \x01(\x03R\aclockMs\x126\n" +
+	"\x05moves\x18\x16 \x03(\v2 .rootfence.internal.v1.MovedRowsR\x05moves\"\xc0\x01\n" +
+	"\tMovedRows\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
+	"\x04span\x18\x02 \x01(\v2\x1e.rootfence.internal.v1.RowSpanR\x04span\x127\n" +
+	"\x04rows\x18\x03 \x01(\v2#.rootfence.internal.v1.ArchivedRowsR\x04rows\x122\n" +
+	"\x05total\x18\x04 \x01(\v2\x1c.rootfence.internal.v1.MovedR\x05total\"1\n" +
+	"\x05Range\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xc5\x01\n" +
+	"\x05Moved\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x124\n" +
+	"\x06stamps\x18\x03 \x01(\v2\x1c.rootfence.internal.v1.RangeR\x06stamps\x129\n" +
+	"\x06others\x18\x04 \x01(\v2!.rootfence.internal.v1.CarrierSetR\x06others\x12\x1d\n" +
+	"\n" +
+	"answer_key\x18\x05 \x01(\fR\tanswerKey\"\xae\x01\n" +
+	"\aRowSpan\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x124\n" +
+	"\x06stamps\x18\x02 \x01(\v2\x1c.rootfence.internal.v1.RangeR\x06stamps\x128\n" +
+	"\bordinals\x18\x03 \x01(\v2\x1c.rootfence.internal.v1.RangeR\bordinals\x12\x19\n" +
+	"\bhash_key\x18\x04 \x01(\fR\ahashKey\"@\n" +
+	"\bRowSpans\x124\n" +
+	"\x05spans\x18\x01 \x03(\v2\x1e.rootfence.internal.v1.RowSpanR\x05spans\"B\n" +
+	"\aLookups\x127\n" +
+	"\alookups\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.LookupR\alookups\"v\n" +
+	"\x06Lookup\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\rR\bposition\x12\x14\n" +
+	"\x05moves\x18\x02 \x01(\x04R\x05moves\x12:\n" +
+	"\bfindings\x18\x03 \x03(\v2\x1e.rootfence.internal.v1.FindingR\bfindings\"]\n" +
+	"\aFinding\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04rows\x18\x04 \x01(\fR\x04rows\"Y\n" +
 	"\n" +
 	"CopiedRows\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x127\n" +
@@ -1427,7 +1973,7 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\vExtentIndex\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12!\n" +
 	"\fbucket_bytes\x18\x02 \x03(\rR\vbucketBytes\x12%\n" +
-	"\x0ebucket_digests\x18\x03 \x03(\fR\rbucketDigests\"\x9e\x02\n" +
+	"\x0ebucket_digests\x18\x03 \x03(\fR\rbucketDigests\"\xc3\x02\n" +
 	"\fArchivedRows\x12\x16\n" +
 	"\x06packed\x18\x01 \x01(\bR\x06packed\x127\n" +
 	"\aextents\x18\x02 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x12\x1f\n" +
@@ -1438,7 +1984,8 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\adrained\x18\x05 \x01(\bR\adrained\x12!\n" +
 	"\fopen_permits\x18\x06 \x01(\fR\vopenPermits\x12@\n" +
 	"\vindex_pages\x18\a \x03(\v2\x1f.rootfence.internal.v1.LocationR\n" +
-	"indexPages\"f\n" +
+	"indexPages\x12#\n" +
+	"\rmoved_through\x18\b \x01(\x04R\fmovedThrough\"f\n" +
 	"\x04Loss\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -1463,7 +2010,7 @@ func file_rootfence_internal_v1_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_rootfence_internal_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rootfence_internal_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rootfence_internal_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_rootfence_internal_v1_archive_proto_goTypes = []any{
 	(Residence)(0),       // 0: rootfence.internal.v1.Residence
 	(*Location)(nil),     // 1: rootfence.internal.v1.Location
@@ -1472,32 +2019,52 @@ var file_rootfence_internal_v1_archive_proto_goTypes = []any{
 	(*BatchHeader)(nil),  // 4: rootfence.internal.v1.BatchHeader
 	(*StreamState)(nil),  // 5: rootfence.internal.v1.StreamState
 	(*ArchiveEntry)(nil), // 6: rootfence.internal.v1.ArchiveEntry
-	(*CopiedRows)(nil),   // 7: rootfence.internal.v1.CopiedRows
-	(*ArchivedRoot)(nil), // 8: rootfence.internal.v1.ArchivedRoot
-	(*Extent)(nil),       // 9: rootfence.internal.v1.Extent
-	(*RowIndex)(nil),     // 10: rootfence.internal.v1.RowIndex
-	(*ExtentIndex)(nil),  // 11: rootfence.internal.v1.ExtentIndex
-	(*ArchivedRows)(nil), // 12: rootfence.internal.v1.ArchivedRows
-	(*Loss)(nil),         // 13: rootfence.internal.v1.Loss
+	(*MovedRows)(nil),    // 7: rootfence.internal.v1.MovedRows
+	(*Range)(nil),        // 8: rootfence.internal.v1.Range
+	(*Moved)(nil),        // 9: rootfence.internal.v1.Moved
+	(*RowSpan)(nil),      // 10: rootfence.internal.v1.RowSpan
+	(*RowSpans)(nil),     // 11: rootfence.internal.v1.RowSpans
+	(*Lookups)(nil),      // 12: rootfence.internal.v1.Lookups
+	(*Lookup)(nil),       // 13: rootfence.internal.v1.Lookup
+	(*Finding)(nil),      // 14: rootfence.internal.v1.Finding
+	(*CopiedRows)(nil),   // 15: rootfence.internal.v1.CopiedRows
+	(*ArchivedRoot)(nil), // 16: rootfence.internal.v1.ArchivedRoot
+	(*Extent)(nil),       // 17: rootfence.internal.v1.Extent
+	(*RowIndex)(nil),     // 18: rootfence.internal.v1.RowIndex
+	(*ExtentIndex)(nil),  // 19: rootfence.internal.v1.ExtentIndex
+	(*ArchivedRows)(nil), // 20: rootfence.internal.v1.ArchivedRows
+	(*Loss)(nil),         // 21: rootfence.internal.v1.Loss
+	(*CarrierSet)(nil),   // 22: rootfence.internal.v1.CarrierSet
 }
 var file_rootfence_internal_v1_archive_proto_depIdxs = []int32{
 	2,  // 0: rootfence.internal.v1.BatchHeader.info:type_name -> rootfence.internal.v1.BatchInfo
-	8,  // 1: rootfence.internal.v1.ArchiveEntry.roots:type_name -> rootfence.internal.v1.ArchivedRoot
+	16, // 1: rootfence.internal.v1.ArchiveEntry.roots:type_name -> rootfence.internal.v1.ArchivedRoot
 	1,  // 2: rootfence.internal.v1.ArchiveEntry.audit_block:type_name -> rootfence.internal.v1.Location
-	7,  // 3: rootfence.internal.v1.ArchiveEntry.copies:type_name -> rootfence.internal.v1.CopiedRows
-	12, // 4: rootfence.internal.v1.CopiedRows.rows:type_name -> rootfence.internal.v1.ArchivedRows
-	9,  // 5: rootfence.internal.v1.ArchivedRoot.extents:type_name -> rootfence.internal.v1.Extent
-	10, // 6: rootfence.internal.v1.ArchivedRoot.index:type_name -> rootfence.internal.v1.RowIndex
-	1,  // 7: rootfence.internal.v1.ArchivedRoot.epoch:type_name -> rootfence.internal.v1.Location
-	1,  // 8: rootfence.internal.v1.Extent.index:type_name -> rootfence.internal.v1.Location
-	1,  // 9: rootfence.internal.v1.RowIndex.pages:type_name -> rootfence.internal.v1.Location
-	9,  // 10: rootfence.internal.v1.ArchivedRows.extents:type_name -> rootfence.internal.v1.Extent
-	1,  // 11: rootfence.internal.v1.ArchivedRows.index_pages:type_name -> rootfence.internal.v1.Location
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 3: rootfence.internal.v1.ArchiveEntry.copies:type_name -> rootfence.internal.v1.CopiedRows
+	7,  // 4: rootfence.internal.v1.ArchiveEntry.moves:type_name -> rootfence.internal.v1.MovedRows
+	10, // 5: rootfence.internal.v1.MovedRows.span:type_name -> rootfence.internal.v1.RowSpan
+	20, // 6: rootfence.internal.v1.MovedRows.rows:type_name -> rootfence.internal.v1.ArchivedRows
+	9,  // 7: rootfence.internal.v1.MovedRows.total:type_name -> rootfence.internal.v1.Moved
+	8,  // 8: rootfence.internal.v1.Moved.stamps:type_name -> rootfence.internal.v1.Range
+	22, // 9: rootfence.internal.v1.Moved.others:type_name -> rootfence.internal.v1.CarrierSet
+	8,  // 10: rootfence.internal.v1.RowSpan.stamps:type_name -> rootfence.internal.v1.Range
+	8,  // 11: rootfence.internal.v1.RowSpan.ordinals:type_name -> rootfence.internal.v1.Range
+	10, // 12: rootfence.internal.v1.RowSpans.spans:type_name -> rootfence.internal.v1.RowSpan
+	13, // 13: rootfence.internal.v1.Lookups.lookups:type_name -> rootfence.internal.v1.Lookup
+	14, // 14: rootfence.internal.v1.Lookup.findings:type_name -> rootfence.internal.v1.Finding
+	20, // 15: rootfence.internal.v1.CopiedRows.rows:type_name -> rootfence.internal.v1.ArchivedRows
+	17, // 16: rootfence.internal.v1.ArchivedRoot.extents:type_name -> rootfence.internal.v1.Extent
+	18, // 17: rootfence.internal.v1.ArchivedRoot.index:type_name -> rootfence.internal.v1.RowIndex
+	1,  // 18: rootfence.internal.v1.ArchivedRoot.epoch:type_name -> rootfence.internal.v1.Location
+	1,  // 19: rootfence.internal.v1.Extent.index:type_name -> rootfence.internal.v1.Location
+	1,  // 20: rootfence.internal.v1.RowIndex.pages:type_name -> rootfence.internal.v1.Location
+	17, // 21: rootfence.internal.v1.ArchivedRows.extents:type_name -> rootfence.internal.v1.Extent
+	1,  // 22: rootfence.internal.v1.ArchivedRows.index_pages:type_name -> rootfence.internal.v1.Location
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_archive_proto_init() }
@@ -1505,13 +2072,14 @@ func file_rootfence_internal_v1_archive_proto_init() {
 	if File_rootfence_internal_v1_archive_proto != nil {
 		return
 	}
+	file_rootfence_internal_v1_stops_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_archive_proto_rawDesc), len(file_rootfence_internal_v1_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

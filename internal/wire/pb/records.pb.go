@@ -2240,6 +2240,8 @@ type SinkRoot struct {
 	Extents  []*Extent `protobuf:"bytes,57,rep,name=extents,proto3" json:"extents,omitempty"`
 	// From version 6. Without it, a key may be in any of the extents.
 	Index *RowIndex `protobuf:"bytes,58,opt,name=index,proto3" json:"index,omitempty"`
+	// From version 6: its oldest rows are in the archive. A tombstone's extents have the others.
+	Moved *Moved `protobuf:"bytes,59,opt,name=moved,proto3" json:"moved,omitempty"`
 	// See SuspensionRecord.step.
 	SuspensionStep uint64 `protobuf:"varint,100,opt,name=suspension_step,json=suspensionStep,proto3" json:"suspension_step,omitempty"`
 	// The rest is from version 6. Only is set if this is the record of a stop's fence.
@@ -2342,6 +2344,13 @@ func (x *SinkRoot) GetExtents() []*Extent {
 func (x *SinkRoot) GetIndex() *RowIndex {
 	if x != nil {
 		return x.Index
+	}
+	return nil
+}
+
+func (x *SinkRoot) GetMoved() *Moved {
+	if x != nil {
+		return x.Moved
 	}
 	return nil
 }
@@ -2798,7 +2807,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x129\n" +
 	"\x06record\x18\x02 \x01(\v2!.rootfence.internal.v1.RootRecordR\x06record\"\x1f\n" +
 	"\aCounter\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xd5\x05\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\x89\x06\n" +
 	"\bSinkRoot\x12\x1f\n" +
 	"\vfence_index\x18\x01 \x01(\x04R\n" +
 	"fenceIndex\x12\x1d\n" +
@@ -2810,7 +2819,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05final\x187 \x01(\bR\x05final\x12\x1a\n" +
 	"\barchived\x188 \x01(\bR\barchived\x127\n" +
 	"\aextents\x189 \x03(\v2\x1d.rootfence.internal.v1.ExtentR\aextents\x125\n" +
-	"\x05index\x18: \x01(\v2\x1f.rootfence.internal.v1.RowIndexR\x05index\x12'\n" +
+	"\x05index\x18: \x01(\v2\x1f.rootfence.internal.v1.RowIndexR\x05index\x122\n" +
+	"\x05moved\x18; \x01(\v2\x1c.rootfence.internal.v1.MovedR\x05moved\x12'\n" +
 	"\x0fsuspension_step\x18d \x01(\x04R\x0esuspensionStep\x122\n" +
 	"\x04only\x18\x90\x03 \x01(\v2\x1d.rootfence.internal.v1.SubsetR\x04only\x12<\n" +
 	"\astopped\x18\x91\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12&\n" +
@@ -2940,6 +2950,7 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*FeedItem)(nil),          // 76: rootfence.internal.v1.FeedItem
 	(*Extent)(nil),            // 77: rootfence.internal.v1.Extent
 	(*RowIndex)(nil),          // 78: rootfence.internal.v1.RowIndex
+	(*Moved)(nil),             // 79: rootfence.internal.v1.Moved
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	3,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -3014,18 +3025,19 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	31, // 69: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
 	77, // 70: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
 	78, // 71: rootfence.internal.v1.SinkRoot.index:type_name -> rootfence.internal.v1.RowIndex
-	59, // 72: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
-	70, // 73: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
-	71, // 74: rootfence.internal.v1.SinkRoot.sealed:type_name -> rootfence.internal.v1.Sealed
-	32, // 75: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	25, // 76: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	33, // 77: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	23, // 78: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	79, // 72: rootfence.internal.v1.SinkRoot.moved:type_name -> rootfence.internal.v1.Moved
+	59, // 73: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
+	70, // 74: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	71, // 75: rootfence.internal.v1.SinkRoot.sealed:type_name -> rootfence.internal.v1.Sealed
+	32, // 76: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	25, // 77: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	33, // 78: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	23, // 79: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }

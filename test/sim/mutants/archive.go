@@ -13,7 +13,7 @@ var archiveMutants = []mutant{
 	}},
 	{"GUESS_ON_FAILURE", []edit{{sink + "fetch.go", "answerNow(&w, inArchive)", "answerNow(&w, revoked)"}}},
 	{"DROP_WITHOUT_TOMBSTONE", []edit{{sink + "archived.go", "FenceIndex: 1, Archived: true", "Archived: true"}}},
-	{"DROP_HELD", []edit{{sink + "archivist.go", "if a.allEnded(p.others) {", "if true {"}}},
+	{"DROP_HELD", []edit{{sink + "archivist.go", "if a.allEnded(a.othersOf(p)) {", "if true {"}}},
 	{"SHARD_DROPS_HELD", []edit{{shardArchive + "archivist.go", "return len(h.Holders) > 0 })", "return false })"}}},
 	{"DROP_AMENDABLE", []edit{
 		{shardArchive + "archivist.go", "len(revisions.AmendmentRequests(detail)) > 0", "false"},
