@@ -17,6 +17,8 @@
 // classify.json has the kind of each HTTP status, the methods that only read, what each observation
 // means under given declarations, and the idempotency keys that an upstream is sent.
 //
+// keys.json has jobs, and the stamped key of each.
+//
 // scopes.json has the void scopes of rootfence's adapters, whose permits a service's resolver is never given,
 // and scopes of a service's own.
 package vectors

@@ -9,6 +9,7 @@ from ._classify import is_read_method, kind_of_status
 from ._client import Carrier, CarrierSpec, Client
 from ._errors import Error, Kind, kind_of
 from ._guard import Guard, NotDone, ResultLost
+from ._keys import stamped_key
 from ._lifecycle import Block, Suspension
 from ._messages import AnswerKind, Attempt, Receipt, Resolution, Result
 from ._oversight import Activity, Call, CarrierActivity, Incident, IncidentList
@@ -74,4 +75,5 @@ __all__ = [
     "parse_token",
     "protected_headers",
     "protected_opener",
+    "stamped_key",
 ]
