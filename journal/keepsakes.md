@@ -23,6 +23,7 @@ A copy that has all which the killed run promised does pass, such as one taken a
 ## Cost
 
 One more `pwrite`, to memory, for each sync of the node's log. It comes before the acknowledgements, or a copy could lack the last of them.
+For 20 logs, `BenchmarkKeep` took 1.43, 1.36 and 1.48 µs, on 8 cores of a shared machine.
 
 ## Limits
 

@@ -31,6 +31,7 @@ That is the stall which [a damaged log](one-rule-for-a-damaged-log.md) must not 
 ## Limits
 
 - Between the new member's promotion and the old one's removal, about 50 ms, the group has four voters, one of them silent. A crash in that time stops it until the crashed node or the silent one is back.
+- Shares of leaders count the first member of each group, whatever the leader zones say.
 - A node that answers, but whose disk has stalled, is not replaced.
 - A lost node stays in the map, so whatever waits for every node waits for `node remove`.
 
