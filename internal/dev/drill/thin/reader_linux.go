@@ -12,6 +12,9 @@ import (
 // readPause is how long a busy reader sleeps between two passes. The wait counts against the product.
 const readPause = 200 * time.Microsecond
 
+// After idlePasses with no answer, a reader waits in the kernel. The next answer's sender then pays for waking it.
+const idlePasses = 8
+
 // reader reads many links on one goroutine. With a goroutine for each, a collection stopped the generator for
 // a third of a second. journal/a-drill-of-a-real-fleet.md has the figures.
 type reader struct {
@@ -64,7 +67,7 @@ func (r *reader) end(l *link, cause error) {
 
 func (r *reader) run() {
 	events, buffer := make([]unix.EpollEvent, 256), make([]byte, 64<<10)
-	for wait := 0; !r.stopped.Load(); {
+	for wait, empty := 0, 0; !r.stopped.Load(); {
 		n, _ := unix.EpollWait(r.epoll, events, wait) // Only a signal fails it.
 		for _, event := range events[:max(n, 0)] {
 			r.mu.Lock()
@@ -75,7 +78,10 @@ func (r *reader) run() {
 				r.end(l, err)
 			}
 		}
-		if wait = 0; n <= 0 {
+		if empty++; n > 0 {
+			empty = 0
+		}
+		if wait = 0; empty > idlePasses {
 			wait = int(sweepEvery.Milliseconds())
 		} else if n < len(events) {
 			time.Sleep(readPause)
