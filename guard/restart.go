@@ -62,7 +62,8 @@ func containerMark(log *slog.Logger) string {
 		return ident.ContainerMark(id)
 	}
 	if id != "" {
-		log.Error("nobody can attest this container's exit; give " + ident.ContainerVariable + " " + ident.ContainerRule)
+		log.Error("nobody can attest this container's exit, since its id is malformed",
+			ident.ContainerVariable, id, "allowed", ident.ContainerRule)
 	}
 	return ""
 }

@@ -10,6 +10,7 @@ import (
 
 const (
 	notSentPrefix             = "not-sent-header="
+	headerLetters             = "abcdefghijklmnopqrstuvwxyz0123456789-"
 	maxHeaders, maxHeaderName = 8, 64
 )
 
@@ -30,7 +31,7 @@ func NamesNotSent(name string) bool { return strings.HasPrefix(name, notSentPref
 func parseHeaders(given []string) (headers []string, err error) {
 	for _, header := range given {
 		name := strings.ToLower(header)
-		if name == "" || len(name) > maxHeaderName || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+		if name == "" || len(name) > maxHeaderName || strings.Trim(name, headerLetters) != "" {
 			return nil, reason.Invalid.Errorf("%.80q is not a header's name; "+
 				"use up to %d letters, digits and hyphens, such as X-Not-Sent", header, maxHeaderName)
 		}

@@ -47,7 +47,8 @@ func TestOnlyA502ForWhichNginxSentNothingFreesItsKey(t *testing.T) {
 		f.Until(fmt.Sprint(path, " gets ", want), func() bool {
 			request := must.Get(http.NewRequest(http.MethodPost, nodes[len(nodes)-1].ProxyURL+path, nil))
 			request.Header = http.Header{"Rootfence-Token": {carrier.Token}, "Idempotency-Key": {path}}
-			answer := must.Get(http.DefaultClient.Do(request))
+			answer, err := http.DefaultClient.Do(request)
+			must.Do(t, err)
 			defer answer.Body.Close()
 			return answer.StatusCode == want && answer.Header.Get("Rootfence-Reason") == ""
 		})
