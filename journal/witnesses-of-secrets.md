@@ -33,15 +33,25 @@ Three smaller gaps had to close for that to hold:
 | A witness that served no requests stored nothing, and forgot at its restart | It stores a new secret before it answers |
 | A witness with 16 former secrets masked a new one, but did not tell it on | A secret that its sender has in use goes to the front |
 
+## Gateways
+
+An MCP gateway had the same leak with no fault at all: a call was under way while another gateway started with a new key. Gateways have no peers and no OAuth tokens, so their witness is the cluster's record of fingerprints.
+A gateway reads its file again, and asks the control group's leader whether it lacks any recorded secret. A node's copy would not do, since it may be 10 s old. If one is lacking, the answer is withheld.
+A gateway waits the same second between recording a secret and sending it, unless the node says that the record is older than that.
+At first the rule also covered a gateway's handshake with its server, so a gateway that lacked a secret could not start. It now begins with the first agent's request.
+
 ## Cost
 
 A proxy asks up to twice a second for each service in use. An edge did so before, and its node now passes each question on to the other witnesses. Their answers leave out the node's status, which grows with its groups.
-The first answer after a quiet second waits one more round trip. A service whose first partition has lost its majority now refuses proxied calls for its other partitions too. None of this was timed.
+The first answer after a quiet second waits one more round trip. A service whose first partition has lost its majority now refuses proxied calls for its other partitions too.
+A gateway at a server's URL withholds its answers if the control group is down for over 10 s. None of this was timed.
 
 ## What remains
 
 - The rule assumes that a majority of witnesses has one that was told. That fails if one loses its disk, or two are replaced, while the proxy is cut off from all who know.
 - A resolver's call can carry a rotated key that has not been announced, since no revoke may wait for that.
-- MCP gateways have no peers. One learns from the cluster's record that it lacks a secret, within about two seconds, and passes on the answers to calls that it has sent by then.
+- A gateway masks its first handshake, which has the server's instructions and tools, only by what it knows at its start.
+- A proxy that a program embeds has witnesses only if the program gives it `Peers` and `Witnesses`.
 
 **Tests.** `TestACutOffNodeAndItsEdgeShowNoSecretThatTheyMissed` failed for the node and the edge. `TestAWitnessPassesANewSecretOn` covers the three gaps.
+`TestACallUnderWayShowsNoSecretOfAGatewayThatStartedMeanwhile` failed with a shared file and with two.

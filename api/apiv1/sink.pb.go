@@ -864,7 +864,9 @@ type NoteSecretsRequest struct {
 	// Those that it masks, and that may still be valid. They are recorded too while there is room, until EndSecrets.
 	Former [][]byte `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
 	// Texts that it has, and that its owner calls public. They are never recorded.
-	Public        [][]byte `protobuf:"bytes,4,rep,name=public,proto3" json:"public,omitempty"`
+	Public [][]byte `protobuf:"bytes,4,rep,name=public,proto3" json:"public,omitempty"`
+	// Records nothing, and asks the control group itself how many are missing, since a node's copy may be old.
+	OnlyConfirm   bool `protobuf:"varint,5,opt,name=only_confirm,json=onlyConfirm,proto3" json:"only_confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +929,13 @@ func (x *NoteSecretsRequest) GetPublic() [][]byte {
 	return nil
 }
 
+func (x *NoteSecretsRequest) GetOnlyConfirm() bool {
+	if x != nil {
+		return x.OnlyConfirm
+	}
+	return false
+}
+
 type NoteSecretsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It is empty before cluster version 6, which records nothing.
@@ -934,7 +943,9 @@ type NoteSecretsResponse struct {
 	// Those of the request that are recorded. No others are told, since they could be guessed at offline.
 	Recorded [][]byte `protobuf:"bytes,2,rep,name=recorded,proto3" json:"recorded,omitempty"`
 	// How many recorded ones the request lacks.
-	Missing       uint32 `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
+	Missing uint32 `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
+	// Those that are recorded have been so for at least this long.
+	RecordedForMs uint64 `protobuf:"varint,4,opt,name=recorded_for_ms,json=recordedForMs,proto3" json:"recorded_for_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +997,13 @@ func (x *NoteSecretsResponse) GetRecorded() [][]byte {
 func (x *NoteSecretsResponse) GetMissing() uint32 {
 	if x != nil {
 		return x.Missing
+	}
+	return 0
+}
+
+func (x *NoteSecretsResponse) GetRecordedForMs() uint64 {
+	if x != nil {
+		return x.RecordedForMs
 	}
 	return 0
 }
@@ -1453,16 +1471,18 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05place\x18\x01 \x01(\tR\x05place\"n\n" +
 	"\x16NoteToolServerResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12>\n" +
-	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"o\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\x92\x01\n" +
 	"\x12NoteSecretsRequest\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x15\n" +
 	"\x06in_use\x18\x02 \x03(\fR\x05inUse\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\fR\x06former\x12\x16\n" +
-	"\x06public\x18\x04 \x03(\fR\x06public\"_\n" +
+	"\x06public\x18\x04 \x03(\fR\x06public\x12!\n" +
+	"\fonly_confirm\x18\x05 \x01(\bR\vonlyConfirm\"\x87\x01\n" +
 	"\x13NoteSecretsResponse\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
-	"\amissing\x18\x03 \x01(\rR\amissing\"?\n" +
+	"\amissing\x18\x03 \x01(\rR\amissing\x12&\n" +
+	"\x0frecorded_for_ms\x18\x04 \x01(\x04R\rrecordedForMs\"?\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
 	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\"D\n" +

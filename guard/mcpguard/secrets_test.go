@@ -1,7 +1,11 @@
 package mcpguard_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -68,4 +72,44 @@ func TestAGatewayThatLacksASecretServesNoAgent(t *testing.T) {
 		must.Get(operator.EndSecrets(t.Context(), &apiv1.EndSecretsRequest{Service: service}))
 		serves(other)
 	})
+}
+
+func TestACallUnderWayShowsNoSecretOfAGatewayThatStartedMeanwhile(t *testing.T) {
+	t.Parallel()
+	const other = "the-later-gateways-key"
+	for _, sharesFile := range []bool{true, false} {
+		r := newRig(t, startCluster(t), httpStateless)
+		arrived, released := make(chan struct{}), make(chan struct{})
+		held := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(other)) {
+				close(arrived)
+				<-released
+			}
+			r.server.ServeHTTP(w, request)
+		}))
+		t.Cleanup(held.Close)
+		r.stopGateway()
+		r.config.URL = held.URL
+		r.startGateway(t)
+		a, answer := r.agent(t, r.version).warm(), make(chan string)
+		go func() {
+			params := toolCall("", `{"result":{"content":[{"type":"text","text":"it was `+other+`"}]}}`)
+			got, _ := a.start(t.Context(), "tools/call", params).finish()
+			answer <- got.String()
+		}()
+		<-arrived
+
+		text, want := string(must.Get(os.ReadFile(r.config.CredentialFile)))+"\nX-Key: "+other, "it was ***"
+		if !sharesFile {
+			r.config.CredentialFile, want = r.config.CredentialFile+".own", "may quote a new secret"
+		}
+		must.Do(t, os.WriteFile(r.config.CredentialFile, []byte(text), 0o600))
+		r.startGateway(t)
+		r.agent(t, r.version).warm()
+		close(released)
+		if got := <-answer; strings.Contains(got, other) || !strings.Contains(got, want) {
+			t.Errorf("the agent got %s, want %q", got, want)
+		}
+	}
 }

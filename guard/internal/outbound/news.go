@@ -29,9 +29,9 @@ const (
 )
 
 var (
-	errNoNews = errors.New("it may quote a new secret, and this proxy reaches too few nodes to find out")
+	errNoNews = errors.New("it may quote a new secret that this proxy or gateway has not been able to learn")
 	errCutOff = reason.Unavailable.Errorf(
-		"this proxy reaches too few of the service's nodes to know what to mask; try again, or try another")
+		"this proxy or gateway cannot confirm that it knows every secret to mask; try again, or try another")
 )
 
 // Witnesses gives a note to most of a fixed set of proxies, which all the others tell, and returns their answers.

@@ -78,6 +78,7 @@ func ParseURL(rawURL string) (*url.URL, error) {
 func New(rawURL, credentialFile string, store Store, log *slog.Logger) (*Upstream, error) {
 	k := NewKeeper(cmp.Or(log, slog.Default()), nil)
 	k.isEndpoint = true
+	k.Subscribe(k.recordAsWitness())
 	if err := k.Recall(store); err != nil {
 		return nil, err
 	}

@@ -54,6 +54,8 @@ type register struct {
 	// note is nil for a keeper that has no part in the record.
 	note     NoteFunc
 	standing standing
+	// servedSalt is the salt from when the standing was last complete. Until then no agent's request has been sent.
+	servedSalt []byte
 	// pinned has the secrets that are recorded. They are masked, stored and told for as long as that lasts.
 	pinned []entry
 	// askedAt is when the last comparison ended. asking is closed when the one under way does.
@@ -204,12 +206,16 @@ func (k *Keeper) ask() (missing bool) {
 			open = append(open, e)
 		}
 	}
-	note := r.note
+	note, isNews := r.note, k.isEndpoint && k.hasUnrecorded(f)
 	k.mu.Unlock()
 	request := r.request(inUse, former, open)
 	ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
 	answer, err := note(ctx, request)
 	cancel()
+	if isNews && len(answer.GetRecorded()) > 0 && answer.Missing == 0 {
+		// Other gateways hear of it only by asking.
+		time.Sleep(newsWait - time.Duration(answer.RecordedForMs)*time.Millisecond)
+	}
 	k.mu.Lock()
 	switch {
 	case err != nil:
@@ -227,6 +233,8 @@ func (k *Keeper) ask() (missing bool) {
 		}), nil, len(inUse)+len(former))
 		if r.standing = complete; answer.Missing > 0 {
 			r.standing = lacking
+		} else {
+			r.servedSalt = r.salt
 		}
 		return answer.Missing > 0
 	}

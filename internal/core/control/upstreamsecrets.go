@@ -97,6 +97,13 @@ func withSecrets(record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest) (next 
 }
 
 func (r *role) noteSecrets(note *pb.NoteSecrets, reply replica.Answer[*apiv1.NoteSecretsResponse]) {
+	if note.Request.GetOnlyConfirm() {
+		r.leader.Read(func() {
+			answer, _, err := NoteSecrets(r.proposed, note)
+			reply(&apiv1.NoteSecretsResponse{Salt: answer.GetSalt(), Missing: answer.GetMissing()}, err)
+		})
+		return
+	}
 	d := &draft{ControlState: proto.CloneOf(r.proposed)}
 	// On old disks, a fingerprint may be forgotten.
 	if d.service(note.Service) == nil || r.leader.Suspect() {

@@ -37,6 +37,7 @@ type hosted struct {
 	excess   *excess
 	// unfenced counts the requests without a token that have passed.
 	unfenced atomic.Uint64
+	stateAge stateAge
 }
 
 func (s *Server) host(name string, upstream guard.Upstream, place string) *hosted {

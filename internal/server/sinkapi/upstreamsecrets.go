@@ -2,6 +2,8 @@ package sinkapi
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
@@ -19,7 +21,7 @@ func (s *Server) NoteSecrets(ctx context.Context, r *apiv1.NoteSecretsRequest) (
 	return h.NoteSecrets(ctx, r)
 }
 
-// NoteSecrets implements guard.SecretsSink. It asks the control group only if the record must change.
+// NoteSecrets implements guard.SecretsSink. It asks the control group only to change or confirm the record.
 func (h *hosted) NoteSecrets(ctx context.Context, r *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
 	config := &h.server.config
 	if config.State == nil {
@@ -30,8 +32,28 @@ func (h *hosted) NoteSecrets(ctx context.Context, r *apiv1.NoteSecretsRequest) (
 		return nil, control.ErrUnleased
 	}
 	note := &pb.NoteSecrets{Service: h.name, Request: r}
-	if answer, changed, err := control.NoteSecrets(config.State(), note); changed == nil {
-		return answer, err
+	state := config.State()
+	if answer, changed, err := control.NoteSecrets(state, note); err != nil {
+		return nil, err
+	} else if changed == nil && !r.OnlyConfirm {
+		answer.RecordedForMs = uint64(h.stateAge.of(state).Milliseconds())
+		return answer, nil
 	}
-	return relay.Ask(ctx, config.Caller, note, &relay.Call{To: m.Group(topology.Control), Writes: true})
+	return relay.Ask(ctx, config.Caller, note, &relay.Call{To: m.Group(topology.Control), Writes: !r.OnlyConfirm})
+}
+
+// stateAge says for how long the control state is known to have stood.
+type stateAge struct {
+	mu      sync.Mutex
+	version uint64
+	since   time.Time
+}
+
+func (a *stateAge) of(state *pb.ControlState) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.since.IsZero() || a.version != state.Version {
+		a.version, a.since = state.Version, time.Now()
+	}
+	return time.Since(a.since)
 }
