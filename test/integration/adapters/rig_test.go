@@ -69,9 +69,13 @@ func TestAdapters(t *testing.T) {
 		suspensions.Go(func() { t.Run(q.name+"/suspended", func(t *testing.T) { q.suspended(r.scene(t)) }) })
 	}
 	t.Run("short", func(t *testing.T) {
+		// A driver takes a core while it loads its framework. All at once would starve other packages' clusters.
+		places := make(chan struct{}, 4)
 		play := func(name string, plot func(*scene)) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
+				places <- struct{}{}
+				t.Cleanup(func() { <-places })
 				plot(r.scene(t))
 			})
 		}
