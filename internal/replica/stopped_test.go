@@ -60,6 +60,51 @@ func TestACallToANodeThatHasStoppedEndsAtOnceAsUnknown(t *testing.T) {
 	}
 }
 
+// A firewall that rejects one link has each dial report a stop, though the leader is alive.
+func TestCallsGoAroundALinkThatRefuses(t *testing.T) {
+	for _, caller := range []nodeID{C, D} {
+		w := newWorld(t, 1, 4, A, B, C)
+		w.resumes(caller)
+		w.dropLinks([2]nodeID{caller, A}, [2]nodeID{A, caller})
+		keepRefusing := func() {
+			for range 20 {
+				w.node(caller).PeerStopped(A)
+				w.run(100*time.Millisecond, w.everyone()...)
+			}
+		}
+		w.submit(caller)
+		w.node(caller).PeerStopped(A)
+		w.submit(caller)
+		keepRefusing()
+		held := w.call(caller, replicatest.Wait(time.Second), time.Hour)
+		keepRefusing()
+		if !held.done || held.err != nil {
+			t.Errorf("node %d's call is %+v, with the error %v", caller, held, held.err)
+		}
+	}
+}
+
+// Every follower is told that A has stopped, so B leads while A still thinks that it does.
+func TestALiveLeaderThatWasTakenForStoppedAnswersNoRead(t *testing.T) {
+	for _, members := range [][]nodeID{{A, B, C}, {A, B, C, D, E}} {
+		w := newWorld(t, 1, len(members), members...)
+		w.run(time.Second, members...)
+		w.cutOff(A)
+		for _, id := range members[1:] {
+			w.node(id).PeerStopped(A)
+		}
+		value := w.submit(B)
+		w.run(100*time.Millisecond, members...)
+		if !w.confirmed(value) || !w.leads(A) {
+			t.Fatalf("the write got %v, and A is a %s", w.outcomes[value], w.node(A).status().Role)
+		}
+		read := w.call(A, replicatest.Read(), time.Second)
+		if w.run(2*time.Second, members...); !read.done || read.err == nil {
+			t.Errorf("the read at A is %+v", read)
+		}
+	}
+}
+
 func TestAMemberThatIsCutOffNamesNoLeader(t *testing.T) {
 	w := newWorld(t, 1, 3, A, B, C)
 	w.run(time.Second, A, B, C)

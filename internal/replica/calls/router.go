@@ -151,7 +151,12 @@ func (n *Router) Learn(group topology.GroupID, from topology.NodeID, l Location)
 }
 
 // PeerStopped ends the calls that a node which has stopped can no longer answer, and sends it no more.
-func (n *Router) PeerStopped(node topology.NodeID) { n.calls.abandon(node) }
+// A node that answers by a detour has not stopped: it is a firewall or a proxy that refuses.
+func (n *Router) PeerStopped(node topology.NodeID) {
+	if !n.detours.reach(node) {
+		n.calls.abandon(node)
+	}
+}
 
 // Tell gives another node this one's word on who leads a group, unasked.
 func (n *Router) Tell(to topology.NodeID, group topology.GroupID, l Location) {
