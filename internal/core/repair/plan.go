@@ -111,7 +111,7 @@ func (p *planner) repair(g *topology.Group, lost topology.NodeID) bool {
 	if at := slices.IndexFunc(heirs, func(id topology.NodeID) bool { return slices.Contains(voters, id) }); at >= 0 {
 		heirs = heirs[at : at+1]
 	}
-	if heirs = slices.DeleteFunc(heirs, func(id topology.NodeID) bool {
+	if heirs = slices.DeleteFunc(p.inBestZone(heirs), func(id topology.NodeID) bool {
 		return p.arriving[id] >= MaxArriving
 	}); len(heirs) == 0 {
 		return false
@@ -125,6 +125,20 @@ func (p *planner) repair(g *topology.Group, lost topology.NodeID) bool {
 // heirs returns the nodes that could take a member's place.
 func (p *planner) heirs(g *topology.Group, from topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(liveNodes(p.m), func(to topology.NodeID) bool { return !p.mayTake(g, from, to) })
+}
+
+// inBestZone returns those of the nodes that come first among the leader zones.
+func (p *planner) inBestZone(nodes []topology.NodeID) []topology.NodeID {
+	best := len(p.m.Proto.LeaderZones)
+	for _, id := range nodes {
+		best = min(best, p.m.ZoneRank(id))
+	}
+	return slices.DeleteFunc(nodes, func(id topology.NodeID) bool { return p.m.ZoneRank(id) > best })
+}
+
+// mayShare keeps a replica from leaving a leader zone merely to even out the shares.
+func (p *planner) mayShare(g *topology.Group, from, to topology.NodeID) bool {
+	return weight(g) > 0 && p.isWhole(g) && p.mayTake(g, from, to) && p.m.ZoneRank(to) <= p.m.ZoneRank(from)
 }
 
 func (p *planner) mayTake(g *topology.Group, from, to topology.NodeID) bool {
@@ -147,7 +161,7 @@ func (p *planner) spreadReplica(to topology.NodeID) bool {
 	most := p.holds[to] + 1
 	for _, g := range p.logs {
 		for _, from := range g.Members {
-			if p.holds[from] > most && weight(g) > 0 && p.isWhole(g) && p.mayTake(g, from, to) {
+			if p.holds[from] > most && p.mayShare(g, from, to) {
 				best, donor, most = g, from, p.holds[from]
 			}
 		}
@@ -158,8 +172,7 @@ func (p *planner) spreadReplica(to topology.NodeID) bool {
 	// A replica that leads takes the leadership along, so the donor gives one only if it has leaders to spare.
 	spares := p.leads[donor] > p.leads[to]+1
 	if at := slices.IndexFunc(p.logs, func(g *topology.Group) bool {
-		return slices.Contains(g.Members, donor) && (g.Members[0] == donor) == spares &&
-			weight(g) > 0 && p.isWhole(g) && p.mayTake(g, donor, to)
+		return slices.Contains(g.Members, donor) && (g.Members[0] == donor) == spares && p.mayShare(g, donor, to)
 	}); at >= 0 {
 		best = p.logs[at]
 	}

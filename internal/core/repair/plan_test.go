@@ -72,6 +72,8 @@ func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
 	return m, view, attendance
 }
 
+func leadInA(m *apiv1.ClusterMap) { m.LeaderZones = []string{"a"} }
+
 func TestPlan(t *testing.T) {
 	for name, c := range map[string]struct {
 		scene
@@ -105,6 +107,15 @@ func TestPlan(t *testing.T) {
 		"version 5": {scene{zones: "abcd", groups: "123", silent: ids{3}, minutes: 3, edit: func(m *apiv1.ClusterMap) {
 			m.ClusterVersion--
 		}}, ""},
+		"into the leader zone": {
+			scene{zones: "abcda", groups: "123 231 312", silent: ids{1}, minutes: 3, edit: leadInA}, "g1:1>5 g2:1>5",
+		},
+		"the leader zone is lost": {
+			scene{zones: "abcda", groups: "123", silent: ids{1, 5}, minutes: 3, edit: leadInA}, "g1:1>4",
+		},
+		"no share from the leader zone": {
+			scene{zones: "abcd", groups: "123 231", added: ids{4}, minutes: 3, edit: leadInA}, "g1:2>4",
+		},
 		"an added node":       {scene{zones: "abcc", groups: "123 231", added: ids{4}, minutes: 3}, "g1:3>4"},
 		"it has just started": {scene{zones: "abcc", groups: "123 231", added: ids{4}, minutes: 2}, ""},
 		"an emptied node":     {scene{zones: "abcc", groups: "123 231", minutes: 3}, ""},
