@@ -12,7 +12,8 @@ import (
 
 // CheckReach asks for a newer map, and fails if the client is cut off from the cluster. An answer alone proves too
 // little, since the nodes of the client's own machine or zone may be cut off with it. So a node must name the leader
-// of a group that it is in, or else most nodes must answer. Stranded is called for each answer that shows neither.
+// of a group that it is in, or else most nodes must answer. Stranded is called for each answer that shows neither,
+// unless it is that of a spare node, which is in no group.
 func (c *Client) CheckReach(ctx context.Context, stranded func()) error {
 	var mu sync.Mutex
 	answered := map[uint64]bool{}
@@ -24,15 +25,21 @@ func (c *Client) CheckReach(ctx context.Context, stranded func()) error {
 		defer mu.Unlock()
 		answered[n.id.Load()] = true
 		if r := c.routes.Load(); 2*len(answered) <= len(r.all) && !slices.ContainsFunc(r.Groups, n.followsLeaderOf) {
-			stranded()
+			if slices.ContainsFunc(r.Groups, n.isMemberOf) {
+				stranded()
+			}
 			return reason.Unavailable.Errorf("%s has lost touch with its groups; check the network", n.main.url)
 		}
 		return nil
 	})
 }
 
+func (n *node) isMemberOf(g *topology.Group) bool {
+	return slices.Contains(g.Members, topology.NodeID(n.id.Load()))
+}
+
 func (n *node) followsLeaderOf(g *topology.Group) bool {
-	return slices.Contains(g.Members, topology.NodeID(n.id.Load())) && n.opinion.Load().leaders[uint32(g.ID)] != 0
+	return n.isMemberOf(g) && n.opinion.Load().leaders[uint32(g.ID)] != 0
 }
 
 func (r *routes) shuffled() []*node {

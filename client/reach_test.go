@@ -1,6 +1,10 @@
 package client
 
-import "testing"
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+)
 
 func TestAClientThatReachesOnlyAStrandedNodeIsCutOff(t *testing.T) {
 	f, c := newFakeCluster(t, nil)
@@ -19,5 +23,20 @@ func TestAClientThatReachesOnlyAStrandedNodeIsCutOff(t *testing.T) {
 	f.nodes[0].leader.Store(2)
 	if err := c.CheckReach(patient(t), func() {}); err != nil {
 		t.Errorf("the one node that answers can pass calls on: %v", err)
+	}
+}
+
+func TestASpareNodeIsNotStranded(t *testing.T) {
+	f, c := newFakeCluster(t, nil)
+	m := proto.CloneOf(f.current.Load())
+	m.Version++
+	for _, g := range m.Groups {
+		g.Members = []uint64{2}
+	}
+	f.current.Store(m)
+	f.nodes[1].kill()
+	f.nodes[2].kill()
+	if c.CheckReach(patient(t), func() { t.Error("a node of no group has no leader to lose") }) == nil {
+		t.Error("a spare's answer passed for the cluster's")
 	}
 }

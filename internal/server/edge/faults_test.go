@@ -121,6 +121,19 @@ func TestEveryAnswerOfAFailingEdgeIsTrue(t *testing.T) {
 	}
 }
 
+func TestAnEdgeThatIsCutOffWithItsNodeIsNotReady(t *testing.T) {
+	t.Parallel()
+	network := must(fault.StartProxy())
+	t.Cleanup(func() { network.Close() })
+	s := start(t, local.Spec{Colocate: true, Edges: 2, PeerProxy: network.Address()})
+	isInside := func(name string) bool { return name == "edge-0" || name == "authority-0" }
+	network.Route(func(from, to string) bool { return isInside(from) == isInside(to) })
+	s.awaitReadiness(s.File.Edges[0].URL, http.StatusServiceUnavailable)
+	s.awaitReadiness(s.File.Edges[1].URL, http.StatusOK)
+	network.Route(nil)
+	s.awaitReadiness(s.File.Edges[0].URL, http.StatusOK)
+}
+
 func TestAStoppingEdgeAnswersItsSlowCommits(t *testing.T) {
 	t.Parallel()
 	s := start(t, local.Spec{Colocate: true, Services: []local.Service{local.StandIn("mail")}})
