@@ -37,6 +37,11 @@ func (s *site) addSpare(name string) {
 		_ = spare.Process.Kill()
 		_ = spare.Wait()
 	})
+	s.nameZonesAfterNodes()
+}
+
+func (s *site) nameZonesAfterNodes() {
+	s.Helper()
 	cluster := s.Client.Cluster(client.Options{})
 	health, err := cluster.GetHealth(s.Ctx, &apiv1.GetHealthRequest{})
 	s.Must(err)
