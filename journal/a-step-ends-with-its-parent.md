@@ -50,6 +50,8 @@ Its checker had three excuses for a step that lacked a root: a suspension, a ful
 | 6 steps were missing from a root's certificate | A spawn that fell back to the parent's birth root never asked for the other roots, since they had always refused before |
 | 2 effects were refused for want of a root | The grant of an older root was not awaited, because it preceded the birth root's fence in the feed. An anchored step can get it after that fence, or after a suspension |
 
+A later seed had a step refused for want of a root. A repeated spawn passed over a root that its first try had given the step, and so did not wait for the grant. `TestARepeatedSpawnOfAStepWaitsForItsGrantToo` covers that.
+
 The rule deleted the spawn's own check for a step that had ended on the way.
 
 **Tests.** `internal/core/authority/handover_test.go`, whose seven tests all failed before the change, and `TestSeedsWithSteps` in test/sim.

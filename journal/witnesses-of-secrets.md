@@ -48,7 +48,7 @@ A gateway at a server's URL withholds its answers if the control group is down f
 
 ## What remains
 
-- The rule assumes that a majority of witnesses has one that was told. That fails if one loses its disk, or two are replaced, while the proxy is cut off from all who know.
+- The rule assumes that a majority of witnesses has one that was told. That can fail if one witness missed the secret, and another then loses its disk or is replaced. The gap ends when the sender reaches either, which it tries every 2 s while it serves requests.
 - A resolver's call can carry a rotated key that has not been announced, since no revoke may wait for that.
 - A gateway masks its first handshake, which has the server's instructions and tools, only by what it knows at its start.
 - A proxy that a program embeds has witnesses only if the program gives it `Peers` and `Witnesses`.

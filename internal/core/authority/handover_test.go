@@ -218,3 +218,17 @@ func TestASpawnOfAStepThatIsAboutToEndIsNotRefusedForGood(t *testing.T) {
 	w.Check(stepOf(w, c, "step") == step, "the step's name gives another carrier")
 	w.Want(w.Do(coretest.Commit(step, "k")).Err(), reason.Revoked)
 }
+
+func TestARepeatedSpawnOfAStepWaitsForItsGrantToo(t *testing.T) {
+	w, _, q, c := rebindWorld(t)
+	w.Must(w.Rebind(c, q))
+	suspend(w, q) // The step is then born at its parent's home.
+	w.Run(coretest.Lease)
+	coretest.HoldAll[*pb.Deliver](w, "")
+	for range 2 {
+		_, err := startSteps(w, c, "step").Spawned()
+		w.Want(err, reason.OutcomeUnknown)
+	}
+	w.Hold = nil
+	stepOf(w, c, "step")
+}

@@ -307,7 +307,9 @@ func (r *spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec
 	}
 	var all waitGroup
 	var unsure, refused error
-	r.sendToRoots(steps, rootsOf(parent, r.root(parent.Birth)), r.hasRootHere, &all, func(_ []byte, err error) {
+	// An earlier try may have given a step the root, and its grant must be waited for all the same.
+	never := func(ident.Carrier, []byte) bool { return false }
+	r.sendToRoots(steps, rootsOf(parent, r.root(parent.Birth)), never, &all, func(_ []byte, err error) {
 		switch why, text := reason.Of(err), reason.ToProto(err).Message; {
 		case why.Temporary() || why.Uncertain():
 			unsure = reason.OutcomeUnknown.Errorf(
