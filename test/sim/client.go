@@ -28,6 +28,7 @@ type clients struct {
 	// patience, if set, is the timeout of the calls that begin meanwhile.
 	patience  time.Duration
 	resolving bool
+	underWay  []*lateRequest
 	// gathering has the request to each partition that has not yet left.
 	gathering map[topology.GroupID]*batch
 	// layouts has what the tokens of each root id name.

@@ -125,7 +125,17 @@ func (w *world) blackout() {
 // stepClocks moves the wall clock either way, and the steady one forward.
 func (w *world) stepClocks() {
 	w.victim.wallOffset = oneOf[time.Duration](w.random, -1, 1) * w.between(time.Second, 100_000*time.Hour)
-	w.victim.process.clockOffset += oneOf(w.random, 0, w.between(time.Millisecond, time.Minute))
+	w.jumpSteadyClock(w.victim.process, oneOf(w.random, 0, w.between(time.Millisecond, time.Minute)))
+}
+
+// jumpSteadyClock lets as much time pass for the requests on their way to an upstream. No node can tell a jump from
+// time that has passed, so P1 assumes that a declared time is true by the sink's clock.
+func (w *world) jumpSteadyClock(p *process, by time.Duration) {
+	p.clockOffset += by
+	for _, r := range w.underWay {
+		r.due -= by
+		w.at(max(r.due, w.now), func() { w.land(r) })
+	}
 }
 
 func (w *world) slowDisk() {

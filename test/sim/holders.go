@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -93,13 +94,28 @@ func (w *world) act(holder *history.Holder, h habits) ident.Outcome {
 	switch h.upstream {
 	case ident.Failed, ident.NotProcessed:
 	case ident.Open:
-		w.after(h.landsAfter, func() { w.history.Act(holder) })
+		r := &lateRequest{holder, w.now + h.landsAfter}
+		w.underWay = append(w.underWay, r)
+		w.at(r.due, func() { w.land(r) })
 	default:
 		if !w.history.Act(holder) {
 			return ident.Failed
 		}
 	}
 	return max(ident.Committed, h.upstream)
+}
+
+// lateRequest is on its way to an upstream, and its holder has stopped waiting.
+type lateRequest struct {
+	holder *history.Holder
+	due    time.Duration
+}
+
+func (w *world) land(r *lateRequest) {
+	if at := slices.Index(w.underWay, r); at >= 0 {
+		w.underWay = slices.Delete(w.underWay, at, at+1)
+		w.history.Act(r.holder)
+	}
 }
 
 func (w *world) askAs(holder *history.Holder, kind sink.OpKind, answered func(history.Answer)) history.Answer {

@@ -15,6 +15,7 @@ func TestPermitScripts(t *testing.T) {
 	t.Parallel()
 	runScripts(t, []script{
 		{"request lands just within the declared time", three, requestLandsLate},
+		{"a steady clock jumps within the declared time", three, clockJumpsOverARequest},
 		{"holder is paused for longer than the declared time", three, holderOutsleepsTheDeclaredTime},
 		{"person fails the attempt of a live holder", three, personFailsALiveHolder(false)},
 		{"person fails it just after a change of leader", three, personFailsALiveHolder(true)},
@@ -105,6 +106,16 @@ func requestLandsLate(w *world) {
 	root, carrier := w.agent()
 	w.send(7, carrier, mail, habits{upstream: ident.Open, landsAfter: finishedWithin})
 	w.sleep(20 * ms)
+	w.cut(root, 1000)
+	w.certify(root)
+	w.sleep(time.Second)
+}
+
+func clockJumpsOverARequest(w *world) {
+	root, carrier := w.agent()
+	w.send(7, carrier, mail, habits{upstream: ident.Open, landsAfter: finishedWithin})
+	w.sleep(70 * ms)
+	w.jumpSteadyClock(w.node(7).process, w.between(finishedWithin/3, 2*finishedWithin))
 	w.cut(root, 1000)
 	w.certify(root)
 	w.sleep(time.Second)
