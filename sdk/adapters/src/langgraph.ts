@@ -36,7 +36,8 @@ export function fenced<const Others extends readonly AgentMiddleware[] = []>(
         return new ToolMessage({ content: String(error), tool_call_id: id, name, status: "error" });
       }
     },
-    afterAgent: () => agent().finish(),
+    // An agent that no task has started has one carrier for all of its thread's turns.
+    afterAgent: async () => (place().tasks.length > 1 ? agent().finish() : agent().endTurn()),
   });
   return [...((others ?? []) as Others), middleware];
 }

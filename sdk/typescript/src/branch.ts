@@ -21,6 +21,8 @@ export interface Tree {
 
 export class Branch {
   readonly tree: Tree;
+  /** It has answered, and may get another turn. A seal would refuse that, so it finishes with its parent. */
+  betweenTurns = false;
   readonly #origin: string | { parent: Branch; spec: BranchSpec };
   readonly #tasks = new Map<string, Branch>();
   #token: string | undefined;
@@ -98,7 +100,7 @@ export class Branch {
     }
     this.throwIfEnded();
     // An agent that has not finished may be waiting for a person's approval, and then the work goes on later.
-    const over = [...this.#tasks.values()].every((task) => task.#finishing || task.ended);
+    const over = [...this.#tasks.values()].every((task) => task.#finishing || task.ended || task.betweenTurns);
     await (over ? this.finish() : this.#tasksFinishes());
     return result;
   }
@@ -107,6 +109,7 @@ export class Branch {
   finish(): Promise<void> {
     const mark = (token: string) => this.tree.client.finishCarrier(token);
     this.#finishing ??= (async () => {
+      for (const task of this.#tasks.values()) if (task.betweenTurns) void task.finish();
       await this.#tasksFinishes();
       try {
         await (this.tree.whenSuspended === "wait" ? this.use(mark) : mark(await this.token()));

@@ -100,6 +100,7 @@ export class Work {
 
   /** Comes before each call of the model. It spawns the agent's carrier, and throws if that is known to be revoked. */
   async beforeModel(): Promise<void> {
+    this.#branch.betweenTurns = false;
     await this.use(async () => {});
     // A job that began again would ask the model anew, and its calls would get other keys.
     this.#branch.tree.whenSuspended = "wait";
@@ -128,6 +129,11 @@ export class Work {
 
   throwIfEnded(): void {
     this.#branch.throwIfEnded();
+  }
+
+  /** Takes the place of `finish` for an agent whose carrier may get another turn. */
+  endTurn(): void {
+    this.#branch.betweenTurns = true;
   }
 
   finish(): Promise<void> {

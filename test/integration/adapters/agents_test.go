@@ -68,7 +68,7 @@ func (f framework) plots() map[string]func(*scene) {
 		"revoked": f.revoked, "fenced model": f.fencedModel, "stopped": f.stopped, "resumed": f.resumed,
 	}
 	if strings.HasPrefix(f.name, "langgraph") {
-		plots["two in one call"] = f.twoInOneCall
+		plots["two in one call"], plots["two turns"] = f.twoInOneCall, f.twoTurns
 		plots["tool retried"] = func(s *scene) { f.wantWhole(s.start("tool retried", f.driver)) }
 	}
 	if f.name == "langgraph" {
@@ -163,6 +163,22 @@ func (f framework) resumed(s *scene) {
 	}
 	release()
 	f.wantWhole(p)
+}
+
+// twoTurns has the run itself invoke one agent twice. A finish between the turns would let a seal refuse the second.
+func (f framework) twoTurns(s *scene) {
+	release := s.hold("answered")
+	p := s.start("two turns", f.driver)
+	s.await("answered", 1)
+	for _, c := range s.carriers() {
+		if c.Finished {
+			s.Errorf("%s has finished, and has another turn to come", c.Name)
+		}
+	}
+	release()
+	p.wantResult("buyer-done")
+	p.wantOrders("tea", "tea", "rum", "rum")
+	f.wantTree(s, "run 0 finished", "run/buyer 4 finished")
 }
 
 func (f framework) twoInOneCall(s *scene) {

@@ -45,6 +45,8 @@ class Branch:
         self._token = ""
         self._revoked: Error | None = None
         self._finished = False
+        self.between_turns = False
+        """It has answered, and may get another turn. A seal would refuse that, so it finishes with its parent."""
 
     def child(self, spec: CarrierSpec) -> "Branch":
         child = Branch(self.tree, (self, spec))
@@ -96,12 +98,15 @@ class Branch:
     def complete(self) -> None:
         """End the carrier's whole work, unless one of its agents is unfinished, as when it waits for an approval."""
         self.raise_if_ended()
-        if all(task._finished or task.ended for task in list(self._tasks.values())):
+        if all(task._finished or task.ended or task.between_turns for task in list(self._tasks.values())):
             self.finish()
 
     def finish(self) -> None:
         """It raises no Error: the work is done, and must not be repeated for want of a mark."""
         self._finished = True
+        for task in list(self._tasks.values()):
+            if task.between_turns:
+                task.finish()
         try:
             if self.tree.when_suspended == "wait":
                 self.use(self.tree.client.finish_carrier)

@@ -96,6 +96,7 @@ class Work:
 
     def before_model(self) -> None:
         """Spawn the agent's carrier, and raise if that is known to be revoked."""
+        self.branch.between_turns = False
         self.use(lambda _: None)
         # A job that began again would ask the model anew, and its calls would get other keys.
         self.branch.tree.when_suspended = "wait"

@@ -80,10 +80,18 @@ class _Rootfence(_Middleware):
                 return _report_stop(request, error)
 
     def after_agent(self, state: object, runtime: Any) -> None:
-        self._agent().branch.finish()
+        if not self._ends_only_a_turn():
+            self._agent().branch.finish()
 
     async def aafter_agent(self, state: object, runtime: Any) -> None:
-        await in_thread(self._agent().branch.finish)
+        if not self._ends_only_a_turn():
+            await in_thread(self._agent().branch.finish)
+
+    def _ends_only_a_turn(self) -> bool:
+        """Mark an agent that no task has started, which has one carrier for all of its thread's turns."""
+        branch = self._agent().branch
+        branch.between_turns = not _place()[1:-1]
+        return branch.between_turns
 
     def _agent(self) -> Work:
         return current().agent(self._name, "|".join(_place()[:-1]))

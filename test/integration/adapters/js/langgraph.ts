@@ -73,7 +73,14 @@ const graph = new StateGraph(MessagesAnnotation)
   .compile({ checkpointer });
 const config = { configurable: { thread_id: "thread" } };
 
+async function twoTurns() {
+  await buy("tea");
+  await report("answered");
+  return buy("rum");
+}
+
 await main(async () => {
+  if (env.MODE === "two turns") return inRun(twoTurns);
   let state = await inRun(() => graph.invoke({ messages: "shop" }, config));
   while (isInterrupted(state)) {
     await report("paused");

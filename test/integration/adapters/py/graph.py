@@ -103,4 +103,12 @@ def whole() -> object:
     return state["messages"][-1].text
 
 
-main(whole)
+def two_turns() -> object:
+    with runs.run(TOKEN, "run", services=SERVICES):
+        for item in ("tea", "rum"):
+            answer = asyncio.run(abuy(item)) if IS_ASYNC else buy(item)
+            report("answered")
+    return answer
+
+
+main(two_turns if MODE == "two turns" else whole)
