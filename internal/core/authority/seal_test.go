@@ -157,3 +157,64 @@ func TestTheAuthorityAloneCannotChangeWhoWasSealed(t *testing.T) {
 		p.Check(err != nil, "%s, and the leaves still fit", name)
 	}
 }
+
+func TestARebindWithStepsIsRefusedOnlyForNowIfASealCanMakeRoom(t *testing.T) {
+	p := newPlanner(t)
+	var workers []ident.Carrier
+	for i := 1; i < coretest.ManifestLimit; i++ {
+		workers = append(workers, p.Child(p.self, fmt.Sprint("worker", i), "mail"))
+	}
+	var settlements []sink.Op
+	for _, worker := range workers[:2] {
+		settlements = append(settlements, p.Permit(worker, "letter", ident.Committed))
+		p.finish(worker)
+		p.Run(time.Second)
+	}
+	workflow := p.Carrier(p.Root("old", 1, coretest.Both...), "workflow", coretest.Both...)
+	stepOf(p.World, workflow, "activity")
+	p.Want(p.Rebind(workflow, p.root), reason.Overloaded)
+	for _, settle := range settlements {
+		p.Do(settle)
+	}
+	p.Run(time.Second)
+	p.Must(p.Rebind(workflow, p.root))
+}
+
+func TestASealedStepKeepsItsNameAndAnswersWhenItsParentMoves(t *testing.T) {
+	p := newPlanner(t)
+	var steps []ident.Carrier
+	for i := range 2 * coretest.ManifestLimit {
+		steps = append(steps, stepOf(p.World, p.self, fmt.Sprint("step", i)))
+		p.Expect(coretest.Commit(steps[i], "key"), sink.Recorded)
+		p.finish(steps[i])
+		p.Run(20 * time.Millisecond)
+	}
+	live, heir := stepOf(p.World, p.self, "live"), p.Root("heir", 1, coretest.Both...)
+	p.Must(p.Rebind(p.self, heir))
+	p.Acknowledge(p.root)
+	p.Restart()
+	for i, step := range steps {
+		again := stepOf(p.World, p.self, fmt.Sprint("step", i))
+		p.Check(again == step, "step %d was %s, and is now %s", i, step, again)
+		p.Expect(coretest.Commit(step, "key"), sink.Replayed)
+	}
+	p.Want(p.Do(coretest.Commit(steps[0], "new key")).Err(), reason.Revoked)
+	wantActsUnder(p.World, live, "key", heir)
+}
+
+func TestAReboundParentsJobsAreSealedUnderItsNewRoot(t *testing.T) {
+	p := newPlanner(t)
+	birth := p.root
+	p.root = p.Root("heir", 1, coretest.Both...)
+	p.Must(p.Rebind(p.self, p.root))
+	p.runJobs(2 * coretest.ManifestLimit)
+	p.Must(p.Rebind(p.self, p.Root("third", 0, coretest.Both...)))
+	p.Acknowledge(birth)
+	p.Acknowledge(p.root)
+	for i, job := range p.jobs {
+		again := p.Child(p.self, fmt.Sprint("job", i), "pay")
+		p.Check(again == job, "job %d was %s, and is now %s", i, job, again)
+		p.Expect(coretest.Commit(job, "key"), sink.Replayed)
+	}
+	p.Check(p.verified(p.root).Counts.Sealed > 0, "nothing was sealed")
+}

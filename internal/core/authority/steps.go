@@ -182,7 +182,7 @@ func (m *machine) checkFamily(a *pb.Adopt, root ident.Root, record *pb.RootRecor
 		}
 	}
 	if err := m.roomFor(n, weight, root, record); err != nil {
-		return reason.TooLarge.Errorf("the carrier takes %d steps along, but %s", n-1, reason.ToProto(err).Message)
+		return reason.Of(err).Errorf("the carrier takes %d steps along, but %s", n-1, reason.ToProto(err).Message)
 	}
 	return nil
 }
