@@ -3,6 +3,7 @@ package cli_test
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -13,6 +14,41 @@ import (
 func TestSealingCarriers(t *testing.T) {
 	t.Parallel()
 	onShift(t, local.Spec{Shards: 1, Colocate: true, ManifestLimit: 4}, aRootWithMoreJobsThanRoom)
+}
+
+func TestAnExportOfStopsThatASealHasSplit(t *testing.T) {
+	t.Parallel()
+	onShift(t, local.Spec{Shards: 1, Colocate: true, ManifestLimit: 4}, stopsThatASealHasSplit)
+}
+
+// Both stops have the middle carrier, which stays since it was rebound. Only the first has its sealed child.
+func stopsThatASealHasSplit(s *shift) {
+	root := s.labelled("team", "a=b")
+	s.labelled("heir", "a=c")
+	token := root
+	for _, name := range []string{"top", "middle", "bottom"} {
+		token = s.child(token, name)
+		s.pay(token, name)
+	}
+	s.rebind("heir", "team/1/2")
+	stop := func(carrier string) string {
+		stopped, err := s.api.RevokeCarrier(s.Context(),
+			&apiv1.RevokeCarrierRequest{Carrier: carrier, Reason: "it loops", WaitMs: new(uint32(60_000))})
+		s.must(err)
+		return stopped.Revocations[0].Root
+	}
+	narrow := stop("team/1/2")
+	s.child(root, "one worker")
+	s.child(root, "another") // Only the sealed child's place is left for it.
+	wide := stop("team/1/1")
+	for _, ids := range [][2]string{{narrow, wide}, {wide, narrow}} {
+		rows := s.run("ledger", "export", ids[0], ids[1]).ends(0)
+		for _, key := range []string{`"top"`, `"middle"`, `"bottom"`} {
+			if n := strings.Count(rows, key); n != 1 {
+				s.Fatalf("the export has the key %s %d times:\n%s", key, n, rows)
+			}
+		}
+	}
 }
 
 func aRootWithMoreJobsThanRoom(s *shift) {
@@ -42,6 +78,10 @@ func aRootWithMoreJobsThanRoom(s *shift) {
 	s.verify(file, "--seals", "seals").ends(0, "settle every sealed carrier")
 	seal := regexp.MustCompile(`seal-[0-9a-f]{12}`).FindString(s.verify(file).ends(0))
 	s.run("certificate", seal).ends(0, "of carriers that had finished")
-	s.run("bundle", "team", seal, "--out", "both.zip").ends(0)
-	s.run("bundle", seal, "--out", "seal.zip").ends(0)
+
+	// A seal has no digest of rows, so anybody could edit those that stand beside it.
+	s.verify(s.files("seals/"+seal+"*.dsse.json", 1)[0], "--ledger", "rows").ends(1, "certificate of its root")
+	s.run("bundle", "team", seal, "--out", "both.zip").ends(0, "; 10 effects", "digests: 10;")
+	s.run("bundle", seal, "--out", "seal.zip").ends(0, "digests: 0;")
+	s.verify("seal.zip").ends(3)
 }

@@ -226,6 +226,9 @@ func (r *verifyResult) eachCertificate(visit func(*certificate.Certificate) erro
 }
 
 func (r *verifyResult) checkLedger(path string) error {
+	if r.Certificate != nil && r.Certificate.Stop.IsSeal() {
+		return errors.New("a seal's certificate proves no rows; hold them against the final certificate of its root")
+	}
 	export, err := os.Open(path)
 	if err != nil {
 		return err

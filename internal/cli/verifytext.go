@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/ident"
 )
 
 // verifyListed is how many of a bundle's certificates with survivors are named without --tree.
@@ -41,11 +42,17 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 	var rows certificate.LedgerReport
 	var onPersonsWord, onDeclarations uint64
 	var unsettled []certificate.Summary
-	quiescent := 0
+	quiescent, epochs := 0, map[ident.Root]bool{}
 	for _, s := range bundle.Summaries {
-		carriers.Add(s.Counts)
+		epochs[ident.NewRoot(s.Root, s.Epoch)] = true
+	}
+	for _, s := range bundle.Summaries {
+		// A root's certificate counts the carriers and calls of its seals too.
+		if !s.Stop.IsSeal() || !epochs[ident.NewRoot(s.Stop.Root, s.Stop.Epoch)] {
+			carriers.Add(s.Counts)
+			onPersonsWord, onDeclarations = onPersonsWord+s.OnPersonsWord, onDeclarations+s.OnDeclarations
+		}
 		rows.Add(s.Ledger)
-		onPersonsWord, onDeclarations = onPersonsWord+s.OnPersonsWord, onDeclarations+s.OnDeclarations
 		if s.Verdict == certificate.VerdictQuiescent {
 			quiescent++
 		}

@@ -81,7 +81,7 @@ func FindLacks(ctx context.Context, c *client.Client, set Epochs) (lacks []Lack,
 // ExportLedger writes the acceptances of each epoch in turn, and returns what a restore has lost of them.
 // After an error, what it has written is incomplete.
 func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format LedgerFormat, w io.Writer) ([]Lack, error) {
-	set, err := set.withoutOverlaps(ctx, c)
+	parts, err := set.withoutOverlaps(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -92,9 +92,9 @@ func ExportLedger(ctx context.Context, c *client.Client, set Epochs, format Ledg
 			return nil, err
 		}
 	}
-	lacks := make([]Lack, len(set))
-	err = inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]byte]) error) (err error) {
-		lacks[i], err = emitLedger(ctx, c, set[i], ofRows(format.encode), emit)
+	lacks := make([]Lack, len(parts))
+	err = inOrder(ctx, len(parts), func(ctx context.Context, i int, emit func(piece[[]byte]) error) (err error) {
+		lacks[i], err = emitPart(ctx, c, parts[i], ofRows(format.encode), emit)
 		return err
 	}, func(_, _ int, rows []byte) error {
 		_, err := w.Write(rows)

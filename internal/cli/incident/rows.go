@@ -101,7 +101,8 @@ func UnknownEffects(
 	if rows == nil {
 		set = set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) || r.Indeterminate > 0 })
 	}
-	if set, err = set.withoutOverlaps(ctx, c); err != nil {
+	parts, err := set.withoutOverlaps(ctx, c)
+	if err != nil {
 		return nil, err
 	}
 	wanted := rows.byReading()
@@ -116,9 +117,9 @@ func UnknownEffects(
 		}
 		return page.Acceptances, nil
 	}
-	err = inOrder(ctx, len(set), func(ctx context.Context, i int, emit func(piece[[]*apiv1.Receipt]) error) error {
+	err = inOrder(ctx, len(parts), func(ctx context.Context, i int, emit func(piece[[]*apiv1.Receipt]) error) error {
 		// A row that a restore has lost cannot be amended anyway.
-		_, err := emitLedger(ctx, c, set[i], asAmended, emit)
+		_, err := emitPart(ctx, c, parts[i], asAmended, emit)
 		return err
 	}, func(_, _ int, page []*apiv1.Receipt) error {
 		for _, r := range page {
