@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/base/stack"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -122,6 +123,7 @@ func (s *certificateStream) send(e *apiv1.RevokeEvent) error {
 
 // follow sends the certificates of one shard's roots. It asks for more only as the caller reads.
 func (s *certificateStream) follow(shard *topology.Group, queue *rootQueue) error {
+	stack.Grow()
 	renders, ctx := errgroup.WithContext(s.ctx)
 	renders.SetLimit(rendersPerStream)
 	for asked, more := queue.take(nil); len(asked) > 0; asked, more = queue.take(asked) {
@@ -160,6 +162,7 @@ func detailRoots(details []*pb.RootDetail) (roots []*apiv1.Root) {
 }
 
 func (s *certificateStream) renderAndSend(ctx context.Context, detail *pb.RootDetail) error {
+	stack.Grow()
 	c, err := s.newestCertificate(ctx, detail)
 	if err != nil {
 		return err

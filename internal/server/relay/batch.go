@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/rootfence/rootfence/internal/base/stack"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
@@ -53,8 +54,13 @@ func Answer[A batchedAnswer](
 	caller replica.Caller, self topology.NodeID, tickets []intake.Ticket, inOrder bool, start func(*Outbox[A]),
 ) {
 	out, passOn, started := &Outbox[A]{}, passingOn[A](caller, self, tickets), make(chan struct{})
-	out.wake = func() { go out.drain(passOn) }
+	drain := func() {
+		stack.Grow()
+		out.drain(passOn)
+	}
+	out.wake = func() { go drain() }
 	go func() {
+		stack.Grow()
 		start(out)
 		close(started)
 		out.drain(passOn)

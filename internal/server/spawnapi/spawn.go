@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/stack"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/codec"
@@ -116,6 +117,7 @@ func answer(spawns []*spawn, via topology.GroupID) {
 
 // sendSpawns takes spawns whose turn has come. It mints tokens only for carriers that are durably entered.
 func (a *Server) sendSpawns(shard topology.GroupID, spawns []*spawn, entered func()) {
+	stack.Grow()
 	m := a.config.Caller.Map()
 	var sent, refused []*spawn
 	var request *pb.Spawns
