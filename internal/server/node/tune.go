@@ -17,13 +17,8 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-const (
-	// A node may run on oversubscribed times its even share of the machine's cores. An authority node may
-	// have twice that, since the authority alone does the work of a mass revoke.
-	oversubscribed = 8
-	// minThreads lets a busy partition's stages, its log and the collector all run at once.
-	minThreads = 6
-)
+// minThreads lets a busy partition's stages, its log and the collector all run at once.
+const minThreads = 6
 
 // tune applies the settings that the environment does not override, until ctx ends.
 func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
@@ -52,9 +47,9 @@ func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 // threadsFor returns GOMAXPROCS for one of several nodes on a machine. Go's collector works on every idle thread, so
 // with a thread for each core any one node's collection would keep the leaders of all the others waiting.
 func threadsFor(cores, nodes int, authority bool) int {
-	threads := max((oversubscribed*cores+nodes-1)/nodes, minThreads)
+	threads := max((cores+nodes-1)/nodes, minThreads)
 	if authority {
-		threads *= 2
+		threads *= 2 // It does most of the work of a mass revoke.
 	}
 	return min(threads, cores)
 }

@@ -8,7 +8,7 @@ import (
 
 func TestThreadsFollowANodesShareOfItsMachine(t *testing.T) {
 	for _, c := range []struct{ cores, nodes, sink, authority int }{
-		{2, 1, 2, 2}, {2, 39, 2, 2}, {8, 7, 8, 8}, {8, 39, 6, 8}, {32, 6, 32, 32}, {32, 39, 7, 14}, {32, 57, 6, 12},
+		{2, 1, 2, 2}, {2, 39, 2, 2}, {8, 7, 6, 8}, {32, 1, 32, 32}, {32, 2, 16, 32}, {32, 6, 6, 12}, {32, 57, 6, 12},
 	} {
 		sink, authority := threadsFor(c.cores, c.nodes, false), threadsFor(c.cores, c.nodes, true)
 		if sink != c.sink || authority != c.authority {
