@@ -46,6 +46,7 @@ func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 
 // threadsFor returns GOMAXPROCS for one of several nodes on a machine. Go's collector works on every idle thread, so
 // with a thread for each core any one node's collection would keep the leaders of all the others waiting.
+// See journal/the-steps-of-a-revoke.md.
 func threadsFor(cores, nodes int, authority bool) int {
 	threads := max((cores+nodes-1)/nodes, minThreads)
 	if authority {
