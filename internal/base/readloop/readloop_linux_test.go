@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -180,4 +182,20 @@ func TestGuestsWaitOnlyWhileALoopHasABacklog(t *testing.T) {
 		}
 		s.AwaitRound(Request, nil)
 	})
+}
+
+func TestNoArrivalRingsTheBellOfALoopThatIsAwake(t *testing.T) {
+	p := must.Get(newPoller())
+	defer p.close()
+	arrivals := must.Get(unix.Eventfd(0, unix.EFD_CLOEXEC))
+	defer unix.Close(arrivals)
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}
+	must.Do(t, unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, arrivals, &event))
+	arrive := func() { must.Get(unix.Write(arrivals, []byte{0, 0, 0, 1, 0, 0, 0, 0})) }
+	time.AfterFunc(20*time.Millisecond, arrive)
+	p.await()
+	arrive()
+	if rings, _ := unix.EpollWait(p.bell, make([]unix.EpollEvent, 1), 0); rings > 0 || len(p.poll()) != 1 {
+		t.Errorf("the bell rang %d times, or the arrival was lost", rings)
+	}
 }
