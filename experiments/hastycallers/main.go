@@ -57,6 +57,7 @@ func main() {
 	api := rpcserver.New(rpcserver.Config{
 		Life: ctx, Door: intake.NewDoor(backend{began.Add(time.Second)}),
 		Observe: func(string, error) {}, Singles: func() bool { return true },
+		Callers: rpcserver.Callers{ByKey: func(string) connlimit.Caller { return connlimit.Caller{Name: "pool"} }},
 	})
 	apiv1.RegisterSinkServer(api, apiv1.UnimplementedSinkServer{})
 	listener := check(readloop.Listener(ctx, check(net.Listen("tcp", "127.0.0.1:0"))))

@@ -9,10 +9,10 @@ import (
 // hangUpForASecond opens a connection each millisecond, and has one in every so many hang up on its first call.
 func hangUpForASecond(oneIn int) *Pool {
 	p := New(Limits{Connections: 4000, AnonymousBytes: 1 << 20, FreeStuckCallers: true})
-	for i, c := range add(p, 1000, 1, Caller{}) {
+	for i, c := range add(p, 1000, 1, Caller{Name: "root"}) {
 		time.Sleep(time.Millisecond)
 		if c.BeginSoleCall(); i%oneIn == 0 {
-			c.NoteHangUp()
+			c.NoteHangUp(0)
 		}
 	}
 	return p
@@ -38,11 +38,11 @@ func TestNeitherAFewHastyCallersNorOneMassHangUpMakeAnAddressStuck(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		p := hangUpForASecond(10)
 		time.Sleep(time.Second)
-		for _, c := range add(p, 1000, 1, Caller{}) {
+		for _, c := range add(p, 1000, 1, Caller{Name: "root"}) {
 			if c.BeginSoleCall() {
 				t.Fatal("a call is refused")
 			}
-			c.NoteHangUp()
+			c.NoteHangUp(0)
 		}
 	})
 }

@@ -49,7 +49,7 @@ func servePaced(proxy http.Handler, w http.ResponseWriter, r *http.Request) {
 	}
 	defer func() {
 		if r.Context().Err() != nil {
-			conn.NoteHangUp()
+			conn.NoteHangUp(0)
 		}
 	}()
 	conn.AwaitRound(readloop.Request, r.Context().Done())

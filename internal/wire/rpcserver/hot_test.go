@@ -2,6 +2,7 @@ package rpcserver_test
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/server/port"
 	"github.com/rootfence/rootfence/internal/wire/framing"
@@ -25,6 +27,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/reason"
 )
+
+// tooSlow is a service that answers only once its caller has gone.
+const tooSlow = "too-slow"
 
 // mirror is a port whose answers show all that its backend was given.
 type mirror struct {
@@ -55,9 +60,17 @@ func (m *mirror) Take(batch *intake.Batch) {
 		answers.Give(&ticket, encoded)
 		answers.Flush()
 	}
-	if m.held != nil {
+	switch {
+	case batch.Service == tooSlow:
+		go func() {
+			for !ticket.Caller.Gone() {
+				pause.For(context.Background(), time.Millisecond)
+			}
+			send()
+		}()
+	case m.held != nil:
 		m.held <- send
-	} else {
+	default:
 		go send()
 	}
 }
@@ -252,25 +265,30 @@ func FuzzHotAnswersEqualConnects(f *testing.F) {
 	})
 }
 
-func TestCallersThatKeepHangingUpAreRefusedAtOnce(t *testing.T) {
-	m := serveMirror(t, true, make(chan func()))
-	for began := time.Now(); time.Since(began) < time.Minute; {
-		conn, got := m.dial(t), make(chan []string, 1)
-		fmt.Fprint(conn, hotCommit)
+// hangUpFor sends the request on one new connection after another, and leaves before each answer.
+// It reports whether one was refused within that time.
+func (m *mirror) hangUpFor(t *testing.T, limit time.Duration, request string) (refused bool) {
+	for began := time.Now(); !refused && time.Since(began) < limit; {
+		conn := m.dial(t)
+		fmt.Fprint(conn, request)
 		_ = conn.CloseWrite()
-		go func() { got <- responses(conn) }()
-		select {
-		case answer := <-m.held:
-			t.Cleanup(answer)
-			conn.Close()
-		case all := <-got:
-			if len(all) != 1 || !strings.HasPrefix(all[0], "429") {
-				t.Errorf("a call that the backend never saw got %q", all)
-			}
-			return
+		all := responses(conn)
+		if conn.Close(); len(all) != 1 {
+			t.Fatalf("a call got %q", all)
 		}
+		refused = strings.HasPrefix(all[0], "429")
 	}
-	t.Error("no call was refused")
+	return refused
+}
+
+func TestOnlyKnownCallersThatKeepHangingUpGetTheirAddressRefused(t *testing.T) {
+	m, slow := serveMirror(t, true, make(chan func())), "Rootfence-Service: "+tooSlow
+	if m.hangUpFor(t, time.Second, request("Sink/Commit", `{"token":"none"}`, slow)) {
+		t.Error("callers with no credential got their address refused")
+	}
+	if !m.hangUpFor(t, time.Minute, request("Sink/Admit", "{}", "Authorization: Bearer k", slow)) {
+		t.Error("no call was refused")
+	}
 }
 
 func TestAStopAnswersTheHotCallsUnderWay(t *testing.T) {

@@ -69,11 +69,12 @@ func (c *hotConn) run() {
 		}
 	}
 	c.mu.Lock()
-	if c.open != nil && c.Gone() {
-		c.limited.NoteHangUp()
-	}
+	hungUp, leftAt := c.open != nil && c.Gone(), time.Now()
 	for c.open != nil {
 		c.answered.Wait()
+	}
+	if hungUp {
+		c.limited.NoteHangUp(time.Since(leftAt))
 	}
 	if c.leaving = true; c.saidClose {
 		c.unread = nil
