@@ -54,6 +54,7 @@ func TestWhateverEndsALoanIsSeenByTheNextRead(t *testing.T) {
 	}{
 		"the caller leaves": {func(e ends) { e.caller.Close() }, io.EOF},
 		"a close":           {func(e ends) { e.socket.Close() }, net.ErrClosed},
+		"an eviction":       {func(e ends) { _, _ = e.socket.SetLinger(0), e.socket.Close() }, net.ErrClosed},
 		"a deadline":        {func(e ends) { _ = e.socket.SetReadDeadline(time.Now()) }, os.ErrDeadlineExceeded},
 		"a write":           {func(e ends) { must.Get(e.socket.Write([]byte("x"))) }, nil},
 		"the loop's end":    {func(e ends) { e.stop() }, nil},

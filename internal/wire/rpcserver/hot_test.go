@@ -308,3 +308,23 @@ func TestAStopAnswersTheHotCallsUnderWay(t *testing.T) {
 		t.Errorf("the call under way got %q", got)
 	}
 }
+
+func TestAStopEndsLentConnectionsOnceTheirCallsAreAnswered(t *testing.T) {
+	const calls = rpcserver.LendAfter + 2
+	m := serveMirror(t, true, make(chan func(), 1))
+	idle, busy := m.dial(t), m.dial(t)
+	for _, conn := range slices.Repeat([]net.Conn{idle, busy}, calls) {
+		fmt.Fprint(conn, hotCommit)
+		(<-m.held)()
+	}
+	fmt.Fprint(busy, hotCommit)
+	answer := <-m.held
+	m.api.SendAway()
+	if got, err := io.ReadAll(idle); err != nil || strings.Count(string(got), "HTTP/1.1 200") != calls {
+		t.Errorf("the idle connection got %q, and ended with %v", got, err)
+	}
+	answer()
+	if got, err := io.ReadAll(busy); err != nil || strings.Count(string(got), "HTTP/1.1 200") != calls+1 {
+		t.Errorf("the busy connection got %q, and ended with %v", got, err)
+	}
+}
