@@ -14,11 +14,11 @@ Those are the ports that the release ran on when it wrote the fixture.
 2. When a dial of the new address fails, as it does while nodes start, the link [tries the listed one](bugs/operating/moving-back-after-offline-move.md).
 3. A release's `stopped` and `killed` fixtures are one cluster at two moments. They have the same keys, and their tests run side by side.
 
-So a node of one copy connected to a node of the other, and each took the other for its peer. One draw in 352 gives a fixture those ports.
+So a node of one copy connected to a node of the other, and each took the other for its peer. One draw in 352 gives a fixture those ports. Which of its frames stopped the fences was not traced.
 
 | the `stopped` fixture | runs | failures |
 |---|---|---|
-| on the release's ports, beside `killed` | 30 | 4. One was the same revoke, with the same indexes in the partitions' logs. In three, a cluster never became ready |
+| on the release's ports, beside `killed` | 104 | 6. One was the same revoke, with the same indexes in the partitions' logs. In five, a cluster never became ready |
 | on the release's ports, alone | 20 | 0 |
 
 **Fix.** A fixture never runs on its release's ports (`TestAFixtureNeverRunsAtItsReleasesPorts`). A refusal's message is now printed too, which says what a revoke waits for.
