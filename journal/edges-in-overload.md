@@ -88,6 +88,31 @@ Huge pages save a tenth. The longer beat may save the nodes as much, but it keep
 The profile is now flat. Writes to callers take 21%, the loops 28%, the proxy 24% for a ninth of the effects, writes to the nodes 12%, and allocation and collection 8%.
 The next thing to try is to serve proxied calls without net/http's server.
 
+## A second reading
+
+It found two faults. Each has a test that failed before the fix.
+
+- **Strangers could have an address refused.** Hang-ups counted with no credential, so about 160 connections a second from behind a balancer got the first calls of all its new connections refused.
+  Eight of the hang-ups must now be by callers whose token or key a node has accepted. We do not ask that of all, since a proxied call that is left early is never identified.
+  The experiment's pool still recovers, in 1 to 2 s at both 2,200 and 4,400 calls a second. One agent with a valid token can still cause the refusals.
+- **Every arrival still woke Go's poller.** A loop's bell was a one-shot entry, which the kernel disarms only when its event is taken, and nobody took it. The loop now disarms it.
+  That showed no gain at 9,000 effects a second through three edges, where the whole cluster took 608 µs for each effect before and 607 after. Busier edges were not measured.
+
+We looked in vain for a step at which one caller blocks a loop, a reused descriptor or buffer, bytes left in TLS, an answer to the wrong call, a refusal after a call has been passed on, and a shed settlement.
+A stop and an eviction of lent connections now have tests, which passed at once. A process with no descriptor to spare still loses a connection whose loan ends, and that has no test.
+
+A peak of 13 times the base rate and then a paused edge gave no violation, and 0.8% of the effects failed. The generator fell 4 s behind, so that run says nothing of recovery.
+One earlier run of `small/edge-faults.json` had failed 36 effects, and its report was not kept. Three more runs failed none, with longest outages of 418, 759 and 474 ms, so the cause is unknown.
+
+A proxied call's settlement passes no window and no loop, but waits for its link's beat. We timed that wait in each of three edges, at 9,000 effects a second.
+
+| settlements leave | wait's p50, ms | p90 | acknowledgement's p50, ms | p99 | µs for each effect |
+|---|--:|--:|--:|--:|--:|
+| **at the next beat,** in two runs | 0.1 to 0.2 | 2.9 to 4.6 | 15.5, 15.5 | 99, 43 | 608, 607 |
+| at once | 0 | 0.8 to 0.9 | 16.3 | 90 | 614 |
+
+Revokes showed no gain on that crowded machine, so the beat stays.
+
 ## Not replaced
 
 The door's probe of the scheduler is still the only bound on gRPC, on large frames and on nodes. `rpcserver/meter.go`, `sinkapi/excess.go`, `connlimit/pace.go`, `relay.Workers` and `edgeproxy/window.go` remain too.
