@@ -1,26 +1,34 @@
 // The adapter for Vercel's AI SDK.
-import { ToolLoopAgent, type ToolLoopAgentSettings, type ToolSet } from "ai";
+import { type ModelMessage, ToolLoopAgent, type ToolLoopAgentSettings, type ToolSet } from "ai";
 import { current, type Work } from "rootfence";
 
 type Settings = Pick<ToolLoopAgentSettings<never, ToolSet>, "tools" | "prepareStep" | "onEnd" | "onFinish">;
+type Call = { prompt?: string | ModelMessage[]; messages?: ModelMessage[] };
+
+/** By caller and by the approval's id, the agents that have asked for one. */
+const waiting = new WeakMap<Work, Map<string, Work>>();
 
 /** Returns a `generateText` or `streamText` that gives each of its calls a carrier with this name. */
 export function fenced<Generate extends (settings: never) => unknown>(name: string, generate: Generate): Generate {
-  return ((settings: Settings) => generate(withCarrier(name, settings) as never)) as unknown as Generate;
+  return ((call: Settings & Call) => generate(withCarrier(name, call, call) as never)) as unknown as Generate;
 }
 
 /** Gives each call of the agent a carrier, which is named by the agent's id. It changes and returns the agent. */
 export function fencedAgent<Agent extends { version: "agent-v1"; settings: object }>(agent: Agent): Agent {
   const plain = agent as unknown as ToolLoopAgent<never, ToolSet>;
-  const once = () =>
-    new ToolLoopAgent<never, ToolSet>({ ...plain.settings, ...withCarrier(plain.id ?? "agent", plain.settings) });
-  plain.generate = async (call) => once().generate(call);
-  plain.stream = async (call) => once().stream(call);
+  const once = (call: Call) =>
+    new ToolLoopAgent<never, ToolSet>({ ...plain.settings, ...withCarrier(plain.id ?? "agent", plain.settings, call) });
+  plain.generate = async (call) => once(call).generate(call);
+  plain.stream = async (call) => once(call).stream(call);
   return agent;
 }
 
-function withCarrier(name: string, settings: Settings): Settings {
-  const agent = current().agent(name);
+function withCarrier(name: string, settings: Settings, call: Call): Settings {
+  const caller = current();
+  const askers = waiting.get(caller) ?? new Map<string, Work>();
+  waiting.set(caller, askers);
+  // With a second carrier, the approved call would get other keys here than in a run that resumes from its messages.
+  const agent = askers.get(approvalIn(call) ?? "") ?? caller.agent(name);
   const { tools, prepareStep, onFinish, onEnd = onFinish } = settings;
   return {
     ...settings,
@@ -30,6 +38,9 @@ function withCarrier(name: string, settings: Settings): Settings {
       return prepareStep?.(step);
     },
     async onEnd(end) {
+      for (const part of end.finalStep.content) {
+        if (part.type === "tool-approval-request") askers.set(part.approvalId, agent);
+      }
       // A call without a result waits for a person or a browser.
       const answered = end.finalStep.content.filter(({ type }) => type === "tool-result" || type === "tool-error");
       if (end.finishReason !== "error" && answered.length >= end.finalStep.toolCalls.length) await agent.finish();
@@ -38,13 +49,19 @@ function withCarrier(name: string, settings: Settings): Settings {
   };
 }
 
+function approvalIn({ prompt, messages }: Call): string | undefined {
+  const last = (Array.isArray(prompt) ? prompt : messages)?.at(-1);
+  if (last?.role !== "tool") return undefined;
+  return last.content.find((part) => part.type === "tool-approval-response")?.approvalId;
+}
+
 function stepped(agent: Work, tool: ToolSet[string]): ToolSet[string] {
   const execute = tool.execute?.bind(tool);
   if (!execute) return tool;
   const inStep: typeof execute = (input, options) => {
-    // Some models use one call id in every turn.
-    const turn = options.messages.filter(({ role }) => role === "assistant").length;
-    const step = agent.step(turn, options.toolCallId);
+    // Some models use one call id in every turn, so the number of results before the call is a part.
+    const parts = options.messages.flatMap((message) => (message.role === "tool" ? message.content : []));
+    const step = agent.step(parts.filter(({ type }) => type === "tool-result").length, options.toolCallId);
     const result = step.run(() => execute(input, options));
     return result?.[Symbol.asyncIterator] ? within(step, result) : result;
   };

@@ -7,12 +7,13 @@ const suspendedDelayMs = 2000;
 type NewJob = Parameters<Queue["addBulk"]>[0][number];
 
 /** Makes `add` and `addBulk` give each job a carrier under the current work. It changes and returns the queue. */
-export function fencedQueue<Q extends Pick<Queue, "add" | "addBulk">>(queue: Q): Q {
+export function fencedQueue<Q extends Pick<Queue, "qualifiedName" | "add" | "addBulk">>(queue: Q): Q {
   const [add, addBulk] = [queue.add.bind(queue), queue.addBulk.bind(queue)];
-  queue.add = async (name, data, opts) => add(name, (await withCarrier({ name, data, opts })).data, opts);
+  queue.add = async (name, data, opts) =>
+    add(name, (await withCarrier(queue.qualifiedName, { name, data, opts })).data, opts);
   queue.addBulk = async (jobs) => {
     const carried = [];
-    for (const job of jobs) carried.push(await withCarrier(job));
+    for (const job of jobs) carried.push(await withCarrier(queue.qualifiedName, job));
     return addBulk(carried);
   };
   return queue;
@@ -44,10 +45,12 @@ export function fencedProcessor<Data, Result, Name extends string>(
   };
 }
 
-async function withCarrier(job: NewJob): Promise<NewJob> {
+async function withCarrier(queue: string, job: NewJob): Promise<NewJob> {
   const data = job.data ?? {};
   if (Object.prototype.toString.call(data) !== "[object Object]" || "toJSON" in data || "rootfence" in data) {
     throw new RootfenceError("INVALID", "a job's data must be a plain object, without the field rootfence");
   }
-  return { ...job, data: { ...data, rootfence: await current().job(job.name, job.opts?.jobId) } };
+  // A job's id is unique only in its queue.
+  const id = job.opts?.jobId ? JSON.stringify([queue, job.opts.jobId]) : undefined;
+  return { ...job, data: { ...data, rootfence: await current().job(job.name, id) } };
 }

@@ -109,6 +109,8 @@ export class Work {
   /** Returns the work of one tool call or node. It throws if the carrier is known to be revoked. */
   step(...ids: (string | number)[]): Work {
     this.#branch.throwIfEnded();
+    // A graph that began again would give its tasks other ids.
+    this.#branch.tree.whenSuspended = "wait";
     return new Work(this.#settings, this.#branch, digest(this.#id, ...ids));
   }
 

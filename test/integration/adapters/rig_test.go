@@ -85,6 +85,12 @@ func TestAdapters(t *testing.T) {
 		})
 		play("javascript/shared", func(s *scene) { sharedPart(s, "js/shared.js") })
 		play("python/shared", func(s *scene) { sharedPart(s, "py/shared.py") })
+		play("javascript/graph in a job", func(s *scene) { graphInAJob(s, "js/keys.js graph-in-a-job") })
+		play("python/graph in a job", func(s *scene) { graphInAJob(s, "py/keys.py graph_in_a_job") })
+		play("celery/suspended link", suspendedLink)
+		for _, c := range keyCases {
+			play(c.driver, c.play)
+		}
 		for _, f := range frameworks {
 			for name, plot := range f.plots() {
 				play(f.name+"/"+name, plot)

@@ -104,6 +104,8 @@ class Work:
     def step(self, *ids: str) -> "Work":
         """Return the work of one tool call or node. It raises if the carrier is known to be revoked."""
         self.branch.raise_if_ended()
+        # A graph that began again would give its tasks other ids.
+        self.branch.tree.when_suspended = "wait"
         return Work(self._proxies, self.branch, digest(self._step, *ids))
 
     def job(self, name: str, which: str | None = None) -> "Work":
@@ -188,8 +190,9 @@ class Work:
 class Whole:
     """A block that is a carrier's whole work. Frameworks wrap or swallow errors, so the work's end is reported here."""
 
-    def __init__(self, work: Work) -> None:
+    def __init__(self, work: Work, *, finishes: bool = True) -> None:
         self._work = work
+        self._end = work.branch.complete if finishes else work.branch.raise_if_ended
         self._stack = ExitStack()
 
     def __enter__(self) -> Work:
@@ -199,7 +202,7 @@ class Whole:
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         self._leave(error)
         if error is None:
-            self._work.branch.complete()
+            self._end()
 
     async def __aenter__(self) -> Work:
         await in_thread(self._work.branch.token)
@@ -208,7 +211,7 @@ class Whole:
     async def __aexit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         self._leave(error)
         if error is None:
-            await in_thread(self._work.branch.complete)
+            await in_thread(self._end)
 
     def _leave(self, error: BaseException | None) -> None:
         self._stack.close()

@@ -2,10 +2,10 @@
 
 import base64
 import hmac
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
-from celery import Task
+from celery import Task, signals
 from celery.exceptions import Retry
 from cryptography.fernet import Fernet, InvalidToken, MultiFernet
 
@@ -38,17 +38,24 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
     _seals: MultiFernet
 
     def apply_async(self, args: Any = None, kwargs: Any = None, *more: Any, **options: Any) -> Any:
-        headers = dict(options.get("headers") or {})
-        # A retry brings its header along.
-        if _HEADER not in headers:
-            headers[_HEADER] = self._seals.encrypt(self._new_carrier().encode()).decode()
-        return super().apply_async(args, kwargs, *more, **options | {"headers": headers})
+        # A chord's body is sent by whichever task ends last, so a retry could give it another carrier and other keys.
+        if _leads_to_chord(options):
+            raise Error(
+                "INVALID", "a fenced task cannot be in a chord or lead to one; use a chain, or end with the group"
+            )
+        return super().apply_async(args, kwargs, *more, **self._with_carrier(options))
+
+    def apply(self, *args: Any, **options: Any) -> Any:
+        """Eager groups and chains come only this way."""
+        return super().apply(*args, **(self._with_carrier(options) if ambient.get() else options))
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        if self.request.called_directly or (self.request.is_eager and not _sealed(self)):
+        request = self.request
+        if request.called_directly or request.get("rootfence_work") or (request.is_eager and not _sealed(self)):
             return super().__call__(*args, **kwargs)
         try:
-            with Whole(self._work()):
+            request.rootfence_work = work = self._work(self._open(_sealed(self)))
+            with Whole(work, finishes=False):
                 return self.run(*args, **kwargs)
         except Error as error:
             if error.reason != "SUSPENDED":
@@ -63,19 +70,36 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
             work.branch.raise_if_ended()
         return super().retry(*args, **kwargs)
 
+    def _with_carrier(self, options: dict[str, Any]) -> dict[str, Any]:
+        headers = dict(options.get("headers") or {})
+        # A retry brings its header along. Another task that is given this one's headers must not get its keys.
+        sender = self.app.current_worker_task
+        is_passed_on = (
+            sender and headers.get(_HEADER) == _sealed(sender) and options.get("task_id") != sender.request.id
+        )
+        if _HEADER not in headers or is_passed_on:
+            headers[_HEADER] = self._seals.encrypt(self._new_carrier().encode()).decode()
+        return options | {"headers": headers}
+
     def _new_carrier(self) -> str:
         """Return a task's token, or its parent's token and what tells the task from its siblings."""
         previous = self.app.current_worker_task
         if ambient.get() or not _sealed(previous):
             return current().job(self.name).branch.token()
-        # Celery sends a callback, or a chain's next task, after the task before it has returned. A refusal here
-        # would lose the new task, so it spawns its carrier when it starts. Its id would differ after a retry.
+        # Celery sends a callback, or a chain's next task, after the task before it has returned.
+        # Its id would differ after a retry, so its place names it.
         token, _, which = self._open(_sealed(previous)).partition(" ")
         previous.request.rootfence_sent = sent = previous.request.get("rootfence_sent", 0) + 1
-        return f"{token} {digest(which, previous.name, sent)}"
+        carrier = f"{token} {digest(which, previous.name, sent)}"
+        try:
+            self._work(carrier).branch.token()
+        except Error:
+            # Raising would lose the task. It spawns when it starts, and until then no seal may take its parent.
+            previous.request.rootfence_work = None
+        return carrier
 
-    def _work(self) -> Work:
-        token, _, which = self._open(_sealed(self)).partition(" ")
+    def _work(self, carrier: str) -> Work:
+        token, _, which = carrier.partition(" ")
         work = self._runs.work_of(token, "wait" if self.request.is_eager else "yield")
         return work.job(self.name, which) if which else work
 
@@ -91,3 +115,24 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
 
 def _sealed(task: Task | None) -> str | None:
     return (task.request.headers or {}).get(_HEADER) if task else None
+
+
+def _leads_to_chord(options: Mapping[str, Any]) -> bool:
+    return bool(options.get("chord")) or _has_chord([options.get(name) for name in ("chain", "link", "link_error")])
+
+
+def _has_chord(canvas: Any) -> bool:
+    if not isinstance(canvas, Mapping):
+        return any(_has_chord(part) for part in canvas or ())
+    kind = canvas.get("subtask_type")
+    parts = canvas["kwargs"]["tasks"] if kind in ("chain", "group") else ()
+    return kind == "chord" or _leads_to_chord(canvas.get("options") or {}) or _has_chord(parts)
+
+
+def _complete(sender: Task, **_: object) -> None:
+    """This comes after Celery has sent the tasks that follow, since a carrier must spawn nothing after its finish."""
+    if work := sender.request.get("rootfence_work"):
+        work.branch.complete()
+
+
+signals.task_success.connect(_complete)

@@ -1,0 +1,125 @@
+"""Uses in which two orders could get one key, one order two keys, or a carrier its finish too early."""
+
+import os
+import sys
+import threading
+from typing import Any
+from unittest import TestCase
+
+from celery import Celery, chord, group, signals
+from celery.contrib.testing.worker import start_worker
+from rig import SERVICES, TOKEN, order, report, runs
+
+from rootfence import Client, Error, current
+from rootfence.celery import fenced_task
+
+REDIS = os.environ["REDIS"]
+app = Celery(
+    broker=f"redis+socket://{REDIS}" if REDIS else "memory://",
+    backend="cache+memory://",
+    task_cls=fenced_task(runs, ["s" * 32]),
+)
+run = runs.run(TOKEN, "run", services=SERVICES)
+
+
+def shop(task: Any, then: str = "") -> None:
+    order("tea")
+    if then == "forwards":
+        task.apply_async(headers=task.request.headers)
+    if then == "calls itself":
+        task()
+    if then == "fans out":
+        group(buy.si(), buy.si() | group(buy.si(), buy.si())).delay()
+    if then in ("fails", "fans out") and not task.request.retries:
+        raise task.retry(countdown=0)
+
+
+buy = app.task(shop, name="buy", bind=True)
+
+
+def work(tasks: int) -> None:
+    """Run a worker until so many tasks have succeeded. It reports "between" after each."""
+    succeeded = threading.Semaphore(0)
+
+    def ended(state: str, **_: object) -> None:
+        if state == "SUCCESS":
+            report("between")
+            succeeded.release()
+
+    signals.task_postrun.connect(ended)
+    with start_worker(app, perform_ping_check=False, shutdown_timeout=300, hostname="worker@localhost"):
+        for _ in range(tasks):
+            succeeded.acquire()
+
+
+def eagerly(*canvases: Any) -> None:
+    app.conf.task_always_eager = True
+    with run:
+        for canvas in canvases:
+            canvas.delay().get()
+
+
+def eager_retries() -> None:
+    eagerly(buy.si("fails"), group(buy.si("fails"), buy.si("fails")), buy.si("fails") | buy.si("fails"))
+
+
+def forwarded_headers() -> None:
+    eagerly(buy.si("forwards"))
+
+
+def calls_itself() -> None:
+    eagerly(buy.si("calls itself"))
+
+
+def groups() -> None:
+    with run:
+        buy.delay("fans out")
+    work(9)
+
+
+def chords() -> None:
+    pair = [buy.si(), buy.si()]
+    with run:
+        for canvas in (
+            chord(pair, buy.si()),
+            buy.si() | group(pair) | buy.si(),
+            chord([buy.si() | buy.si(), buy.si()], buy.si()),
+            buy.si().set(link=buy.si() | chord(pair, buy.si())),
+        ):
+            with TestCase().assertRaisesRegex(Error, "INVALID.*chord"):
+                canvas.delay()
+
+
+def queued_link() -> None:
+    with run:
+        (buy.si() | buy.si()).delay()
+    work(2)
+
+
+def graph_in_a_job() -> None:
+    from langgraph.graph import START, MessagesState, StateGraph
+
+    from rootfence.langgraph import fenced_node
+
+    def first(state: MessagesState) -> None:
+        order("tea")
+        report("between")
+
+    def ticket(token: str) -> None:
+        try:
+            Client(os.environ["NODE"]).commit(token, "tickets", "own", "")
+        finally:
+            report("suspended")
+
+    def second(state: MessagesState) -> None:
+        current().use(ticket)
+
+    nodes = StateGraph(MessagesState).add_sequence([fenced_node(first), fenced_node(second)])
+    with run:
+        token = current().job("graph").branch.token()
+    with runs.work_of(token, "yield").entered():
+        nodes.add_edge(START, "first").compile().invoke(MessagesState(messages=[]))
+
+
+globals()[sys.argv[1]]()
+print("result: done")
