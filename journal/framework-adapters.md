@@ -57,10 +57,31 @@ Celery's `retry` counts towards `max_retries`, so the task sends its own signatu
   The adapter enters the context from the event `agent_tool_start` and leaves tools alone. That relies on the event and the tool running in one asynchronous function, which the tests' trees check.
 - **LangChain for JavaScript** makes a tool's error fatal as soon as any middleware wraps tool calls. The adapter turns errors back into messages when it is the only such middleware.
 - **The AI SDK.** `prepareCall` looked like the place for an agent, but the agent then replaces `onEnd`. The adapter builds an agent for each call from the public `settings`.
-- **Celery** sends a chain's next task after the task before it has returned, where a refusal would lose it. That task spawns its carrier when it starts.
+- **Celery** sends a chain's next task after the task before it has returned, where a refusal would lose it. If its spawn is refused then, that task spawns its carrier when it starts.
   It was first named by its task id, and a retried parent then made its effect twice, since a chain gets new ids each time it is sent. It is now named by its place in the chain.
 
 ## Python's async client
 
 It runs the blocking client's calls in threads, so routing and retries exist once. Each call has a thread of its own, because asyncio's pool has at most 32, and calls that wait for a suspension would hold up a revoke.
 A client on asyncio's own sockets was not built or measured.
+
+## A second reading
+
+It looked for two calls with one key, and one call with two. Each row has a case in `test/integration/adapters/keys_test.go` that failed before its fix.
+
+| use | what happened | now |
+|---|---|---|
+| BullMQ: one name and `jobId` in two queues | one effect was lost | the queue is a part of the carrier's name |
+| Celery: a task passes its headers on to another, or calls itself | one effect was lost | only a retry keeps the header, and a direct call goes on counting |
+| AI SDK: the turn after an approved call repeats its id | one effect was lost | results are counted, and not the model's messages |
+| AI SDK: an approval is given in the same run, which is then resumed | the effect was doubled | the call keeps the carrier that asked |
+| OpenAI: a state is restored in the run that saved it | it got a second carrier, so other keys than after a crash | refused |
+| Celery: a task of an eager group or chain retries | the effect was doubled | `apply` gives a carrier too |
+| a job with a graph but no agent is suspended | the graph began again, and doubled its effect | the job waits |
+| a Celery chain's first task, and an agent that is handed the work back | they were finished with work still to come, which a seal would refuse | the finish comes later |
+| a Celery chord | by reading: its body's carrier depends on which task ends last | refused. Its carrier would have to travel in every message of nested canvases |
+
+These found nothing: Celery's nested groups under a retried parent, two services in front of one API, and the queue guide's samples as written.
+Eight OpenAI sub-agents at once, with the same call ids, kept their own carriers on Node.js 20, 22 and 24.
+
+A BullMQ worker was suspected of spinning. It uses 0.9 s of CPU to start and 0.01 s in five idle seconds. The load came from some 35 drivers that started at once, so the tests now play four short scenes at a time.
