@@ -38,3 +38,6 @@ An emptied sink got its snapshot over a link of 6 MB/s, while effects added 3 MB
 - The receiver's disk needs room for the entries too. Without it the snapshot is refused, and `status` says so.
 - A change of leader begins the snapshot again, as it did before. Members' stores differ, so another cannot go on where one stopped.
 - Entries go before the store. On a link that is slower than the load, the snapshot makes no progress.
+- One chunk is under way at a time. By reading, the store also waits while more than half of the largest chunk passes in each round trip, which is about 60 MB/s for one log at 70 ms.
+
+A second reading ran the older scripts of a catch-up with little memory, on a nearly full disk and over a slow link, and found nothing. It did not try a disk that fills during the replay.

@@ -31,3 +31,8 @@ Three machines as processes on a shared machine, with round trips of 30 ms betwe
 | the same, on crowded cores | 93 | 182 | 257 |
 
 A root has no home zone of its own, so callers in the other regions pay one more round trip.
+
+## A second reading
+
+Repair knew nothing of the list. To give a node in a fourth zone its share, it took a group's only replica out of the first zone, and the leader left for good. It also replaced a lost node of the first zone with any spare.
+Now a share moves no replica to a later zone, and a repair takes only the fit spares of the best zone. The price is that a repair does not copy to the spares of several zones at once, and a node in the last zone may get no share.

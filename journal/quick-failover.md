@@ -58,3 +58,29 @@ Without edges, at 1,000 effects a second and on shared cores, a whole machine wa
 - **A shorter wait for a silent leader.** A follower could campaign as soon as it refuses a candidate with a shorter log, which would save 100 ms in about half of those elections. But a leader that stalls for 450 to 550 ms now survives in that half, and a crowded machine would lose more leaders.
 - **A large process** closes its sockets only after the kernel has freed its memory. We did not measure that time.
 - **An edge that is cut off** is unready after 1 to 2.5 s, and not in an election's time. Its callers' retries must outlast that and the balancer's own checks.
+
+## A second reading
+
+**A wrong report was not harmless to calls.** If a firewall or a proxy rejects one link, every dial reports the leader as stopped. Each report ended the calls that were going around that link.
+On real processes, with a proxy that answered 502 for one pair of nodes, 140 of 6,038 commits ended as `OUTCOME_UNKNOWN`, counted from 3 s after the cut. A node that answers by a detour is no longer taken for stopped, and none of 6,012 did.
+
+**No read or lease relied on the election's timeout.** A read waits for a majority, and a view's lease counts from its question. A new test elects a successor while the old leader still thinks that it leads, and that leader answers no read.
+
+**A spare node counted as stranded,** since it names no leader of its own. Its answer halved a busy edge's patience. It no longer counts.
+All edges still turn unready together if most nodes are down and no group has a leader, since an edge cannot tell that from being cut off.
+
+These are the files in `workloads/small`, before those fixes, on 8 cores of a shared machine whose load average was 100 to 450. Each run had 55,504 effects, and none broke a promise.
+
+| file | slowest acknowledgement, ms | failed effects | the generator's lateness at p99, ms |
+|---|--:|--:|--:|
+| `failover-killed` | 292 | 0 | 7.9 |
+| `failover-silent` | 2,430 | 230 | 2.4 |
+| the same | 1,010 | 2 | 31 |
+| the same | 588 | 0 | 1.8 |
+| `failover-slow-link` | 1,700 | 0 | 16 |
+
+In the run with 230 failures, both failovers took under 700 ms. Six seconds into the cut, one log's leader became 97% busy and refused effects for six seconds. We did not find out why.
+The two later runs were made to profile that, and it did not come back.
+
+A script of clean stops ended 4 of 73,176, none of 54,182 and 9 of 8,223 calls as `OUTCOME_UNKNOWN`. Beside the last two runs, 0.5.0 ended none so. The rules for finishing a handover are the same in both, and the script with 350 ms syncs still passes.
+We suspect stalls of the shared disk, after which a leader gives its requests only 50 ms, but we did not show that.

@@ -57,3 +57,10 @@ In a drill at 3,000 effects a second, with 300 ms on the links of two leaders' n
 - A dial has 1.5 s for three round trips, so nodes that are 500 ms apart never connect.
 - Pings begin at cluster version 6.
 - A node sends ten pings a second to each member of its groups. We did not measure that on a wide cluster.
+
+## A second reading
+
+A drill at 3,000 effects a second ran for 55 s on four crowded cores, with all links through the drill's proxy and no fault but 1 ms of delay in its last second.
+The median effect took 331 ms in the worst window, and 138 of 165,387 failed. No replica stood back, and no leader changed.
+
+Timeouts follow the longest round trip, so one far or slow member lengthens every failover of its groups. Five replicas would not need to wait for it. We found that by reading, and left it.
