@@ -81,16 +81,17 @@ func saveCertificates(
 	if err := folder.Save(command.Context(), c, set); err != nil {
 		return err
 	}
+	var seals []*incident.Saved
 	if withSeals {
-		seals, err := folder.SaveSeals(command.Context(), c, set)
+		found, err := folder.SaveSeals(command.Context(), c, set)
 		if err != nil {
 			return err
 		}
-		set = slices.Concat(set, seals)
+		seals = folder.Saved(found)
 	}
-	saved := folder.Saved(set)
+	saved := append(folder.Saved(set), seals...)
 	err := output.print(command, map[string]any{"certificates": saved}, func(w io.Writer) error {
-		writeSaved(w, folder.Dir, saved)
+		writeSaved(w, folder.Dir, folder.Saved(set), seals...)
 		return nil
 	})
 	return withVerdict(err, !slices.ContainsFunc(saved, func(s *incident.Saved) bool {

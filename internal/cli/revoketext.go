@@ -131,11 +131,14 @@ func (p *progress) shownOn(w io.Writer) map[string]bool {
 }
 
 // writeSaved sums certificates up, and names those under which something may still act or is unknown.
-func writeSaved(w io.Writer, dir string, saved []*incident.Saved) {
+// The seals stay out of the sum, since their roots' certificates count their calls.
+func writeSaved(w io.Writer, dir string, saved []*incident.Saved, seals ...*incident.Saved) {
 	var carriers certificate.Counts
-	provisional := 0
 	for _, s := range saved {
 		carriers.Add(s.Counts)
+	}
+	saved, provisional := slices.Concat(saved, seals), 0
+	for _, s := range saved {
 		if !s.Final {
 			provisional++
 		}

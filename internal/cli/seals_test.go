@@ -74,7 +74,7 @@ func aRootWithMoreJobsThanRoom(s *shift) {
 	file := s.files("out/*.dsse.json", 1)[0]
 	s.verify(file, "--ledger", "rows").ends(0, `\d+ sealed.*; 10 effects`, "digests: 10\n")
 	s.verify(file, "--seals", "out").ends(1, "fetch them all with")
-	s.run("certificate", "team", "--seals", "--out", "seals").ends(0)
+	s.run("certificate", "team", "--seals", "--out", "seals").ends(0, "; 10 effects")
 	s.verify(file, "--seals", "seals").ends(0, "settle every sealed carrier")
 	seal := regexp.MustCompile(`seal-[0-9a-f]{12}`).FindString(s.verify(file).ends(0))
 	s.run("certificate", seal).ends(0, "of carriers that had finished")
