@@ -79,4 +79,27 @@ The drill's `long-lived-roots` ran at 4,000 effects a second, with an authority 
 - The same happened when a manifest was cached just as its root became a tombstone (seed 5500000016).
 - A root had listed a carrier for a rebind that the seal then overtook. Its revoke waited for ever for the birth root to let go (seed 5500000019). A sealed carrier now counts as drained.
 
-After those, one of 1,000 seeds failed, and no seal was involved. In seed 5500000362 a leader's steady clock jumps 4.5 s, so a declared time ends early. That promise assumes a steady clock. The seed passes without that jump.
+After those, one of 1,000 seeds failed, and no seal was involved. In seed 5500000362 a leader's steady clock jumps 4.5 s, so a declared time ends early. The seed passes without that jump.
+
+## A second reading
+
+**The jumping clock.** A script reproduces it with one request and one jump. No node can tell a jump of its steady clock from time that has passed. Counting only short steps would ignore a large jump, but not several small ones.
+So the fault lay outside what a declared time can promise, and docs/promises.md had only hinted at that. It now states the assumption. The simulator keeps the fault and its checker, and a jump now brings the requests under way forward by as much.
+
+Each of these has a test that failed first.
+
+| found | remedy |
+|---|---|
+| LangGraph's adapters finished a thread's agent after each turn, though its next turn has the same carrier. A seal would have stopped a live conversation | Such an agent finishes with its run |
+| An export of two nested stops lost rows. It dropped the narrower stop, but the wider one lacks the carriers that were sealed between them | An export skips repeated carriers, and not whole stops |
+| `verify --ledger` exited 0 for any rows beside a seal's certificate, which has no digest of rows | It is refused |
+| `certificate --seals`, and a bundle of a root and its seal, counted sealed effects twice: 6,133 for 3,072 | Seals stay out of the sum |
+| A rebind with steps got `TOO_LARGE` from a full root that was about to be sealed | It gets `OVERLOADED`, as a spawn does |
+
+These attempts found nothing:
+
+- On three processes, two roots with room for 64 carriers ran 6,168 jobs, each with a child that outlived its parent's finish. After each job, a random old one was delivered again. Each node in turn was paused, killed, and given an empty disk.
+  Every delivery got its first carriers and receipt, also after its root was revoked. The certificate, its 156 seals and the ledger verified, before and after a restore.
+- A sealed step, and a sealed job of a rebound parent, keep their names and answers when the parent moves on and their root is revoked.
+- A sealed carrier's row that a person had settled verifies with its note.
+- The independent check does not know seals, and cannot meet one. Its roots have room for 10,000 carriers, and only a story with about ten stops or finishes any.
