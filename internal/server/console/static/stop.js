@@ -9,12 +9,12 @@ import { button, card, failure, field, form, named, notice, rootLink } from "./w
 
 /** A seal names no carrier. @param {string} name @param {number} carriers */
 const stopped = (name, carriers) =>
-  name ? [named(name), ` and ${count(carriers - 1, "descendant")}`] : count(carriers, "ended carrier");
+  name ? [named(name), ` and ${count(carriers - 1, "descendant")}`] : [count(carriers, "ended carrier")];
 
 /** @param {Revocation} revocation */
 const extent = ({ stop, carriers, root, epoch }) =>
   stop
-    ? [stopped(stop.name, carriers), ", under ", rootLink(stop), `, epoch ${stop.epoch}`]
+    ? [...stopped(stop.name, carriers), ", under ", rootLink(stop), `, epoch ${stop.epoch}`]
     : ["All of ", rootLink({ root, epoch }), " is revoked already"];
 
 /** @param {Revocation} revocation */
