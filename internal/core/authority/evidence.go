@@ -48,14 +48,26 @@ func (e evidence) closed(partition uint32) bool {
 	return leaf != nil && len(leaf.Open) == 0
 }
 
+// hasLastLeaf reports that the partition's leaf is the one for the final certificate.
+func (e evidence) hasLastLeaf(partition uint32) bool {
+	leaf := e.leaf(partition)
+	return leaf != nil && isLast(leaf)
+}
+
+func isLast(leaf *pb.PartitionLeaf) bool { return len(leaf.Open) == 0 && !leaf.Interim }
+
+// supersedes compares two leaves of a partition. After a fence no permit opens, so the later has fewer open permits.
+func supersedes(leaf, known *pb.PartitionLeaf) bool {
+	return len(leaf.Open) < len(known.Open) || len(leaf.Open) == len(known.Open) && known.Interim && !leaf.Interim
+}
+
 // addLeaf keeps the later of two leaves.
-// After a fence no permit opens, so the later leaf is the one with fewer open permits.
 func (e evidence) addLeaf(leaf *pb.PartitionLeaf) (news bool) {
 	at, found := e.findLeaf(leaf.Partition)
 	switch {
 	case !found:
 		e.Leaves = slices.Insert(e.Leaves, at, leaf)
-	case len(leaf.Open) < len(e.Leaves[at].Open):
+	case supersedes(leaf, e.Leaves[at]):
 		e.Leaves[at] = leaf
 	default:
 		return false
@@ -103,8 +115,7 @@ func (e evidence) drained(carrier ident.Carrier, partitions []uint32) (drained, 
 }
 
 func (e evidence) allClosed(partitions []uint32) bool {
-	return e.PackedLeaves != nil ||
-		len(e.Leaves) == len(partitions) && all(e.Leaves, func(l *pb.PartitionLeaf) bool { return len(l.Open) == 0 })
+	return e.PackedLeaves != nil || len(e.Leaves) == len(partitions) && all(e.Leaves, isLast)
 }
 
 // hasMoreThan reports that e would add something to the other.
@@ -112,7 +123,7 @@ func (e evidence) hasMoreThan(other evidence) bool {
 	return !all(e.Releases, func(r *pb.Release) bool { return other.released(r.Carrier) }) ||
 		!all(e.Leaves, func(leaf *pb.PartitionLeaf) bool {
 			known := other.leaf(leaf.Partition)
-			return known != nil && len(known.Open) <= len(leaf.Open)
+			return known != nil && !supersedes(leaf, known)
 		})
 }
 
@@ -141,6 +152,10 @@ func SignedLeaves(e *pb.Evidence) ([]*leafv1.SignedLeaf, error) {
 
 func (e evidence) hasAbandoned() bool {
 	return slices.ContainsFunc(e.Leaves, func(leaf *pb.PartitionLeaf) bool { return len(leaf.Abandoned) > 0 })
+}
+
+func (e evidence) hasInterim() bool {
+	return slices.ContainsFunc(e.Leaves, (*pb.PartitionLeaf).GetInterim)
 }
 
 func (e evidence) allReleased(record *pb.RootRecord) bool {

@@ -82,16 +82,25 @@ func (r *reporter) inspect(root ident.Root, request *pb.Inspect, reply replica.A
 			if v.state.acknowledged() {
 				r.inspect(root, request, reply, mayWait)
 			} else {
-				reply(r.rootDetail(root, request), nil)
+				r.showEvidence(v, request, reply)
 			}
 		})
 	default:
-		reply(r.rootDetail(root, request), nil)
+		r.showEvidence(v, request, reply)
+	}
+}
+
+// showEvidence waits for an interim leaf, which may have replaced one that a provisional certificate had.
+func (r *reporter) showEvidence(v *revoke, request *pb.Inspect, reply replica.Answer[*pb.RootDetail]) {
+	if r.evidenceOf(v.root).hasInterim() {
+		reply(nil, r.lacksEvidence(v))
+	} else {
+		reply(r.rootDetail(v.root, request), nil)
 	}
 }
 
 func (r *reporter) lacksEvidence(v *revoke) error {
-	missing := slices.DeleteFunc(slices.Clone(v.partitions), v.closed)
+	missing := slices.DeleteFunc(slices.Clone(v.partitions), v.hasLastLeaf)
 	if len(missing) == 0 {
 		return reason.Unavailable.Errorf("the evidence for the certificate of %s is being stored; try again", v.root)
 	}

@@ -186,7 +186,9 @@ func takeLeaves(queue *[]wantedLeaf, length uint64, stillWanted func(*revoke) bo
 	return taken
 }
 
-func (v *revoke) lacksLeaf(partition uint32) bool { return v.state != final && !v.closed(partition) }
+func (v *revoke) lacksLeaf(partition uint32) bool {
+	return v.state != final && !v.hasLastLeaf(partition)
+}
 
 func (r *links) sendItems(l *link, now replica.Instant) {
 	items := l.feed.items[l.sent-l.feed.offset:]

@@ -14,7 +14,7 @@ import (
 // such proof, that leader is in doubt.
 //
 // Otherwise by an entry, which also commits its releases and survivors. That entry has all the evidence, unless
-// other evidence is waiting for room in the log.
+// other evidence is waiting for room in the log, or a stop's leaf for the archive.
 
 // revokeState is how far this leader has brought a revoke. It has at most one command under way for each.
 type revokeState uint8
@@ -52,7 +52,7 @@ var revokeStates = [...]struct {
 	patience time.Duration
 }{
 	inDoubt:    {"in doubt", []revokeState{confirming, resolving}, 0},
-	resolving:  {"resolving", nil, 0},
+	resolving:  {"resolving", []revokeState{collecting}, 0},
 	confirming: {"confirming", []revokeState{announced, draining, committing}, 1500 * time.Millisecond},
 	naming:     {"naming", []revokeState{named, draining}, 0},
 	named:      {"named", []revokeState{announced, draining, committing}, 250 * time.Millisecond},
@@ -110,13 +110,15 @@ func (r *revoker) advance(v *revoke, prompt, bulk *progress) {
 		r.become(v, announced)
 	}
 	complete := drained && v.allClosed(v.partitions)
-	// Without a confirmation, an acknowledgement would need all the leaves.
-	mayLeaveOutLeaves := drained && slices.Contains(v.confirmed, true) && !v.hasAbandoned()
+	// Without a confirmation, an acknowledgement would need all the leaves, though not their signatures.
+	mayLeaveOutLeaves := drained && (slices.Contains(v.confirmed, true) || v.hasInterim()) && !v.hasAbandoned()
 
 	switch v.state {
 	case inDoubt:
 		if complete {
 			bulk.finish(v, resolving)
+		} else if mayLeaveOutLeaves {
+			prompt.acknowledge(v, resolving)
 		}
 	case confirming, named, draining:
 		switch {

@@ -22,6 +22,8 @@ import (
 type objects struct {
 	data map[string][]byte
 	down bool
+	// packsDown fails only the reads of packs.
+	packsDown bool
 	// itemReads counts the reads of packs' items. The leader's checks read one byte, or all.
 	itemReads int
 }
@@ -43,7 +45,7 @@ func (o *objects) Get(name string, offset, length int64) ([]byte, error) {
 		o.itemReads++
 	}
 	data, found := o.data[name]
-	if o.down {
+	if o.down || o.packsDown && strings.Contains(name, "/packs/") {
 		return nil, errDown
 	} else if !found {
 		return nil, archive.ErrMissing

@@ -81,7 +81,7 @@ func (r *role) queueDelivery(request *pb.Deliver, fences newFences, reply replic
 			continue // Only a deposed shard asks, and a leaf without the rows would be false.
 		}
 		if len(roots) < leavesPerJob && r.leavesUnderWay[root] == 0 && !slices.Contains(roots, root) &&
-			r.fenced(root) && r.archivist.hasLeaf(root) {
+			r.fenced(root) {
 			roots = append(roots, root)
 		}
 	}

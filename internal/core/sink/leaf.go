@@ -24,13 +24,14 @@ type leafSource struct {
 	only                  *pb.Subset
 	// sealed is nil for a stop.
 	sealed *pb.Sealed
-	// moved is set for a stop, by makeLeaves.
-	moved *ledger.Sum
+	// For a stop, makeLeaves sets either moved or interim.
+	moved   *ledger.Sum
+	interim bool
 }
 
 func (s *leafSource) summary() ledger.Summary {
-	if s.only.GetSeal() {
-		return s.rows.Summary().Counts(s.only.Covers) // The root's own leaf will have the digest of these rows.
+	if s.only.GetSeal() || s.interim {
+		return s.rows.Summary().Counts(s.only.Covers) // A later leaf will have the digest of these rows.
 	}
 	if s.sealed != nil {
 		return s.rows.Summary().Sealed(s.root, s.sealed.Has)
@@ -48,7 +49,8 @@ func (m *machine) leafSource(id ident.Root) leafSource {
 		rows.Retire()
 	}
 	source := leafSource{
-		id, fence.ManifestDigest, fence.FenceIndex, fence.FenceTerm, rows.Rows(), nil, only, fence.Sealed, nil,
+		root: id, manifestDigest: fence.ManifestDigest, fenceIndex: fence.FenceIndex, fenceTerm: fence.FenceTerm,
+		rows: rows.Rows(), only: only, sealed: fence.Sealed,
 	}
 	for _, p := range slices.SortedFunc(slices.Values(m.permits.within(root, only)), byAttempt) {
 		permit := &leafv1.OpenPermit{Carrier: p.carrier.String(), AttemptId: m.names.AttemptID(p.attempt)}
@@ -91,17 +93,23 @@ func (m *machine) leaf(source *leafSource) *pb.PartitionLeaf {
 	return &pb.PartitionLeaf{
 		Root: []byte(root), Partition: uint32(group.ID), Signed: &leafv1.SignedLeaf{Body: certificate.EncodeLeaf(leaf)},
 		Open: leaf.Open, Abandoned: carriersWith(ident.Abandoned, &rows, nil),
-		Unknown: &pb.UnknownOutcomes{Carriers: carriersWith(ident.Unknown, &rows, nil)},
+		Unknown: &pb.UnknownOutcomes{Carriers: carriersWith(ident.Unknown, &rows, nil)}, Interim: source.interim,
 	}
 }
 
-// sign signs any number of leaves with one signature.
+// sign signs any number of leaves with one signature. It removes the body of an interim one, which lacks its digest.
 func (m *machine) sign(leaves []*pb.PartitionLeaf) {
-	batch := make([]*leafv1.SignedLeaf, len(leaves))
-	for i, leaf := range leaves {
-		batch[i] = leaf.Signed
+	batch := make([]*leafv1.SignedLeaf, 0, len(leaves))
+	for _, leaf := range leaves {
+		if leaf.Interim {
+			leaf.Signed = nil
+		} else {
+			batch = append(batch, leaf.Signed)
+		}
 	}
-	m.signer.SignBatch(batch)
+	if len(batch) > 0 {
+		m.signer.SignBatch(batch)
+	}
 }
 
 // carriersWith returns the ids of the carriers that have more rows with the outcome than they have amendments.

@@ -16,13 +16,14 @@ const (
 	reportTimeout = 500 * time.Millisecond
 )
 
-// makeLeaves gives done the signed leaves of the first of the roots, which must be fenced and pass hasLeaf.
+// makeLeaves gives done the leaves of the first of the roots, which must be fenced.
 func (r *role) makeLeaves(roots []ident.Root, priority replica.Priority, done func([]*pb.PartitionLeaf)) {
 	roots = roots[:min(len(roots), leavesPerJob)]
 	sources, mayConfirm := make([]leafSource, len(roots)), make([]bool, len(roots))
 	for i, root := range roots {
 		sources[i] = r.leafSource(root)
-		sources[i].moved, _ = r.archivist.movedSum(root)
+		moved, ready := r.archivist.movedSum(root)
+		sources[i].moved, sources[i].interim = moved, !ready
 		mayConfirm[i] = len(sources[i].open) > 0 && r.mayConfirm(root)
 		r.leavesUnderWay[root]++
 	}
@@ -44,13 +45,6 @@ func (r *role) makeLeaves(roots []ident.Root, priority replica.Priority, done fu
 
 // reportDrained tells the roots' shards that their leaves have closed. If that is lost, a shard asks again.
 func (r *role) reportDrained() {
-	r.drained = slices.DeleteFunc(r.drained, func(id ident.Root) bool {
-		if r.archivist.hasLeaf(id) {
-			return false
-		}
-		delete(r.unconfirmed, id)
-		return true
-	})
 	for len(r.drained) > 0 {
 		shard := r.leader.Map().Shard(r.drained[0].Slot())
 		var roots []ident.Root

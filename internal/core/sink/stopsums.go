@@ -14,7 +14,7 @@ import (
 )
 
 // A stop's leaf has a digest of its own carriers' rows, which no stored tally gives. So the leader first reads those
-// that have moved, and makes no leaf of that stop until it has. The stop's shard keeps asking.
+// that have moved, and until then makes only interim leaves of that stop. The stop's shard keeps asking.
 
 const (
 	// Up to maxRunningSums read extentsPerSumStep extents at once.
@@ -113,10 +113,4 @@ func (a *archivist) nextExtents(after uint64, root ident.Root, only *pb.Subset) 
 		}
 	}
 	return extents
-}
-
-// hasLeaf reports that the leaf of a fenced root or stop can be made now.
-func (a *archivist) hasLeaf(id ident.Root) bool {
-	_, ready := a.movedSum(id)
-	return ready
 }

@@ -2067,8 +2067,11 @@ type PartitionLeaf struct {
 	Unknown *UnknownOutcomes `protobuf:"bytes,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// Since version 3 a partition may confirm a fence late, if the permits that it met close soon, with known outcomes.
 	// It does so once, with the closed leaf that it sends unasked. Until it gives that up, its leaves say that it may.
-	MayConfirm    bool `protobuf:"varint,85,opt,name=may_confirm,json=mayConfirm,proto3" json:"may_confirm,omitempty"`
-	Confirms      bool `protobuf:"varint,86,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	MayConfirm bool `protobuf:"varint,85,opt,name=may_confirm,json=mayConfirm,proto3" json:"may_confirm,omitempty"`
+	Confirms   bool `protobuf:"varint,86,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	// From version 6: it has all but the signed leaf of a stop, whose moved rows the partition has yet to read.
+	// That is enough for releases and the acknowledgement.
+	Interim       bool `protobuf:"varint,87,opt,name=interim,proto3" json:"interim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2155,6 +2158,13 @@ func (x *PartitionLeaf) GetMayConfirm() bool {
 func (x *PartitionLeaf) GetConfirms() bool {
 	if x != nil {
 		return x.Confirms
+	}
+	return false
+}
+
+func (x *PartitionLeaf) GetInterim() bool {
+	if x != nil {
+		return x.Interim
 	}
 	return false
 }
@@ -2545,7 +2555,7 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\x12#\n" +
 	"\rpacked_leaves\x18U \x01(\fR\fpackedLeaves\"E\n" +
 	"\fSignedLeaves\x125\n" +
-	"\x06leaves\x18\x01 \x03(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06leaves\"\xc8\x02\n" +
+	"\x06leaves\x18\x01 \x03(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06leaves\"\xe2\x02\n" +
 	"\rPartitionLeaf\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x125\n" +
@@ -2555,7 +2565,8 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\aunknown\x18\f \x01(\v2&.rootfence.internal.v1.UnknownOutcomesR\aunknown\x12\x1f\n" +
 	"\vmay_confirm\x18U \x01(\bR\n" +
 	"mayConfirm\x12\x1a\n" +
-	"\bconfirms\x18V \x01(\bR\bconfirms\"Z\n" +
+	"\bconfirms\x18V \x01(\bR\bconfirms\x12\x18\n" +
+	"\ainterim\x18W \x01(\bR\ainterim\"Z\n" +
 	"\aRelease\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x17\n" +
 	"\aheld_by\x18\x02 \x01(\fR\x06heldBy\x12\x1c\n" +
