@@ -27,7 +27,7 @@ const (
 
 // stopSum is how far this leader has come with one stop.
 type stopSum struct {
-	// rows belongs to the job while one is running.
+	// rows belongs to the job while one is running, or waiting for its turn.
 	rows           *ledger.Sum
 	running        bool
 	askedAt, dueAt replica.Instant
@@ -62,11 +62,25 @@ func (a *archivist) advance(sum *stopSum, root ident.Root, only *pb.Subset) (who
 	if len(extents) == 0 {
 		return true
 	}
-	if a.archiveConfig == nil || a.runningSums == maxRunningSums || a.leader.Now() < sum.dueAt {
+	if a.archiveConfig == nil || a.leader.Now() < sum.dueAt {
 		return false
 	}
 	sum.running = true
-	a.runningSums++
+	a.waitingSums = append(a.waitingSums, func() { a.addExtents(sum, root, only, extents) })
+	a.startSums()
+	return false
+}
+
+func (a *archivist) startSums() {
+	for len(a.waitingSums) > 0 && a.runningSums < maxRunningSums {
+		start := a.waitingSums[0]
+		a.waitingSums = slices.Delete(a.waitingSums, 0, 1)
+		a.runningSums++
+		start()
+	}
+}
+
+func (a *archivist) addExtents(sum *stopSum, root ident.Root, only *pb.Subset, extents []*pb.Extent) {
 	var err error
 	a.Run(func(f archive.Folder) {
 		rows := make([][]ledger.Row, len(extents))
@@ -89,8 +103,8 @@ func (a *archivist) advance(sum *stopSum, root ident.Root, only *pb.Subset) (who
 		} else {
 			a.advance(sum, root, only)
 		}
+		a.startSums()
 	})
-	return false
 }
 
 // nextExtents returns the first few moved extents after a sequence that may have rows of the carriers.

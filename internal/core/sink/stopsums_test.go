@@ -7,9 +7,11 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/coretest"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 const movedMails = 5
@@ -118,4 +120,26 @@ func TestNoProvisionalCertificateLacksALeafThatAnEarlierOneHad(t *testing.T) {
 	w.Expect(first, sink.Recorded)
 	w.Run(time.Second)
 	w.hasNoCertificate(stop)
+}
+
+func TestManyStopsReadTheirMovedRowsWithoutPauses(t *testing.T) {
+	w := newArchivingWorld(t)
+	root := w.Root("r", 0, "pay")
+	var carriers []ident.Carrier
+	for _, name := range plainKeys(12) {
+		carriers = append(carriers, w.Carrier(root, name, "pay"))
+		w.commitAll(carriers[len(carriers)-1], plainKeys(2))
+	}
+	w.age()
+	var stopping []*coretest.Pending
+	for _, c := range carriers {
+		request := &pb.StopCarrier{Root: []byte(root), Carrier: c.Key(), Order: &pb.StopOrder{Actor: "ann"}}
+		stopping = append(stopping, w.Send(w.Shard(root), request))
+	}
+	w.Run(time.Second)
+	w.store.packsDown = true
+	for i, c := range carriers {
+		stop := must.Get(stopping[i].Wait()).(*pb.StopState).Revocation
+		w.Certified(ident.NewRoot(stop.Root, stop.Epoch), c, certificate.AcceptedBeforeCut, 2)
+	}
 }
