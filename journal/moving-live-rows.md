@@ -59,10 +59,32 @@ One in memory fell to a third of its rate halfway, with the same CPU for an effe
 - The model first let its mutant `STALE_FINDING` live, which suggested that `Apply` needs no check. It lacked the operations that are screened on arrival and then wait for their turn, such as giving up a permit.
 - The study said that leaves never read the archive. That holds for a root's and a seal's, and not for a stop's.
 
+## A revoke waited for the store
+
+At first a partition made no leaf of a stop until it had read the moved rows. A fence that meets an open permit, or a root with an `unknown` outcome, is not confirmed, so that stop's acknowledgement waited too.
+So did the release of its rebound carriers, and with it **the revoke of any other root that held one.** With a lost pack, that revoke would never have ended.
+
+| option | verdict |
+|---|---|
+| Send the late confirmation without a leaf | It covers no `unknown` outcome, lost message or change of leader |
+| An *interim* leaf, with the open permits and the carriers in doubt from the stored tallies, and nothing signed | Chosen. It is enough for releases and the acknowledgement, and never makes the evidence final |
+
+An interim leaf may replace a signed one that had more open permits, so no provisional certificate is given while the evidence has one.
+The shard asks again twice a second, which adds up to half a second to such a stop's certificate. internal/core/sink/stopsums_test.go has the cases. No Spin model has interim leaves.
+
+## What a second reading tried
+
+Two drills of 90 s had 60% stamped keys, 10% replays up to 30 s late, stops, rebinds and an outage of the archive. A node was killed, paused and wiped, all were killed at once, and the cluster was restored.
+The first audited 357,413 rows, but its partitions wrote only 15 packs, since a root is due only by its last checkpoint.
+So the second ran a build that checkpoints at each pass, with extents of 64 KiB. It audited 132,830 rows, with 122 packs, 55 stops, 16,463 sealed carriers and 53 changes of leader.
+Neither found a violation. The machine was so crowded that a quarter of the second's effects failed, and neither says anything of speed.
+
+Reading found no fault in moves beside admissions, settlements and amendments, beside an ended root's packing or a full sweep, or in the three SDKs' keys.
+
 ## What it does not do
 
 - **Plain keys keep their fingerprints after their carrier is sealed.** An entry of a run does not say whose it is. With the ordinal in each entry, a merge could hand those of sealed carriers to an index in the archive.
-- A stop's certificate waits for the store, and never comes if its rows are lost. The root can always be revoked.
+- A stop's certificate waits for the store, and never comes if its rows are lost. The root can always be revoked, but then stays on the nodes with that stop.
 - A lookup reads one page of each span whose stamps take in the key's. That is usually one span, and up to about 25 at once if jobs wait a day for their effects.
 - Each span leaves some 200 bytes on the nodes, and about 40 more for each extent and page.
 - The keys that the proxy and the MCP gateway invent carry no time.
