@@ -14,7 +14,8 @@ func (s *site) awaitLeader(node string) {
 	s.Helper()
 	s.Until(node+" leads every group", func() bool {
 		groups := s.health(node).GetGroups()
-		return groups != nil && !slices.ContainsFunc(groups, func(g *apiv1.GroupHealth) bool { return g.Leader != node })
+		isElsewhere := func(g *apiv1.GroupHealth) bool { return g.Leader != node }
+		return groups != nil && !slices.ContainsFunc(groups, isElsewhere)
 	})
 }
 
