@@ -40,4 +40,4 @@ An emptied sink got its snapshot over a link of 6 MB/s, while effects added 3 MB
 - Entries go before the store. On a link that is slower than the load, the snapshot makes no progress.
 - One chunk is under way at a time. By reading, the store also waits while more than half of the largest chunk passes in each round trip, which is about 60 MB/s for one log at 70 ms.
 
-A second reading ran the older scripts of a catch-up with little memory, on a nearly full disk and over a slow link, and found nothing. It did not try a disk that fills during the replay.
+A second reading ran the older scripts of a catch-up with little memory, on a nearly full disk and over a slow link, and found nothing. Nor did a new test of a disk that fills during the replay.

@@ -82,5 +82,6 @@ These are the files in `workloads/small`, before those fixes, on 8 cores of a sh
 In the run with 230 failures, both failovers took under 700 ms. Six seconds into the cut, one log's leader became 97% busy and refused effects for six seconds. We did not find out why.
 The two later runs were made to profile that, and it did not come back.
 
-A script of clean stops ended 4 of 73,176, none of 54,182 and 9 of 8,223 calls as `OUTCOME_UNKNOWN`. Beside the last two runs, 0.5.0 ended none so. The rules for finishing a handover are the same in both, and the script with 350 ms syncs still passes.
-We suspect stalls of the shared disk, after which a leader gives its requests only 50 ms, but we did not show that.
+A script of clean stops ended 4 of 73,176, none of 54,182 and 9 of 8,223 calls as `OUTCOME_UNKNOWN`. Beside the last two runs, 0.5.0 ended none so. The rules for finishing a handover were the same in both, and the script with 350 ms syncs still passes.
+A leader whose disk had stalled gave its requests only 50 ms, even if its successor's had stalled too. A test with one stall of all disks gave the same error, so the leader now hurries only to a fit successor.
+We did not show that this was the cause in those runs.

@@ -329,6 +329,25 @@ func TestALeaderThatStopsHandsOverThoughEveryOtherDiskIsSlow(t *testing.T) {
 	}
 }
 
+func TestALeaderThatStopsWaitsOutAStallThatAllDisksShare(t *testing.T) {
+	w := newWorld(t, 1, 4, A, B, C)
+	w.resumes(D)
+	w.run(time.Second, w.everyone()...)
+	value := w.submit(D)
+	for _, n := range w.nodes {
+		n.stalled = true
+	}
+	w.pump(w.everyone()...)
+	w.node(A).Resign()
+	w.run(800*time.Millisecond, w.everyone()...)
+	for _, n := range w.nodes {
+		n.stalled = false
+	}
+	if w.run(time.Second, w.everyone()...); !w.confirmed(value) {
+		t.Errorf("the call ended with %v", w.outcomes[value])
+	}
+}
+
 func TestALeaderThatStopsServesOnIfAllTheOthersStopToo(t *testing.T) {
 	w := newWorld(t, 1, 4, A, B, C)
 	w.resumes(D)

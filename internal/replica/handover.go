@@ -53,6 +53,11 @@ func (l *leadership) lastResort() topology.NodeID {
 	return 0
 }
 
+// successorIsUnfit reports that hurrying to the successor would gain nothing, as when all the disks have stalled.
+func (l *leadership) successorIsUnfit() bool {
+	return l.successor != l.r.node.self && l.r.peer(l.successor).health&healthUnfit != 0
+}
+
 // handOver takes no more requests, and has step end the Role when those under way are done.
 // A leader hands over to itself to raise the group's version.
 func (l *leadership) handOver(successor topology.NodeID) {
@@ -74,7 +79,7 @@ func (l *leadership) finishBy() Instant {
 	}
 	waitsForMembers := l.commits < quiesceCommits || len(l.confirming)+len(l.confirmed) > 0
 	switch {
-	case l.requests.Len() > 0 && waitsForMembers && !l.r.diskHasStalled():
+	case l.requests.Len() > 0 && waitsForMembers && (!l.r.diskHasStalled() || l.successorIsUnfit()):
 		return l.since + quiesceLimit
 	case l.requests.Len() > 0 || len(l.callbacks) > 0:
 		return l.since + quiesceTime

@@ -280,3 +280,19 @@ func TestAStartDropsTheEntriesThatWereKept(t *testing.T) {
 		t.Error("the store is still there")
 	}
 }
+
+func TestARefillSurvivesADiskThatFillsDuringItsReplay(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	refillUnderLoad(w, func() bool { return w.node(C).status().Checkpoint > 0 })
+	if !w.keepsEntries() {
+		t.Fatal("C has nothing to replay")
+	}
+	w.carry, w.node(C).log.Space = nil, 1000
+	for range 20 {
+		w.submitPadded(A, 1000)
+		w.run(100*time.Millisecond, A, B, C)
+	}
+	w.await("C to drop the entries", func() bool { return !w.keepsEntries() })
+	w.node(C).log.Space = 1 << 30
+	w.heal(A, B, C)
+}
