@@ -103,3 +103,5 @@ These attempts found nothing:
 - A sealed step, and a sealed job of a rebound parent, keep their names and answers when the parent moves on and their root is revoked.
 - A sealed carrier's row that a person had settled verifies with its note.
 - The independent check does not know seals, and cannot meet one. Its roots have room for 10,000 carriers, and only a story with about ten stops or finishes any.
+
+Four mutants of stops were caught only by random seeds, and two of them no longer by the seeds in their hints. Each now has a script.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
@@ -19,7 +20,10 @@ func TestStopScripts(t *testing.T) {
 	runScriptsOn(t, withStops, []script{
 		{"a parent that is stopped under two roots names a rebound child", three, stoppedParentNamesAReboundChild},
 		{"a step's other root has stopped it, and not yet let go", three, holderHasStoppedAStep},
-		{"a holder has stopped a carrier, and its home has not heard", three, holderStopsFirst},
+		{"a holder has stopped a carrier, and its home has not heard", three, holderStopsFirst(1)},
+		{"a holder in a carrier's home shard has stopped it", three, holderStopsFirst(0)},
+		{"a step is born after a holder has stopped its parent", three, stepOfAStoppedParent},
+		{"an unshared parent is stopped and names a rebound child", three, unsharedParentNamesAReboundChild},
 		{"a stopped family tries everything", three, stoppedFamilyTriesEverything},
 		{"a family that two roots share is stopped", three, sharedFamilyIsStopped},
 		{"only a shared carrier's home is asked to stop it", three, onlyHomeIsAsked},
@@ -48,11 +52,39 @@ func stoppedFamilyTriesEverything(w *world) {
 	for _, name := range []string{"worker", "latecomer"} {
 		_, _ = w.spawnChildren(parent, name) // The history judges the answer.
 	}
+	w.mustNotList(root, "latecomer")
 	w.rebind(w.rootIn(1), child)
 	w.pay(7, child)
 	w.useEveryService(top)
 	w.stopToTheEnd(root, top)
 	w.revoke(root)
+}
+
+func (w *world) mustNotList(root *history.Root, name string) {
+	detail := insist(w, w.shard(root.ID), &pb.Inspect{Root: reference(root), Manifest: true})
+	for _, c := range authority.Carriers(detail) {
+		if c.Name == name {
+			history.Violate(history.P4, "%s has taken in %s after it had stopped that carrier's parent", root, c.Id)
+		}
+	}
+}
+
+func stepOfAStoppedParent(w *world) {
+	first, parent := w.agent()
+	second := w.rootIn(1)
+	w.rebind(second, parent)
+	w.dawdleUnderOtherRoot(parent, first)
+	w.stopUnder(second, parent)
+	_, _ = w.spawnChildren(parent, "step2") // The history judges the answer.
+	w.stopUnder(first, parent)
+	w.mustNotList(second, "step2")
+}
+
+func unsharedParentNamesAReboundChild(w *world) {
+	root, parent := w.agent()
+	w.rebind(w.rootIn(1), w.child(parent, "worker"))
+	w.stopToTheEnd(root, parent)
+	w.mustWithhold(parent, "worker")
 }
 
 func sharedFamilyIsStopped(w *world) {
@@ -112,17 +144,19 @@ func holderHasStoppedAStep(w *world) {
 }
 
 // The API asks a carrier's home first, but the shards do not rely on that.
-func holderStopsFirst(w *world) {
-	first, carrier := w.agent()
-	second := w.rootIn(1)
-	w.rebind(second, carrier)
-	w.dawdleUnderOtherRoot(carrier, first)
-	w.stopUnder(second, carrier)
-	w.revokeSome(first)
-	// The history cannot tell, since for all it knows the stop reached the first root too.
-	request := &pb.Await{Roots: []*apiv1.RootEpoch{reference(first)}}
-	if status := insist(w, w.shard(first.ID), request).Revocations[0]; status.Rebound > 0 {
-		history.Violate(history.P4, "%s is called rebound to a root that had stopped it: %v", carrier, status)
+func holderStopsFirst(shard int) func(*world) {
+	return func(w *world) {
+		first, carrier := w.agent()
+		second := w.rootIn(shard)
+		w.rebind(second, carrier)
+		w.dawdleUnderOtherRoot(carrier, first)
+		w.stopUnder(second, carrier)
+		w.revokeSome(first)
+		// The history cannot tell, since for all it knows the stop reached the first root too.
+		request := &pb.Await{Roots: []*apiv1.RootEpoch{reference(first)}}
+		if status := insist(w, w.shard(first.ID), request).Revocations[0]; status.Rebound > 0 {
+			history.Violate(history.P4, "%s is called rebound to a root that had stopped it: %v", carrier, status)
+		}
 	}
 }
 
