@@ -35,6 +35,12 @@ type farewell struct {
 	witnesses  []topology.NodeID
 }
 
+// matches reports that f, which may be nil, names the same run among the same members. The run alone is not enough,
+// since a peer also names it after a change of members (keepsake.go).
+func (f *farewell) matches(other *farewell) bool {
+	return f != nil && f.run == other.run && f.mapVersion == other.mapVersion && slices.Equal(f.voters, other.voters)
+}
+
 // parting is a replica's own farewell, from when its node begins to stop.
 type parting struct {
 	farewell *farewell
@@ -200,10 +206,7 @@ func (r *replica) farewellOf(p *peer) *farewell {
 // stoppedCleanly reports that every witness has given one farewell back, and that the disk is in its state.
 func (rule *restartRule) stoppedCleanly(f *farewell) bool {
 	r := rule.replica
-	lacks := func(id topology.NodeID) bool {
-		returned := rule.peer(id).returned
-		return returned == nil || returned.run != f.run
-	}
+	lacks := func(id topology.NodeID) bool { return !rule.peer(id).returned.matches(f) }
 	return f != nil && len(f.witnesses) > 0 && !slices.ContainsFunc(f.witnesses, lacks) &&
 		f.term == r.term && f.last == r.log.last() && !r.incomplete()
 }

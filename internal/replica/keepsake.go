@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -49,10 +47,15 @@ func (r *replica) tickKeepsake() {
 
 // lastMet names the peer's previous run in the form of a farewell with no witnesses, or is nil.
 func (r *replica) lastMet(p *peer) *farewell {
-	if p.previousRun == 0 || !r.membersAreSettled() {
+	// An earlier release would take it for its farewell, whatever members it names.
+	if p.previousRun == 0 || !r.membersAreSettled() || r.version < topology.SixthVersion {
 		return nil
 	}
-	return &farewell{run: p.previousRun, voters: r.members.voters, mapVersion: r.members.mapVersion}
+	return r.nameRun(p.previousRun)
+}
+
+func (r *replica) nameRun(run uint64) *farewell {
+	return &farewell{run: run, voters: r.members.voters, mapVersion: r.members.mapVersion}
 }
 
 // wasOnlyKilled reports that the disk has all that the last run promised, and that no other run has come between.
@@ -64,10 +67,7 @@ func (rule *restartRule) wasOnlyKilled() bool {
 	}
 	agreeing := 0
 	for _, id := range r.members.voters {
-		if id == r.node.self {
-			agreeing++
-		} else if met := rule.peer(id).returned; met != nil && met.run == k.run &&
-			met.mapVersion == r.members.mapVersion && slices.Equal(met.voters, r.members.voters) {
+		if id == r.node.self || rule.peer(id).returned.matches(r.nameRun(k.run)) {
 			agreeing++
 		}
 	}

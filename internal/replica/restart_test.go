@@ -305,3 +305,30 @@ func TestACleanStopDoesNotWaitForALearnerThatIsDown(t *testing.T) {
 	}
 	w.heal(A, B, D)
 }
+
+// C and D witness B's stop. B later runs with a pass, and meets neither. D has seen the members change, so it names
+// only the run that it last met, and that must not count as giving the farewell back.
+func TestAWitnessThatHasSeenAMoveLetsNoBackupJoin(t *testing.T) {
+	const F = E + 1
+	w := newWorld(t, 1, 6, A, B, C, D, E)
+	w.mustWrite(1, A, w.everyone()...)
+	w.node(B).SayFarewell()
+	w.run(400*time.Millisecond, B, C, D)
+	stopped := w.node(B).clone()
+	w.crash(B)
+
+	w.setMap(newMap(2, 6, A, B, F, D, E), A, D, E, F)
+	w.run(3*time.Second, A, D, E, F)
+	w.mustHaveVoters(D, A, B, D, E, F)
+	w.start(B)
+	w.run(3*time.Second, A, B, E, F)
+	w.mustWrite(1, A, A, B, F)
+
+	w.restore(B, stopped)
+	w.run(100*time.Millisecond, B, D)
+	w.run(100*time.Millisecond, B, C)
+	if s := w.node(B).status(); s.Role != replica.RoleWaiting {
+		t.Fatalf("the backup has joined: %+v", s)
+	}
+	w.heal(A, B, F, D, E)
+}
