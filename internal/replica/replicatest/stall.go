@@ -20,10 +20,10 @@ func NeedsEmptying(node topology.NodeID, members []topology.NodeID, all map[topo
 	}
 	waiting, free := 0, 0
 	for id, s := range all {
+		// A learner cannot lead, so it reports only what it knows to be committed.
+		withholds := id != node && slices.Contains(s.Learners, id) && s.Commit < own.Lost.Index
 		switch {
-		case id != node && slices.Contains(s.Learners, id) && s.Commit < own.Lost.Index:
-			// A learner cannot lead, so it reports only what it knows to be committed.
-		case !s.Last.Before(own.Lost):
+		case !s.Last.Before(own.Lost) && !withholds:
 			return false
 		case id == node || s.Role == "" || !slices.Contains(voters, id):
 		case s.Leader == 0 && slices.Contains(s.WaitingFor, node):

@@ -18,6 +18,9 @@ func TestOnlyOneStallNeedsADiskEmptied(t *testing.T) {
 	waitsFor := func(node topology.NodeID) replica.Status {
 		return replica.Status{Role: replica.RoleWaiting, Last: behind, WaitingFor: []topology.NodeID{node}}
 	}
+	learner := func(commit uint64) replica.Status {
+		return replica.Status{Role: replica.RoleFollower, Last: lost, Commit: commit, Learners: members[2:]}
+	}
 	for name, c := range map[string]struct {
 		own, second, third replica.Status
 		needs              bool
@@ -30,6 +33,8 @@ func TestOnlyOneStallNeedsADiskEmptied(t *testing.T) {
 		"another waits for a third":         {short, waitsFor(3), joined, false},
 		"another has not started":           {short, replica.Status{}, joined, false},
 		"a member has the entry":            {short, waitsFor(1), replica.Status{Role: joined.Role, Last: lost}, false},
+		"only a learner has the entry":      {short, waitsFor(1), learner(behind.Index), true},
+		"a learner has committed it":        {short, waitsFor(1), learner(lost.Index), false},
 		"it has lost nothing":               {waitsFor(2), waitsFor(1), joined, false},
 	} {
 		all := map[topology.NodeID]replica.Status{1: c.own, 2: c.second, 3: c.third}
