@@ -30,3 +30,11 @@ For 20 logs, `BenchmarkKeep` took 1.43, 1.36 and 1.48 µs, on 8 cores of a share
 - A start uses the keepsake up. A process that is killed again before it has rejoined waits as before, and so do two that are killed together, since neither remembers the other's run.
 - A vouch lets a run join without meeting anybody. If that run is on another machine, and its only peer never meets it, the first machine's keepsake stays good for a copy from the moment of the kill. The manual says to reboot that machine.
 - The unit's `RemoveIPC` empties `/dev/shm` when the process ends, so the unit names a `RuntimeDirectory`. That was not run under systemd.
+
+## The borrowed form weakened the farewell
+
+A witness that has seen the members change must not give a farewell back. It now answered with the run that it last met, and the farewell's rule compared only runs.
+Among five, a backup of a clean stop could so join after a move, and elect a leader that lacked a confirmed entry (`TestAWitnessThatHasSeenAMoveLetsNoBackupJoin`).
+Each model has only its own kind of answer, and the simulator's script has one witness, so reading found it. Both rules now compare the members too, and a group below version 6 gets no such answer.
+
+Reading found no harm in a snapshot that the keepsake does not name yet, since a majority committed its entries without this replica.

@@ -28,6 +28,9 @@ With `--after 1s` and little data, on a crowded machine, a group had its new vot
 Of 4,000 simulated runs in which repair waits only 0.1 to 1 s, one did not recover. A damaged voter had lost an entry that only a learner had, and all the others had restarted.
 That is the stall which [a damaged log](one-rule-for-a-damaged-log.md) must not end by itself, since a learner cannot lead. The simulated operator had counted the learner's copy as a reason to wait, and no longer does.
 
+A second reading tried these on real processes, and found nothing: a newcomer that is killed as its first replica arrives, `replace --dead` after a repair, a cluster with one node of 0.5.0,
+and five replicas with two down, of which a third is killed and then put back from a copy. It did find that [a replaced node can return to empty disks](bugs/replication/replaced-node-returns-to-empty-disks.md).
+
 ## Limits
 
 - Between the new member's promotion and the old one's removal, about 50 ms, the group has four voters, one of them silent. A crash in that time stops it until the crashed node or the silent one is back.

@@ -384,6 +384,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
+| [A replaced node returns to empty disks, and the group forgets](replication/replaced-node-returns-to-empty-disks.md) | open |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | fixed in part |
 | [A bad sector in the log keeps a node from starting](replication/unreadable-log-stops-start.md) | fixed in part |
 | [A leader could panic when a sweep ended during its look at the store](replication/audit-after-a-sweep-panics.md) | fixed |
