@@ -84,4 +84,4 @@ The two later runs were made to profile that, and it did not come back.
 
 A script of clean stops ended 4 of 73,176, none of 54,182 and 9 of 8,223 calls as `OUTCOME_UNKNOWN`. Beside the last two runs, 0.5.0 ended none so. The rules for finishing a handover were the same in both, and the script with 350 ms syncs still passes.
 A leader whose disk had stalled gave its requests only 50 ms, even if its successor's had stalled too. A test with one stall of all disks gave the same error, so the leader now hurries only to a fit successor.
-We did not show that this was the cause in those runs.
+Two more runs then ended none of 31,472 calls so. That is too few to show that this was the cause.
