@@ -46,10 +46,35 @@ A proxy asks up to twice a second for each service in use. An edge did so before
 The first answer after a quiet second waits one more round trip. A service whose first partition has lost its majority now refuses proxied calls for its other partitions too.
 A gateway at a server's URL withholds its answers if the control group is down for over 10 s. None of this was timed.
 
+## When two majorities do not meet
+
+A witness can lose its disk, or [be replaced](repair-without-a-person.md). If another had missed a token, those two are a majority that lacks it.
+No proxy is idle, since its resolver's loop keeps it going, so a new one asks all its peers at its start, and a sender tries a silent peer every 2 s. That left the moments before those tries, and the case in which no holder of the token can be reached.
+
+| option | verdict |
+|---|---|
+| An empty witness counts only once it has heard from all the others | Not built. It would close the case of a lost disk. But a service that is added while one node is down could give no answer, and it does nothing for a spare that has run for months and has missed one token |
+| The same for each new member | Not built. Proxies with old and new maps could still choose majorities that do not meet, so each witness would have to store which members it has caught up with, and refuse other maps. That is a protocol for changing members |
+| **A proxy asks all its peers once, when it first hears from a witness's process** | Chosen. It withholds nothing. After a witness's restart, answers can wait a second if another node is down |
+
+So a token now shows only if the proxy reaches nobody who has it. [A script](../test/cases/proxy/forgotten-token-is-shown.py) does that with a fault on each of the three nodes.
+
+A second reading found three more gaps. Each has a test that failed first.
+
+| gap | fix |
+|---|---|
+| A node that lacked the service's code counted as a witness | It stays silent |
+| A witness that already had a token from an answer did not store it when it was told | It stores it before it answers |
+| A gateway's handshake counted as news for a second, although nobody had been asked | The first agent's answer always needs news of its own |
+
+We paused each of a service's three nodes in turn, with a call under way at another node or at an edge, and each of six nodes with a call under way at a gateway. The API answered a second into each pause, and all 12 answers passed within 26 ms.
+By reading, a withheld answer never frees its key, and its error says that the API got the request.
+
 ## What remains
 
-- The rule assumes that a majority of witnesses has one that was told. That can fail if one witness missed the secret, and another then loses its disk or is replaced. The gap ends when the sender reaches either, which it tries every 2 s while it serves requests.
+- An OAuth token shows if one witness missed it, another then loses its disk or is replaced, and no proxy that has the token can be reached.
 - A resolver's call can carry a rotated key that has not been announced, since no revoke may wait for that.
+- If a gateway withholds an answer that announces a task, it keeps no id of that task, so the permit needs a person. This was found by reading.
 - A gateway masks its first handshake, which has the server's instructions and tools, only by what it knows at its start.
 - A proxy that a program embeds has witnesses only if the program gives it `Peers` and `Witnesses`.
 

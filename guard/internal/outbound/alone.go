@@ -20,10 +20,9 @@ func (k *Keeper) recordAsWitness() Witnesses {
 		}
 		note, salt, f := k.register.note, k.register.servedSalt, k.current.file
 		known := slices.Concat(k.inUse(f), f.marked, recordable(k.formerValues, k.register.pinned, k.heardValues))
-		isStarting := k.usedAt.IsZero()
 		k.mu.Unlock()
-		if salt == nil || isStarting {
-			return nil, nil // The cluster records nothing, or no agent's request has been sent yet.
+		if salt == nil {
+			return nil, nil // The cluster records nothing.
 		}
 		if !bytes.Equal(salt, hashes.salt) {
 			hashes = register{salt: salt}

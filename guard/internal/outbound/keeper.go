@@ -85,6 +85,8 @@ type Keeper struct {
 	live       liveTokens
 	// readers has when each proxy last asked this one for news.
 	readers map[string]time.Time
+	// consulted has the ids of the proxies that were running when this one asked all its peers.
+	consulted map[string]bool
 	// tellAt is set while some peer may not know this proxy's secrets.
 	tellAt time.Time
 	// Until it has heard from a peer, requests wait for catchingUp, which is closed when a round of tries ends.
@@ -100,6 +102,7 @@ func NewKeeper(log *slog.Logger, peers Peers) *Keeper {
 	return &Keeper{
 		log: log, complaints: rate.Sometimes{Interval: time.Minute}, peers: peers,
 		current: &Secrets{}, grant: &grant{}, live: liveTokens{}, id: rand.Text(), readers: map[string]time.Time{},
+		consulted: map[string]bool{},
 	}
 }
 
@@ -140,6 +143,9 @@ func (k *Keeper) Current() *Secrets {
 	k.await(k.renew())
 	k.remember()
 	k.usedAt = time.Now()
+	if k.isEndpoint {
+		k.current.subscription.isDormant.Store(false)
+	}
 	return k.current
 }
 

@@ -24,6 +24,8 @@ const (
 	newsTimeout = 5 * time.Second
 	// newsTries allows for one question that was under way, and one that a pause of this process has spoiled.
 	newsTries = 3
+	// maxConsulted only bounds memory. A keeper that has forgotten a witness asks its peers once more.
+	maxConsulted = 4096
 	// rollKey is like valuesKey.
 	rollKey = "\nroll"
 )
@@ -61,6 +63,8 @@ type subscription struct {
 	askedAt atomic.Pointer[time.Time]
 	// hasFailed says that the last question got no answer.
 	hasFailed atomic.Bool
+	// isDormant is set at a gateway until its first agent's request, so that one which lacks a secret can start.
+	isDormant atomic.Bool
 	// asking is closed when the question under way ends. It needs the keeper's lock.
 	asking chan struct{}
 }
@@ -81,7 +85,7 @@ func (s *subscription) check() error {
 
 // catchUp returns nil once the keeper knows every secret that had been sent when it was called.
 func (s *subscription) catchUp() error {
-	if s == nil {
+	if s == nil || s.isDormant.Load() {
 		return nil
 	}
 	now := time.Now()
@@ -112,9 +116,13 @@ func (s *subscription) ask() <-chan struct{} {
 		defer close(done)
 		ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 		defer cancel()
-		began := time.Now()
 		question, _ := json.Marshal(map[string]roll{rollKey: {From: k.id, Asks: true}}) // Its types cannot fail.
+		began := time.Now()
 		answers, err := s.witnesses(ctx, question)
+		for err == nil && k.consultIfAnyIsNew(answers) {
+			began = time.Now()
+			answers, err = s.witnesses(ctx, question)
+		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		s.hasFailed.Store(err != nil)
@@ -126,6 +134,30 @@ func (s *subscription) ask() <-chan struct{} {
 		}
 	}()
 	return done
+}
+
+// consultIfAnyIsNew reports whether it has asked every peer. A witness's process that is new to this keeper may have
+// lost its disk or taken another's place, and so lack a secret that most witnesses once had.
+func (k *Keeper) consultIfAnyIsNew(answers [][]byte) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	isAnyNew := k.noteConsulted(answers)
+	if isAnyNew {
+		k.tell()
+	}
+	return isAnyNew
+}
+
+func (k *Keeper) noteConsulted(answers [][]byte) (isAnyNew bool) {
+	if len(k.consulted) > maxConsulted {
+		clear(k.consulted)
+	}
+	for _, answer := range answers {
+		if id := rollOf(answer).From; id != k.id && !k.consulted[id] {
+			k.consulted[id], isAnyNew = true, true
+		}
+	}
+	return isAnyNew
 }
 
 // recentReaders returns the proxies that may still go by this one's news.

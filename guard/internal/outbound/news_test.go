@@ -146,3 +146,70 @@ func TestAWitnessPassesANewSecretOn(t *testing.T) {
 		}
 	})
 }
+
+// Of three witnesses, the reader has missed the secret, and the quicker of the others has since lost its disk.
+func TestAReaderAsksEveryPeerOnceAWitnessIsNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const password = "a-password-nobody-told"
+		log := slog.New(slog.DiscardHandler)
+		quick, slow, rounds := NewKeeper(log, nil), NewKeeper(log, nil), 0
+		reader := NewKeeper(log, func(ctx context.Context, note []byte) ([][]byte, bool) {
+			rounds++
+			answers := [][]byte{quick.Hear(note), slow.Hear(note)}
+			<-ctx.Done() // Some other node is down.
+			return answers, false
+		})
+		reader.Subscribe(func(ctx context.Context, note []byte) ([][]byte, error) {
+			return witnesses(quick)(ctx, note)
+		})
+		masking := must.Get(reader.Current().credential(nil))
+		must.Do(t, masking.MaskSecrets(nil))
+
+		slow.learnValues([]value{{"X-Key", password, true}})
+		quick = NewKeeper(log, nil)
+		time.Sleep(newsLife)
+		text := []byte(password)
+		if err := masking.MaskSecrets(text); err != nil || string(text) == password {
+			t.Errorf("the reader gives %q, with %v", text, err)
+		}
+
+		before := rounds
+		for range 2 {
+			time.Sleep(newsLife)
+			must.Do(t, masking.MaskSecrets(nil))
+			quick, slow = slow, quick
+		}
+		if rounds != before {
+			t.Error("an answer has waited for every peer, although no witness was new")
+		}
+	})
+}
+
+func TestAGatewaysHandshakeGivesItNoNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		upstream, missing := must.Get(New("http://127.0.0.1", "", nil, slog.New(slog.DiscardHandler))), uint32(0)
+		k := upstream.Keeper
+		k.NoteWith(func(context.Context, *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
+			return &apiv1.NoteSecretsResponse{Salt: []byte("the salt"), Missing: missing}, nil
+		})
+		k.Informed()
+		missing = 1
+		time.Sleep(newsWait)
+		must.Do(t, upstream.MaskSecrets(nil))
+		k.Current()
+		if err := upstream.MaskSecrets(nil); !errors.Is(err, errNoNews) {
+			t.Errorf("the first agent's answer passes with %v, although another gateway sends a new secret", err)
+		}
+	})
+}
+
+func TestAWitnessStoresATokenThatItHadOnlyOverheard(t *testing.T) {
+	const token = "a-token-in-an-answer"
+	witness, disk := NewKeeper(slog.New(slog.DiscardHandler), nil), new(noteInMemory)
+	must.Do(t, witness.Recall(disk))
+	note := fmt.Appendf(nil, `{%q: %d}`, token, time.Hour)
+	witness.learn(note, false)
+	if witness.Hear(note); !strings.Contains(string(*disk), token) {
+		t.Error("it has answered the sender, and would forget the token at a restart")
+	}
+}

@@ -79,6 +79,7 @@ func New(rawURL, credentialFile string, store Store, log *slog.Logger) (*Upstrea
 	k := NewKeeper(cmp.Or(log, slog.Default()), nil)
 	k.isEndpoint = true
 	k.Subscribe(k.recordAsWitness())
+	k.current.subscription.isDormant.Store(true)
 	if err := k.Recall(store); err != nil {
 		return nil, err
 	}

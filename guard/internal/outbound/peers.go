@@ -72,6 +72,8 @@ func (k *Keeper) Hear(note []byte) []byte {
 		k.readers[r.From] = time.Now()
 	} else if k.learn(note, true) {
 		k.save() // A witness must still know after a restart.
+	} else {
+		k.remember() // It may have had the secret from an answer.
 	}
 	return k.note()
 }
@@ -135,6 +137,7 @@ func (k *Keeper) tell() (all bool) {
 	cancel()
 	k.mu.Lock()
 	k.heard = k.heard || all || len(answers) > 0
+	k.noteConsulted(answers)
 	for _, answer := range answers {
 		k.learn(answer, false)
 	}

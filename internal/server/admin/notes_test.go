@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -105,4 +106,24 @@ func TestNotesPassBetweenAllNodesOfAServiceAndNoOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANodeThatLacksAServicesCodeIsNoWitness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines, _ := noteCluster(t)
+		tell := func() ([][]byte, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), statusTimeout)
+			defer cancel()
+			return machines[4].TellWitnesses(ctx, "s", nil)
+		}
+		delete(machines, 6)
+		if answers, err := tell(); err != nil || fmt.Sprintf("%q", answers) != `["4" "5"]` {
+			t.Errorf("with one witness down, it got %q and %v", answers, err)
+		}
+		synctest.Wait()
+		machines[5].config.Hear = func(string, []byte) []byte { return nil }
+		if answers, err := tell(); err == nil {
+			t.Errorf("it took %q for most witnesses", answers)
+		}
+	})
 }

@@ -14,7 +14,7 @@ import (
 var errFewWitnesses = reason.Unavailable.Errorf("this node reaches too few of the service's nodes; try another")
 
 // TellWitnesses gives a secret note to a service's handler on most of the nodes of its first partition, and returns
-// their answers. Any two such calls meet at some node. It keeps trying until ctx ends.
+// their answers. Two such calls meet at some node, unless one has been replaced. It keeps trying until ctx ends.
 func (s *Server) TellWitnesses(ctx context.Context, service string, note []byte) (answers [][]byte, err error) {
 	partitions := s.config.Cache.Map().Partitions(service)
 	if len(partitions) == 0 {
@@ -42,8 +42,9 @@ func (s *Server) TellWitnesses(ctx context.Context, service string, note []byte)
 }
 
 // testify is silent to a node that this one does not know to have the service, so that the question comes again.
+// So it is while this node lacks the service's code, and can neither keep a secret nor tell one.
 func (s *Server) testify(q question) {
-	if note := s.hear(q.from, q.probe.Note); note != nil {
+	if note := s.hear(q.from, q.probe.Note); note.GetText() != nil {
 		s.send(q.from, &pb.Probe{Nonce: q.probe.Nonce, Status: &apiv1.NodeStatus{}, Note: note})
 	}
 }
