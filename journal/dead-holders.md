@@ -49,4 +49,8 @@ An admission can arrive after its container's exit was attested. Its holder neve
 
 Each call lists all open permits. We did not time that under load.
 
+A second reading tried a key of each of the eight other kinds of role, and each got `FORBIDDEN`. An operator's key can attest, as it can do everything.
+We ended attested permits in six ways, by the service and by a person, and the certificate named the attester each time. Its text had called that word the owner's declaration.
+The command's example gave a Pod's UID for a container's exit code. A Pod keeps its UID when that container restarts, and the cluster also marks a holder that still checks, so the manual now asks for the end of the whole Pod.
+
 **Tests.** `TestAnAttestedExitStartsTheDeclaredTime`, and the case `killed and restarted` of both clients' suite.

@@ -22,8 +22,9 @@ Name each by what it had in ROOTFENCE_CONTAINER. The command also lists the othe
 whose holders are silent. A certificate names your key if it relies on your word.
 
 Say this only if you saw the exit, or the machine's destruction. Silence and a deleted Pod prove
-nothing, and a container that still runs may make an effect after an acknowledgement.`,
-		Example: `  rootfence permit attest-exit "$POD_UID" --note "the kubelet reported exit code 137"`,
+nothing. A container that still runs, or has restarted with the same id, may make an effect after
+an acknowledgement.`,
+		Example: `  rootfence permit attest-exit "$POD_UID" --note "the Pod has ended, and its containers have exited"`,
 		RunE: func(command *cobra.Command, containers []string) error {
 			request.Containers = containers
 			response, err := call(command.Context(), cluster, (*client.Client).AttestExit, request)
