@@ -5,6 +5,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf16"
+
+	"github.com/rootfence/rootfence/ident"
 )
 
 // Printable makes one line of untrusted text safe for a terminal. It spells
@@ -72,8 +74,12 @@ func counted(n uint64, what string) string {
 // String describes what the settlements stand on, safely for a terminal.
 func (g Ground) String() string {
 	text := fmt.Sprintf("%d %s at %s", g.Count, g.Outcome, g.Service)
-	if g.Declaration != "" {
-		text += ", on its owner's declaration: " + g.Declaration
+	declaration, attester, isAttested := strings.Cut(g.Declaration, ident.AttesterMark)
+	if declaration != "" {
+		text += ", on its owner's declaration: " + strings.TrimSuffix(declaration, " ")
+	}
+	if isAttested {
+		text += ", on the word of " + attester + " that the holder had exited"
 	}
 	if g.Carrier != "" {
 		text += fmt.Sprintf(", for carrier %s, on the word of %s: %s", g.Carrier, g.SettledBy, g.Note)

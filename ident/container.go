@@ -11,6 +11,9 @@ const ContainerVariable = "ROOTFENCE_CONTAINER"
 // ContainerRule says in words what IsContainer checks.
 const ContainerRule = "1 to 64 letters, digits, dots, hyphens and underscores"
 
+// AttesterMark comes before the name of the key that attested an exit, at the end of a row's declaration.
+const AttesterMark = "exit-attested-by="
+
 var container = regexp.MustCompile(`^[\w.-]{1,64}$`)
 
 // IsContainer reports whether the text can be a container's id.

@@ -74,7 +74,7 @@ By reading, a withheld answer never frees its key, and its error says that the A
 
 - An OAuth token shows if one witness missed it, another then loses its disk or is replaced, and no proxy that has the token can be reached.
 - A resolver's call can carry a rotated key that has not been announced, since no revoke may wait for that.
-- If a gateway withholds an answer that announces a task, it keeps no id of that task, so the permit needs a person. This was found by reading.
+- If a gateway withholds an answer that announces a task, it keeps no id of that task, so the permit may need a person. This was found by reading.
 - A gateway masks its first handshake, which has the server's instructions and tools, only by what it knows at its start.
 - A proxy that a program embeds has witnesses only if the program gives it `Peers` and `Witnesses`.
 

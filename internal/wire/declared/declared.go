@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -79,7 +80,7 @@ func FinishedWithin(d time.Duration) string { return AnyTime + "=" + d.String() 
 
 // WithAttester adds to a name, which may be "", the key on whose word the holder's container has exited.
 func WithAttester(name, key string) string {
-	return strings.TrimSpace(name + " exit-attested-by=" + key)
+	return strings.TrimSpace(name + " " + ident.AttesterMark + key)
 }
 
 // Time returns the declared time, or 0.
