@@ -79,6 +79,7 @@ The first audited 357,413 rows, but its partitions wrote only 15 packs, since a 
 So the second ran a build that checkpoints at each pass, with extents of 64 KiB. It audited 132,830 rows, with 122 packs, 55 stops, 16,463 sealed carriers and 53 changes of leader.
 Neither found a violation. The machine was so crowded that a quarter of the second's effects failed, and neither says anything of speed.
 
+Against SeaweedFS, 6,000 keys of both kinds gave the same receipts after they had moved, and after their root had left.
 Reading found no fault in moves beside admissions, settlements and amendments, beside an ended root's packing or a full sweep, or in the three SDKs' keys.
 
 ## What it does not do
