@@ -176,6 +176,9 @@ func TestCallsThatLayUnreadAreRefusedUnlessTheyEndWork(t *testing.T) {
 	if r.offer(conn, framing.Commit, "calm", 1) != 0 || r.offer(r.connect(), framing.Commit, "new", 1) != 0 {
 		t.Error("an overdue commit got in")
 	}
+	if len(r.held) != 2 {
+		t.Errorf("the backend has %d calls, and only two were not refused", len(r.held))
+	}
 	if r.offer(conn, framing.Settle, "", 2) != 2 || r.offer(conn, framing.Check, "", 2) != 2 {
 		t.Error("an open permit's call was refused")
 	}
