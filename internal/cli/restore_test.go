@@ -498,6 +498,7 @@ func TestAnArchiveWithoutRestorePointsStillRestores(t *testing.T) {
 	s.restore(s.Cluster.File.TrustFile)
 	s.exports("live", 3, 2)
 	s.exports("early", 3, 0, "any at payments.0 before")
+	s.awaitPoint()
 	s.exits(0, "archive check archive --trust "+s.Cluster.File.TrustFile, "is sound", "generations:   3")
 }
 
