@@ -251,7 +251,7 @@ type ClusterMap struct {
 	LeaderZones []string `protobuf:"bytes,40,rep,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
 	// The generations that this one was restored from, oldest first.
 	Restored []*Restored `protobuf:"bytes,200,rep,name=restored,proto3" json:"restored,omitempty"`
-	// From cluster version 6. Unset means the defaults.
+	// From cluster version 6. Unset means off.
 	Repair        *RepairSettings `protobuf:"bytes,300,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

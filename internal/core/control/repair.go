@@ -38,11 +38,11 @@ func (d *draft) setRepair(wanted *apiv1.RepairSettings) (*apiv1.AuditEvent, erro
 		return nil, reason.Invalid.Errorf("repair cannot wait for %v; give a time from %v to %v",
 			after, MinRepairAfter, MaxRepairAfter)
 	}
-	if had := d.Map.Repair; had.GetOff() == wanted.GetOff() && had.GetAfterMs() == wanted.GetAfterMs() {
+	if proto.Equal(d.Map.Repair, wanted) {
 		return nil, nil
 	}
 	event := &apiv1.AuditEvent{Action: "set-repair", Target: "on", Detail: "after " + after.String()}
-	if d.Map.Repair = wanted; wanted.GetOff() {
+	if d.Map.Repair = wanted; wanted == nil || wanted.Off {
 		event.Target, event.Detail = "off", ""
 	}
 	return event, nil

@@ -32,6 +32,9 @@ func TestRepairOnlyMovesOneMemberToAFreeZone(t *testing.T) {
 	}
 	refused(reason.Unavailable, version, repair(3, 5))
 	version = ask(t, g, &pb.RaiseVersion{Version: uint32(topology.SixthVersion), MapVersion: version}).Map.Version
+	refused(reason.Unavailable, version, repair(3, 5)) // Nobody has turned it on.
+	on := &pb.ChangeControl_SetRepair{SetRepair: &apiv1.SetRepairRequest{Repair: &apiv1.RepairSettings{}}}
+	version = ask(t, g, &pb.ChangeControl{Secret: operatorKey, Change: on}).Map.Version
 	refused(reason.Unavailable, version-1, repair(3, 5))
 	refused(reason.Invalid, version, repair(3, 4))
 	refused(reason.Invalid, version, repair(3, 9))

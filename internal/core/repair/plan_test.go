@@ -27,7 +27,7 @@ type scene struct {
 }
 
 func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
-	p := &apiv1.ClusterMap{ClusterVersion: uint32(topology.SixthVersion)}
+	p := &apiv1.ClusterMap{ClusterVersion: uint32(topology.SixthVersion), Repair: &apiv1.RepairSettings{}}
 	for i, zone := range s.zones {
 		p.Nodes = append(p.Nodes, &apiv1.Node{
 			Id: uint64(i + 1), Name: fmt.Sprint("n", i+1), Zone: string(zone),

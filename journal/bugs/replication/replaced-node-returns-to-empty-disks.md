@@ -17,4 +17,7 @@ It takes the loss of most members' disks, and that none of the three hears of th
 
 No rule does both. Had D never been added, and A and B lost their disks just after C fell silent, the three would have the same disks and hear the same messages, and C's log would be whole.
 
+**So repair is off by default,** though it was built to be on. A cluster with default settings then keeps the promise of earlier releases, that one whole disk loses nothing.
+One rule is still to try: after a start on mostly empty disks, also wait for every node that repair could have chosen. It would miss only a node that none of the three has heard of.
+
 **Remedy.** Run `node remove` for a node that repair has replaced, and erase its disk, or let it return while the cluster runs.
