@@ -186,6 +186,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The independent check, and what it found](independent-check.md)
 - [A drill of a real fleet](a-drill-of-a-real-fleet.md)
 - [The real fleet through edges](the-real-fleet-through-edges.md)
+- [The real fleet under faults and overload](the-real-fleet-under-faults.md)
 - [The steps of a revoke, and the settings that were tried on them](the-steps-of-a-revoke.md)
 - [Edges in overload, and what a call costs them](edges-in-overload.md)
 - [A record of calls through edges, held against the promises](a-record-through-edges.md)

@@ -55,6 +55,9 @@ Packed certificates, patient ends and the single call then gave 46, 46 and 46 µ
 **The short cuts flatter.** [The whole workloads](../docs/performance.md#the-storm-and-the-real-fleet) gain less: 2 ms and a sixth of the CPU in the storm. The whole `real-fleet` at 50,000 has a longer live p99 than its best cut at 70,000.
 They have five times the roots, and `real-fleet` has an archive. They also ran on other hosts and later commits, and we did not part those causes.
 
+The whole `real-fleet` at 50,000 a second ran alternately on commits 958acfc3 and 369302ab, which has no edges. With edges, the certificate's p99 was 54, 51 and 46, the live p99 144, 144 and 181, and no effect failed.
+Without them the certificate's was 355, 1,610 and 3,990, and 0, 3% and 6% of the effects failed, each time with a late generator. A fourth pair met a crowded host, and was stopped unfinished.
+
 ## Other fleets
 
 Single runs of 25 s at 50,000 effects a second, with 10,000 roots and no archive:
