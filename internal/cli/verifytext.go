@@ -68,7 +68,8 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 	writeVerifyLine(out, "carriers", "%s", carriers)
 	writeVerifyLine(out, "ledger", "%s", describeLedger(rows))
 	if onPersonsWord+onDeclarations > 0 {
-		writeVerifyLine(out, "stands on", "a person's word: %d; an owner's declaration: %d; --tree names them",
+		writeVerifyLine(out, "stands on",
+			"a person's word: %d; an owner's declaration or an attester's word: %d; --tree names them",
 			onPersonsWord, onDeclarations)
 	}
 	for i, s := range unsettled {
