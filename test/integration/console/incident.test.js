@@ -213,3 +213,12 @@ scenario("without the authority, a page says that it is out of date, and recover
   await tab.sees("Quiescent.");
   await tab.page.getByRole("alert").waitFor({ state: "detached" });
 });
+
+scenario("a page that has loaded only in part says that it is out of date", async (tab) => {
+  await spawn(await createRoot("halfway", ["tickets"]), "worker", "task", ["tickets"]);
+  await tab.signIn();
+  await tab.page.route("**/GetActivity", (route) => route.abort());
+  await tab.openRoot("halfway");
+  await tab.seesRow("Carriers", "worker");
+  await tab.sees("This page is out of date");
+});

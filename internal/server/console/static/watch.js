@@ -16,18 +16,27 @@ export const LATE_MS = 3000;
 export async function watch(page, signal, intervalMs, refresh) {
   const warning = el("div", "slot");
   page.prepend(warning);
-  let title = "Nothing could be loaded yet. Trying again.";
+  const content = () => Array.from(page.children, (part) => (part === warning ? "" : part.textContent)).join("");
+  const blank = content();
+  let loaded = false;
+  let shows = new Date();
+  // A first refresh that fails halfway may have drawn a part of the page.
+  const title = () =>
+    loaded || content() !== blank
+      ? `This page is out of date: it shows ${time(shows.toISOString())}. Trying again.`
+      : "Nothing could be loaded yet. Trying again.";
   while (!signal.aborted) {
     const began = performance.now();
-    const late = setTimeout(() => fill(warning, notice("bad", title, "The node is slow to answer.")), LATE_MS);
+    const late = setTimeout(() => fill(warning, notice("bad", title(), "The node is slow to answer.")), LATE_MS);
     try {
       const finished = await refresh();
       fill(warning);
       if (finished) return;
-      title = `This page is out of date: it shows ${time(new Date().toISOString())}. Trying again.`;
+      loaded = true;
+      shows = new Date();
     } catch (error) {
       if (!isPassing(error)) throw error;
-      fill(warning, failure(title, error));
+      fill(warning, failure(title(), error));
     } finally {
       clearTimeout(late);
     }
