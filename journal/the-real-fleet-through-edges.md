@@ -52,9 +52,10 @@ So most of the storm's gain is fewer rounds, which the client's beat sets. We ha
 In a 30 s cut with all roots, shared logs alone gave 50, 46 and 41 µs and a p99 of 27, 21 and 20, which is what the whole storm gave before them.
 Packed certificates, patient ends and the single call then gave 46, 46 and 46 µs and 21, 22 and 22. They took about 0.6 ms off the time from an acknowledgement to its certificate.
 
-**The short cuts flatter.** [The whole workloads](../docs/performance.md#the-storm-and-the-real-fleet) gain less: 2 ms and a sixth of the CPU in the storm. The whole `real-fleet` at 50,000 has a longer live p99 than its best cut at 70,000.
+**The short cuts flatter.** The whole workloads gain less: 2 ms and a sixth of the CPU in the storm. The whole `real-fleet` at 50,000 has a longer live p99 than its best cut at 70,000.
 They have five times the roots, and `real-fleet` has an archive. They also ran on other hosts and later commits, and we did not part those causes.
 
+In the whole storm, commit 2991b213 had a certificate's p99 of 23, 20 and 20, at 49, 45 and 44 µs. Commit 369302ab had 29, 22 and 22, at 57, 54 and 52.
 The whole `real-fleet` at 50,000 a second ran alternately on commits 958acfc3 and 369302ab, which has no edges. With edges, the certificate's p99 was 54, 51 and 46, the live p99 144, 144 and 181, and no effect failed.
 Without them the certificate's was 355, 1,610 and 3,990, and 0, 3% and 6% of the effects failed, each time with a late generator. A fourth pair met a crowded host, and was stopped unfinished.
 

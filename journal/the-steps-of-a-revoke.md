@@ -65,6 +65,13 @@ Those two changes and [the edges' huge pages](edges-in-overload.md) then ran alt
 Four cuts of `whole-fleet` met a crowded host. They certified their 36,000 roots in 7.3 s as it was, 6.1 with six threads, 10.3 with twelve shards, and 4.5 with twelve shards, six logs and rarer collections. Leaders changed in all but the second.
 So six threads did no visible harm, and nothing else follows.
 
+The whole workload then ran alternately on two commits, and shows no clear change. In the first pair, leaders changed twice on each side, and the older commit failed 22 effects.
+
+| | all acknowledged, s | all certified, s |
+|---|--:|--:|
+| 1779f0d4 | 3.5, 2.4, 2.0 | 7.9, 5.8, 5.0 |
+| e586e00d | 3.5, 1.8, 2.1 | 7.7, 5.0, 4.8 |
+
 A profile of 9,000 roots on 8 shared cores gave the authority 1.45 ms for a root. Its certificate takes 0.46 of that, of which the signature is 0.11. Three applies take 0.28, the leader's other work 0.26, and the collector 0.11.
 No function of a shard's own has a twentieth. The goal of 2 s needs all of those halved, or more shards, which cost CPU all day.
 
