@@ -44,6 +44,16 @@ type Summary struct {
 	// These count the outcomes that the certificate's grounds and amendments list.
 	OnPersonsWord  uint64 `json:"onPersonsWord,omitzero"`
 	OnDeclarations uint64 `json:"onDeclarations,omitzero"`
+
+	stopped *stoppedCarriers
+}
+
+// Summary returns the certificate's, with no ledger report.
+func (c *Certificate) Summary() Summary {
+	return Summary{
+		Root: c.Root, Epoch: c.Epoch, Verdict: c.Verdict, Forced: c.Forced, Counts: c.Counts, Stop: c.Stop,
+		OnPersonsWord: c.onPersonsWord(), OnDeclarations: c.onDeclarations(), stopped: c.stoppedCarriers(),
+	}
 }
 
 func (c *Certificate) onPersonsWord() uint64 {
@@ -156,10 +166,9 @@ func (b *Bundle) summarize(i int) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("%q: %w", c.evidence.root, err)
 	}
-	return Summary{
-		Root: c.Root, Epoch: c.Epoch, Verdict: c.Verdict, Forced: c.Forced, Counts: c.Counts, Ledger: report,
-		OnPersonsWord: c.onPersonsWord(), OnDeclarations: c.onDeclarations(), Stop: c.Stop,
-	}, nil
+	summary := c.Summary()
+	summary.Ledger = report
+	return summary, nil
 }
 
 // Certificate reads and verifies the i-th certificate of the index. The bundle's file must still be open.

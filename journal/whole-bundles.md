@@ -63,3 +63,9 @@ None of these attempts, all on real processes, gave a false "whole":
 
 One attempt did mislead. A short period can hold a part of an incident, and its maker could give it that incident's name as the title. `verify` printed the title as `incident`, and exited 0.
 A whole bundle's title is now shown as `title`, in its maker's words, unless it is the signed reason. The line `covers` also said "every epoch that was revoked", although a period leaves out those that expired.
+
+## Certificates that overlap
+
+A summary added up its certificates' counts, so a bundle with a carrier's stop and its root's revoke counted one payment twice. Seals already had a special case for that.
+Leaving out every stop whose root is present would not do, since two stops can overlap too. `certificate.Total` therefore counts each carrier once under each epoch, as its last cut has placed it.
+A declaration's outcomes name no carrier, so that line of the summary now counts certificates.

@@ -133,9 +133,9 @@ func (p *progress) shownOn(w io.Writer) map[string]bool {
 // writeSaved sums certificates up, and names those under which something may still act or is unknown.
 // The seals stay out of the sum, since their roots' certificates count their calls.
 func writeSaved(w io.Writer, dir string, saved []*incident.Saved, seals ...*incident.Saved) {
-	var carriers certificate.Counts
+	var summaries []certificate.Summary
 	for _, s := range saved {
-		carriers.Add(s.Counts)
+		summaries = append(summaries, s.Summary)
 	}
 	saved, provisional := slices.Concat(saved, seals), 0
 	for _, s := range saved {
@@ -148,7 +148,7 @@ func writeSaved(w io.Writer, dir string, saved []*incident.Saved, seals ...*inci
 		say(w, "Also wrote %s, as *.provisional.json: not proof of a stop.",
 			count(provisional, "provisional certificate"))
 	}
-	say(w, "Carriers: %s.", carriers)
+	say(w, "Carriers: %s.", certificate.Total(summaries))
 	for _, s := range saved {
 		if s.Final && s.Verdict != certificate.VerdictQuiescent || s.Counts.Rebound > 0 {
 			say(w, "  look at %s/%d (%s): %s", s.Root, s.Epoch, s.Counts, s.File)

@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"github.com/rootfence/rootfence/certificate"
-	"github.com/rootfence/rootfence/ident"
 )
 
 // verifyListed is how many of a bundle's certificates with survivors are named without --tree.
@@ -38,20 +37,12 @@ func (r *verifyResult) writeText(out io.Writer, tree bool) error {
 }
 
 func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
-	var carriers certificate.Counts
 	var rows certificate.LedgerReport
-	var onPersonsWord, onDeclarations uint64
 	var unsettled []certificate.Summary
-	quiescent, epochs := 0, map[ident.Root]bool{}
+	var quiescent, onPersonsWord, onDeclarations uint64
 	for _, s := range bundle.Summaries {
-		epochs[ident.NewRoot(s.Root, s.Epoch)] = true
-	}
-	for _, s := range bundle.Summaries {
-		// A root's certificate counts the carriers and calls of its seals too.
-		if !s.Stop.IsSeal() || !epochs[ident.NewRoot(s.Stop.Root, s.Stop.Epoch)] {
-			carriers.Add(s.Counts)
-			onPersonsWord, onDeclarations = onPersonsWord+s.OnPersonsWord, onDeclarations+s.OnDeclarations
-		}
+		// These count certificates, since two of them may have the same outcome.
+		onPersonsWord, onDeclarations = onPersonsWord+min(s.OnPersonsWord, 1), onDeclarations+min(s.OnDeclarations, 1)
 		rows.Add(s.Ledger)
 		if s.Verdict == certificate.VerdictQuiescent {
 			quiescent++
@@ -65,11 +56,11 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 	writeCompleteness(out, bundle)
 	writeVerifyLine(out, "indexed", "%s for %s", bundle.Index.IssuedAt, bundle.Index.RequestedBy)
 	writeVerifyLine(out, "verdict", "%d of %d quiescent", quiescent, len(bundle.Summaries)+len(bundle.Index.Pending))
-	writeVerifyLine(out, "carriers", "%s", carriers)
+	writeVerifyLine(out, "carriers", "%s", certificate.Total(bundle.Summaries))
 	writeVerifyLine(out, "ledger", "%s", describeLedger(rows))
 	if onPersonsWord+onDeclarations > 0 {
 		writeVerifyLine(out, "stands on",
-			"a person's word: %d; an owner's declaration or an attester's word: %d; --tree names them",
+			"certificates with a person's word: %d; with a declaration or an attester's word: %d; --tree names them",
 			onPersonsWord, onDeclarations)
 	}
 	for i, s := range unsettled {

@@ -116,6 +116,8 @@ type Saved struct {
 	LastSeal string `json:"lastSeal,omitempty"`
 	// Kept has the new names of other certificates that the directory held for this root and epoch.
 	Kept []string `json:"kept,omitempty"`
+	// Summary is for certificate.Total.
+	Summary certificate.Summary `json:"-"`
 }
 
 // Folder is a directory of certificates, one for each epoch.
@@ -236,7 +238,7 @@ func (f *Folder) save(epoch *apiv1.Revocation, envelope []byte) (*Saved, error) 
 	}
 	return &Saved{
 		Root: epoch.Root, Epoch: epoch.Epoch, Final: verified.Final, Verdict: verified.Verdict, Counts: verified.Counts,
-		File: path, Kept: kept, LastSeal: verified.Seals.LastID(),
+		File: path, Kept: kept, LastSeal: verified.Seals.LastID(), Summary: verified.Summary(),
 	}, nil
 }
 
