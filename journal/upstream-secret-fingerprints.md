@@ -49,7 +49,7 @@ A proxy outside the nodes also served before and through an upgrade from 0.5.0.
 - Gateways that each get a secret of their own, as from a vault, cannot serve one service together unless each one's file lists the others' secrets.
 - A gateway learnt of another's new secret only within about two seconds, and could show it meanwhile. [That is closed.](witnesses-of-secrets.md#gateways)
 - A cluster of version 5 records nothing, so there a new proxy still serves once a peer has answered. That rule goes with version 5.
-- Secrets under 12 bytes, and headers that may not be secret, are not recorded. OAuth access tokens are not either, since they expire.
+- Secrets under 12 bytes, and headers that may not be secret, are not recorded. OAuth access tokens have [a record of their own](witnesses-of-secrets.md#when-two-majorities-do-not-meet), since they expire.
 - A secret that was lost before version 6 was never recorded.
 
 **Tests.** `TestProxiesThatHaveAllLostASecretSendNothing`, `TestAGatewayThatLacksASecretServesNoAgent` and `TestTheRecordOfAnUpstreamsSecrets`.

@@ -57,7 +57,18 @@ No proxy is idle, since its resolver's loop keeps it going, so a new one asks al
 | The same for each new member | Not built. Proxies with old and new maps could still choose majorities that do not meet, so each witness would have to store which members it has caught up with, and refuse other maps. That is a protocol for changing members |
 | **A proxy asks all its peers once, when it first hears from a witness's process** | Chosen. It withholds nothing. After a witness's restart, answers can wait a second if another node is down |
 
-So a token now shows only if the proxy reaches nobody who has it. [A script](../test/cases/proxy/forgotten-token-is-shown.py) does that with a fault on each of the three nodes.
+A token then showed only if the proxy reached nobody who had it. A script did that with a fault on each of the three nodes.
+Every rule among witnesses had the flaw that [static secrets](upstream-secret-fingerprints.md) had shown: peers cannot tell "none" from "lost". So tokens now have a record too.
+
+| option | verdict |
+|---|---|
+| Put each token, encrypted, in its partition's log | Not built. It is sound, but the texts would reach the archive |
+| Record fingerprints, and ask the control group only when a witness is new | Not built. Two witnesses with an old map can still form a majority that no sender has told, so it needs a lease and a wait on top |
+| **Record fingerprints in the control group, and confirm there with each question for news** | Chosen. It is the gateways' rule. The witnesses only supply the texts |
+
+A token is told first and recorded second, so a sender that dies between the two stops nobody. It leaves the record when it expires, by the leader's wall clock, or with `service end-secrets`.
+The cost is one entry in the control group for each token, and two reads a second for each busy proxy of a service with OAuth. Such a service withholds answers if the control group is down for over 10 s. Other services pay nothing.
+In the script's case the proxy now refuses, and it still serves if the disk is left alone. `TestProxiesThatHaveAllLostATokenSendNothing` replaces the script.
 
 A second reading found three more gaps. Each has a test that failed first.
 
@@ -72,7 +83,7 @@ By reading, a withheld answer never frees its key, and its error says that the A
 
 ## What remains
 
-- An OAuth token shows if one witness missed it, another then loses its disk or is replaced, and no proxy that has the token can be reached.
+- The record has the 24 tokens that expire last, and a leader whose wall clock is far ahead overlooks them. A proxy whose file has no OAuth, and which has never heard of a token, does not ask. In those cases only the witnesses protect a token.
 - A resolver's call can carry a rotated key that has not been announced, since no revoke may wait for that.
 - If a gateway withholds an answer that announces a task, it keeps no id of that task, so the permit may need a person. This was found by reading.
 - A gateway masks its first handshake, which has the server's instructions and tools, only by what it knows at its start.

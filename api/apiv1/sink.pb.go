@@ -866,7 +866,9 @@ type NoteSecretsRequest struct {
 	// Texts that it has, and that its owner calls public. They are never recorded.
 	Public [][]byte `protobuf:"bytes,4,rep,name=public,proto3" json:"public,omitempty"`
 	// Records nothing, and asks the control group itself how many are missing, since a node's copy may be old.
-	OnlyConfirm   bool `protobuf:"varint,5,opt,name=only_confirm,json=onlyConfirm,proto3" json:"only_confirm,omitempty"`
+	OnlyConfirm bool `protobuf:"varint,5,opt,name=only_confirm,json=onlyConfirm,proto3" json:"only_confirm,omitempty"`
+	// With this, the call is only about OAuth tokens, and goes to the control group itself.
+	AccessTokens  *AccessTokens `protobuf:"bytes,6,opt,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +938,76 @@ func (x *NoteSecretsRequest) GetOnlyConfirm() bool {
 	return false
 }
 
+func (x *NoteSecretsRequest) GetAccessTokens() *AccessTokens {
+	if x != nil {
+		return x.AccessTokens
+	}
+	return nil
+}
+
+// The fingerprints of a proxy's OAuth tokens. Each is the first 16 bytes of a SHA-256 hash.
+type AccessTokens struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that the caller masks.
+	Known [][]byte `protobuf:"bytes,1,rep,name=known,proto3" json:"known,omitempty"`
+	// One that it is about to send, which is recorded for life_ms.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	LifeMs        int64  `protobuf:"varint,3,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessTokens) Reset() {
+	*x = AccessTokens{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessTokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessTokens) ProtoMessage() {}
+
+func (x *AccessTokens) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessTokens.ProtoReflect.Descriptor instead.
+func (*AccessTokens) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AccessTokens) GetKnown() [][]byte {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *AccessTokens) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *AccessTokens) GetLifeMs() int64 {
+	if x != nil {
+		return x.LifeMs
+	}
+	return 0
+}
+
 type NoteSecretsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It is empty before cluster version 6, which records nothing.
@@ -952,7 +1024,7 @@ type NoteSecretsResponse struct {
 
 func (x *NoteSecretsResponse) Reset() {
 	*x = NoteSecretsResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1036,7 @@ func (x *NoteSecretsResponse) String() string {
 func (*NoteSecretsResponse) ProtoMessage() {}
 
 func (x *NoteSecretsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[13]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1049,7 @@ func (x *NoteSecretsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteSecretsResponse.ProtoReflect.Descriptor instead.
 func (*NoteSecretsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NoteSecretsResponse) GetSalt() []byte {
@@ -1020,7 +1092,7 @@ type PassUnfencedRequest struct {
 
 func (x *PassUnfencedRequest) Reset() {
 	*x = PassUnfencedRequest{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1104,7 @@ func (x *PassUnfencedRequest) String() string {
 func (*PassUnfencedRequest) ProtoMessage() {}
 
 func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1117,7 @@ func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedRequest.ProtoReflect.Descriptor instead.
 func (*PassUnfencedRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PassUnfencedRequest) GetAgain() bool {
@@ -1073,7 +1145,7 @@ type PassUnfencedResponse struct {
 
 func (x *PassUnfencedResponse) Reset() {
 	*x = PassUnfencedResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1157,7 @@ func (x *PassUnfencedResponse) String() string {
 func (*PassUnfencedResponse) ProtoMessage() {}
 
 func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1170,7 @@ func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedResponse.ProtoReflect.Descriptor instead.
 func (*PassUnfencedResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PassUnfencedResponse) GetPass() bool {
@@ -1129,7 +1201,7 @@ type SinkCall struct {
 
 func (x *SinkCall) Reset() {
 	*x = SinkCall{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1213,7 @@ func (x *SinkCall) String() string {
 func (*SinkCall) ProtoMessage() {}
 
 func (x *SinkCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1226,7 @@ func (x *SinkCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCall.ProtoReflect.Descriptor instead.
 func (*SinkCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SinkCall) GetId() uint64 {
@@ -1202,7 +1274,7 @@ type SinkBatch struct {
 
 func (x *SinkBatch) Reset() {
 	*x = SinkBatch{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1286,7 @@ func (x *SinkBatch) String() string {
 func (*SinkBatch) ProtoMessage() {}
 
 func (x *SinkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1299,7 @@ func (x *SinkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkBatch.ProtoReflect.Descriptor instead.
 func (*SinkBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SinkBatch) GetService() string {
@@ -1262,7 +1334,7 @@ type SinkAnswer struct {
 
 func (x *SinkAnswer) Reset() {
 	*x = SinkAnswer{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1346,7 @@ func (x *SinkAnswer) String() string {
 func (*SinkAnswer) ProtoMessage() {}
 
 func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1359,7 @@ func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswer.ProtoReflect.Descriptor instead.
 func (*SinkAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SinkAnswer) GetId() uint64 {
@@ -1364,7 +1436,7 @@ type SinkAnswers struct {
 
 func (x *SinkAnswers) Reset() {
 	*x = SinkAnswers{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1448,7 @@ func (x *SinkAnswers) String() string {
 func (*SinkAnswers) ProtoMessage() {}
 
 func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1461,7 @@ func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswers.ProtoReflect.Descriptor instead.
 func (*SinkAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SinkAnswers) GetAnswers() []*SinkAnswer {
@@ -1471,13 +1543,18 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05place\x18\x01 \x01(\tR\x05place\"n\n" +
 	"\x16NoteToolServerResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12>\n" +
-	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\x92\x01\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xd3\x01\n" +
 	"\x12NoteSecretsRequest\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x15\n" +
 	"\x06in_use\x18\x02 \x03(\fR\x05inUse\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\fR\x06former\x12\x16\n" +
 	"\x06public\x18\x04 \x03(\fR\x06public\x12!\n" +
-	"\fonly_confirm\x18\x05 \x01(\bR\vonlyConfirm\"\x87\x01\n" +
+	"\fonly_confirm\x18\x05 \x01(\bR\vonlyConfirm\x12?\n" +
+	"\raccess_tokens\x18\x06 \x01(\v2\x1a.rootfence.v1.AccessTokensR\faccessTokens\"Q\n" +
+	"\fAccessTokens\x12\x14\n" +
+	"\x05known\x18\x01 \x03(\fR\x05known\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x17\n" +
+	"\alife_ms\x18\x03 \x01(\x03R\x06lifeMs\"\x87\x01\n" +
 	"\x13NoteSecretsResponse\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
@@ -1540,7 +1617,7 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_sink_proto_rawDescData
 }
 
-var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
 	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
@@ -1555,61 +1632,63 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*NoteToolServerRequest)(nil),        // 10: rootfence.v1.NoteToolServerRequest
 	(*NoteToolServerResponse)(nil),       // 11: rootfence.v1.NoteToolServerResponse
 	(*NoteSecretsRequest)(nil),           // 12: rootfence.v1.NoteSecretsRequest
-	(*NoteSecretsResponse)(nil),          // 13: rootfence.v1.NoteSecretsResponse
-	(*PassUnfencedRequest)(nil),          // 14: rootfence.v1.PassUnfencedRequest
-	(*PassUnfencedResponse)(nil),         // 15: rootfence.v1.PassUnfencedResponse
-	(*SinkCall)(nil),                     // 16: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),                    // 17: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),                   // 18: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),                  // 19: rootfence.v1.SinkAnswers
-	nil,                                  // 20: rootfence.v1.SinkAnswers.LeadersEntry
-	(*commonv1.Receipt)(nil),             // 21: rootfence.v1.Receipt
-	(*commonv1.Declarations)(nil),        // 22: rootfence.v1.Declarations
-	(*commonv1.Error)(nil),               // 23: rootfence.v1.Error
-	(*commonv1.ListPermitsRequest)(nil),  // 24: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil), // 25: rootfence.v1.ListPermitsResponse
+	(*AccessTokens)(nil),                 // 13: rootfence.v1.AccessTokens
+	(*NoteSecretsResponse)(nil),          // 14: rootfence.v1.NoteSecretsResponse
+	(*PassUnfencedRequest)(nil),          // 15: rootfence.v1.PassUnfencedRequest
+	(*PassUnfencedResponse)(nil),         // 16: rootfence.v1.PassUnfencedResponse
+	(*SinkCall)(nil),                     // 17: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 18: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 19: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 20: rootfence.v1.SinkAnswers
+	nil,                                  // 21: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 22: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 23: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 24: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 25: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 26: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
-	21, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
-	21, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	22, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
-	21, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
-	22, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
-	0,  // 5: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
-	2,  // 6: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
-	4,  // 7: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
-	6,  // 8: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	16, // 9: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	23, // 10: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	21, // 11: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	22, // 12: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	18, // 13: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	20, // 14: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
-	0,  // 15: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
-	2,  // 16: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
-	4,  // 17: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
-	6,  // 18: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	24, // 19: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	14, // 20: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
-	8,  // 21: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
-	10, // 22: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
-	12, // 23: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
-	17, // 24: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 25: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 26: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 27: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 28: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	25, // 29: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	15, // 30: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
-	9,  // 31: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
-	11, // 32: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
-	13, // 33: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
-	19, // 34: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	22, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
+	22, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
+	23, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	22, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	23, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
+	13, // 5: rootfence.v1.NoteSecretsRequest.access_tokens:type_name -> rootfence.v1.AccessTokens
+	0,  // 6: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
+	2,  // 7: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
+	4,  // 8: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
+	6,  // 9: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
+	17, // 10: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	24, // 11: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	22, // 12: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	23, // 13: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	19, // 14: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	21, // 15: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	0,  // 16: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
+	2,  // 17: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
+	4,  // 18: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
+	6,  // 19: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
+	25, // 20: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	15, // 21: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	8,  // 22: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
+	10, // 23: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
+	12, // 24: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
+	18, // 25: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 26: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 27: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 28: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 29: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	26, // 30: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	16, // 31: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	9,  // 32: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
+	11, // 33: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
+	14, // 34: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
+	20, // 35: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_sink_proto_init() }
@@ -1623,7 +1702,7 @@ func file_rootfence_v1_sink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_sink_proto_rawDesc), len(file_rootfence_v1_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -48,7 +48,7 @@ func (s *Secrets) CheckMasksAll() error {
 	if s.doubt != nil {
 		return s.doubt
 	}
-	return s.subscription.check()
+	return s.subscription.check(s.token != "")
 }
 
 // Keeper follows a credential file and the upstream's URL, and keeps the OAuth token that the file asks for.

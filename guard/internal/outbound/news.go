@@ -61,8 +61,8 @@ type subscription struct {
 	witnesses Witnesses
 	// askedAt is when the last answered question was put.
 	askedAt atomic.Pointer[time.Time]
-	// hasFailed says that the last question got no answer.
-	hasFailed atomic.Bool
+	// hasFailed says that the last question brought no news, and lacksToken that a recorded token was not among it.
+	hasFailed, lacksToken atomic.Bool
 	// isDormant is set at a gateway until its first agent's request, so that one which lacks a secret can start.
 	isDormant atomic.Bool
 	// asking is closed when the question under way ends. It needs the keeper's lock.
@@ -76,11 +76,14 @@ func (k *Keeper) Subscribe(witnesses Witnesses) {
 }
 
 // check keeps a request from being sent if its answer is likely to be withheld.
-func (s *subscription) check() error {
-	if s != nil && s.hasFailed.Load() && s.catchUp() != nil {
-		return errCutOff
+func (s *subscription) check(sendsToken bool) error {
+	switch {
+	case s == nil || !sendsToken && !s.hasFailed.Load() || s.catchUp() == nil:
+		return nil
+	case s.lacksToken.Load():
+		return errLacksToken
 	}
-	return nil
+	return errCutOff
 }
 
 // catchUp returns nil once the keeper knows every secret that had been sent when it was called.
@@ -125,11 +128,15 @@ func (s *subscription) ask() <-chan struct{} {
 		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		s.hasFailed.Store(err != nil)
-		if s.asking = nil; err == nil {
+		if err == nil {
 			for _, answer := range answers {
 				k.learn(answer, false)
 			}
+			err = k.confirmTokens(ctx)
+		}
+		s.hasFailed.Store(err != nil)
+		s.lacksToken.Store(errors.Is(err, errLacksToken))
+		if s.asking = nil; err == nil {
 			s.askedAt.Store(&began)
 		}
 	}()

@@ -97,7 +97,7 @@ func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}, token *oauth2.
 		life = time.Until(token.Expiry)
 	}
 	k.live.add(token.AccessToken, life)
-	if g.untold = nil; !k.announce() {
+	if g.untold = nil; !k.announce() || !k.recordToken(token.AccessToken) {
 		g.untold = token
 		return
 	}

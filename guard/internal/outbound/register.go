@@ -84,8 +84,12 @@ func (k *Keeper) Problem() error {
 	if idle < noteEvery {
 		k.noteIfDue()
 	}
-	if k.register.standing == lacking && idle < time.Minute {
+	switch s := k.current.subscription; {
+	case idle >= time.Minute:
+	case k.register.standing == lacking:
 		return errLacking
+	case s != nil && s.lacksToken.Load():
+		return errLacksToken
 	}
 	return nil
 }

@@ -36,6 +36,18 @@ func hasFingerprint(list [][]byte, one []byte) bool {
 	return slices.ContainsFunc(list, func(other []byte) bool { return bytes.Equal(other, one) })
 }
 
+func checkFingerprints(offered [][]byte) error {
+	if slices.ContainsFunc(offered, func(f []byte) bool { return len(f) != fingerprintSize }) {
+		return reason.Invalid.Errorf("a fingerprint has another length; send %d bytes", fingerprintSize)
+	}
+	return limits.Count("fingerprints", len(offered), maxOffered)
+}
+
+// OnlyAsks reports a note that records nothing.
+func OnlyAsks(r *apiv1.NoteSecretsRequest) bool {
+	return r.GetOnlyConfirm() || r.GetAccessTokens() != nil && len(r.AccessTokens.Next) == 0
+}
+
 // NoteSecrets returns the answer to a note. That holds only once the record which it returns, unless that is nil,
 // has replaced the service's.
 func NoteSecrets(
@@ -54,11 +66,8 @@ func NoteSecrets(
 		return answer, nil, nil
 	}
 	offered := slices.Concat(r.InUse, r.Former, r.Public)
-	if err := limits.Count("fingerprints", len(offered), maxOffered); err != nil {
+	if err := checkFingerprints(offered); err != nil {
 		return nil, nil, err
-	}
-	if slices.ContainsFunc(offered, func(f []byte) bool { return len(f) != fingerprintSize }) {
-		return nil, nil, reason.Invalid.Errorf("a fingerprint has another length; send %d bytes", fingerprintSize)
 	}
 	recorded := record.GetFingerprints()
 	for _, f := range recorded {
@@ -71,6 +80,7 @@ func NoteSecrets(
 	if next := withSecrets(record, r); answer.Missing == 0 && !slices.EqualFunc(next, recorded, bytes.Equal) {
 		changed = &pb.UpstreamSecrets{
 			Service: note.Service, Fingerprints: next, FormersEnded: record.GetFormersEnded(), Salt: salt,
+			AccessTokens: record.GetAccessTokens(),
 		}
 		recorded = next
 	}
@@ -96,10 +106,19 @@ func withSecrets(record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest) (next 
 	return next
 }
 
+func (r *role) answerNote(
+	state *pb.ControlState, note *pb.NoteSecrets,
+) (*apiv1.NoteSecretsResponse, *pb.UpstreamSecrets, error) {
+	if note.Request.GetAccessTokens() != nil {
+		return noteAccessTokens(state, note, r.leader.WallTime())
+	}
+	return NoteSecrets(state, note)
+}
+
 func (r *role) noteSecrets(note *pb.NoteSecrets, reply replica.Answer[*apiv1.NoteSecretsResponse]) {
-	if note.Request.GetOnlyConfirm() {
+	if OnlyAsks(note.Request) {
 		r.leader.Read(func() {
-			answer, _, err := NoteSecrets(r.proposed, note)
+			answer, _, err := r.answerNote(r.proposed, note)
 			reply(&apiv1.NoteSecretsResponse{Salt: answer.GetSalt(), Missing: answer.GetMissing()}, err)
 		})
 		return
@@ -110,7 +129,7 @@ func (r *role) noteSecrets(note *pb.NoteSecrets, reply replica.Answer[*apiv1.Not
 		reply(nil, reason.Unavailable.Errorf("the control group cannot record a secret yet; try again"))
 		return
 	}
-	answer, changed, err := NoteSecrets(d.ControlState, note)
+	answer, changed, err := r.answerNote(d.ControlState, note)
 	entry := &pb.ControlEntry{}
 	if changed != nil {
 		d.setUpstreamSecrets(changed)
@@ -140,10 +159,10 @@ func (d *draft) endSecrets(name string) (*apiv1.AuditEvent, error) {
 		return nil, reason.NotFound.Errorf("no external service is named %.60q; `rootfence status` lists them", name)
 	}
 	record := findUpstreamSecrets(d.ControlState, name)
-	if record.GetFormersEnded() && len(record.Fingerprints) == 0 {
+	if record.GetFormersEnded() && len(record.Fingerprints)+len(record.AccessTokens) == 0 {
 		return nil, nil //nolint:nilnil // The change has been made.
 	}
 	d.setUpstreamSecrets(&pb.UpstreamSecrets{Service: name, FormersEnded: true, Salt: record.GetSalt()})
-	detail := fmt.Sprintf("%d were recorded", len(record.GetFingerprints()))
+	detail := fmt.Sprintf("%d were recorded", len(record.GetFingerprints())+len(record.GetAccessTokens()))
 	return &apiv1.AuditEvent{Action: "end-secrets", Target: name, Detail: detail}, nil
 }

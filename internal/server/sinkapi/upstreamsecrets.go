@@ -33,13 +33,15 @@ func (h *hosted) NoteSecrets(ctx context.Context, r *apiv1.NoteSecretsRequest) (
 	}
 	note := &pb.NoteSecrets{Service: h.name, Request: r}
 	state := config.State()
-	if answer, changed, err := control.NoteSecrets(state, note); err != nil {
-		return nil, err
-	} else if changed == nil && !r.OnlyConfirm {
+	switch answer, changed, err := control.NoteSecrets(state, note); {
+	case err != nil || len(answer.Salt) == 0: // Nothing is recorded before version 6.
+		return answer, err
+	case changed == nil && !r.OnlyConfirm && r.AccessTokens == nil:
 		answer.RecordedForMs = uint64(h.stateAge.of(state).Milliseconds())
 		return answer, nil
 	}
-	return relay.Ask(ctx, config.Caller, note, &relay.Call{To: m.Group(topology.Control), Writes: !r.OnlyConfirm})
+	call := &relay.Call{To: m.Group(topology.Control), Writes: !control.OnlyAsks(r)}
+	return relay.Ask(ctx, config.Caller, note, call)
 }
 
 // stateAge says for how long the control state is known to have stood.

@@ -74,7 +74,7 @@ func (x RepairMove_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RepairMove_Kind.Descriptor instead.
 func (RepairMove_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18, 0}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // What the control group replicates, and every node caches.
@@ -520,7 +520,9 @@ type UpstreamSecrets struct {
 	// The owner has ended the former ones, so only those in use are recorded.
 	FormersEnded bool `protobuf:"varint,3,opt,name=formers_ended,json=formersEnded,proto3" json:"formers_ended,omitempty"`
 	// What the fingerprints were made with. A restored cluster has another id, and keeps this.
-	Salt          []byte `protobuf:"bytes,4,opt,name=salt,proto3" json:"salt,omitempty"`
+	Salt []byte `protobuf:"bytes,4,opt,name=salt,proto3" json:"salt,omitempty"`
+	// The one that expires last comes first.
+	AccessTokens  []*AccessToken `protobuf:"bytes,5,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,66 @@ func (x *UpstreamSecrets) GetSalt() []byte {
 	return nil
 }
 
+func (x *UpstreamSecrets) GetAccessTokens() []*AccessToken {
+	if x != nil {
+		return x.AccessTokens
+	}
+	return nil
+}
+
+// An OAuth token that a service's upstream may have been sent.
+type AccessToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint   []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	ExpiresMs     int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessToken) Reset() {
+	*x = AccessToken{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessToken) ProtoMessage() {}
+
+func (x *AccessToken) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessToken.ProtoReflect.Descriptor instead.
+func (*AccessToken) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AccessToken) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *AccessToken) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
 // Reply: NoteSecretsResponse.
 type NoteSecrets struct {
 	state         protoimpl.MessageState    `protogen:"open.v1"`
@@ -594,7 +656,7 @@ type NoteSecrets struct {
 
 func (x *NoteSecrets) Reset() {
 	*x = NoteSecrets{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +668,7 @@ func (x *NoteSecrets) String() string {
 func (*NoteSecrets) ProtoMessage() {}
 
 func (x *NoteSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +681,7 @@ func (x *NoteSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteSecrets.ProtoReflect.Descriptor instead.
 func (*NoteSecrets) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NoteSecrets) GetService() string {
@@ -647,7 +709,7 @@ type NoteToolServer struct {
 
 func (x *NoteToolServer) Reset() {
 	*x = NoteToolServer{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +721,7 @@ func (x *NoteToolServer) String() string {
 func (*NoteToolServer) ProtoMessage() {}
 
 func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +734,7 @@ func (x *NoteToolServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteToolServer.ProtoReflect.Descriptor instead.
 func (*NoteToolServer) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NoteToolServer) GetService() string {
@@ -702,7 +764,7 @@ type FirstUpstream struct {
 
 func (x *FirstUpstream) Reset() {
 	*x = FirstUpstream{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +776,7 @@ func (x *FirstUpstream) String() string {
 func (*FirstUpstream) ProtoMessage() {}
 
 func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +789,7 @@ func (x *FirstUpstream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstUpstream.ProtoReflect.Descriptor instead.
 func (*FirstUpstream) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FirstUpstream) GetService() string {
@@ -756,7 +818,7 @@ type ConfiguredHeaders struct {
 
 func (x *ConfiguredHeaders) Reset() {
 	*x = ConfiguredHeaders{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +830,7 @@ func (x *ConfiguredHeaders) String() string {
 func (*ConfiguredHeaders) ProtoMessage() {}
 
 func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +843,7 @@ func (x *ConfiguredHeaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredHeaders.ProtoReflect.Descriptor instead.
 func (*ConfiguredHeaders) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfiguredHeaders) GetService() string {
@@ -820,7 +882,7 @@ type ConfiguredProxy struct {
 
 func (x *ConfiguredProxy) Reset() {
 	*x = ConfiguredProxy{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +894,7 @@ func (x *ConfiguredProxy) String() string {
 func (*ConfiguredProxy) ProtoMessage() {}
 
 func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +907,7 @@ func (x *ConfiguredProxy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfiguredProxy.ProtoReflect.Descriptor instead.
 func (*ConfiguredProxy) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfiguredProxy) GetFirst() *FirstUpstream {
@@ -893,7 +955,7 @@ type ServiceSettings struct {
 
 func (x *ServiceSettings) Reset() {
 	*x = ServiceSettings{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +967,7 @@ func (x *ServiceSettings) String() string {
 func (*ServiceSettings) ProtoMessage() {}
 
 func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[12]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +980,7 @@ func (x *ServiceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSettings.ProtoReflect.Descriptor instead.
 func (*ServiceSettings) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServiceSettings) GetService() string {
@@ -946,7 +1008,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1020,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[13]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1033,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredKey) GetKey() *apiv1.Key {
@@ -1002,7 +1064,7 @@ type WatchControl struct {
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1076,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[14]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1089,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchControl) GetVersion() uint64 {
@@ -1092,7 +1154,7 @@ type ChangeControl struct {
 
 func (x *ChangeControl) Reset() {
 	*x = ChangeControl{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1166,7 @@ func (x *ChangeControl) String() string {
 func (*ChangeControl) ProtoMessage() {}
 
 func (x *ChangeControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[15]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1179,7 @@ func (x *ChangeControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControl.ProtoReflect.Descriptor instead.
 func (*ChangeControl) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeControl) GetSecret() string {
@@ -1508,7 +1570,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1582,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[16]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1595,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -1561,7 +1623,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1635,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1648,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Repair) GetMapVersion() uint64 {
@@ -1616,7 +1678,7 @@ type RepairMove struct {
 
 func (x *RepairMove) Reset() {
 	*x = RepairMove{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1690,7 @@ func (x *RepairMove) String() string {
 func (*RepairMove) ProtoMessage() {}
 
 func (x *RepairMove) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1703,7 @@ func (x *RepairMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMove.ProtoReflect.Descriptor instead.
 func (*RepairMove) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairMove) GetKind() RepairMove_Kind {
@@ -1682,7 +1744,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1756,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1769,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -1729,7 +1791,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1803,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1816,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -1788,7 +1850,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1862,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1875,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -1886,7 +1948,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1960,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1973,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -2003,7 +2065,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2077,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2090,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -2059,7 +2121,7 @@ type OwedBound struct {
 
 func (x *OwedBound) Reset() {
 	*x = OwedBound{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2133,7 @@ func (x *OwedBound) String() string {
 func (*OwedBound) ProtoMessage() {}
 
 func (x *OwedBound) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2146,7 @@ func (x *OwedBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedBound.ProtoReflect.Descriptor instead.
 func (*OwedBound) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OwedBound) GetDigest() []byte {
@@ -2119,7 +2181,7 @@ type Examination struct {
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2193,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2206,7 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Examination) GetPeers() []uint64 {
@@ -2173,7 +2235,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2247,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2260,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -2235,7 +2297,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2309,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2322,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -2320,12 +2382,17 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\vToolServers\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\tR\x04last\"\x88\x01\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\"\xd1\x01\n" +
 	"\x0fUpstreamSecrets\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12#\n" +
 	"\rformers_ended\x18\x03 \x01(\bR\fformersEnded\x12\x12\n" +
-	"\x04salt\x18\x04 \x01(\fR\x04salt\"c\n" +
+	"\x04salt\x18\x04 \x01(\fR\x04salt\x12G\n" +
+	"\raccess_tokens\x18\x05 \x03(\v2\".rootfence.internal.v1.AccessTokenR\faccessTokens\"N\n" +
+	"\vAccessToken\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\"c\n" +
 	"\vNoteSecrets\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2 .rootfence.v1.NoteSecretsRequestR\arequest\"@\n" +
@@ -2471,7 +2538,7 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_rootfence_internal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(RepairMove_Kind)(0),                // 0: rootfence.internal.v1.RepairMove.Kind
 	(*ControlState)(nil),                // 1: rootfence.internal.v1.ControlState
@@ -2481,126 +2548,128 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ServiceHold)(nil),                 // 5: rootfence.internal.v1.ServiceHold
 	(*ToolServers)(nil),                 // 6: rootfence.internal.v1.ToolServers
 	(*UpstreamSecrets)(nil),             // 7: rootfence.internal.v1.UpstreamSecrets
-	(*NoteSecrets)(nil),                 // 8: rootfence.internal.v1.NoteSecrets
-	(*NoteToolServer)(nil),              // 9: rootfence.internal.v1.NoteToolServer
-	(*FirstUpstream)(nil),               // 10: rootfence.internal.v1.FirstUpstream
-	(*ConfiguredHeaders)(nil),           // 11: rootfence.internal.v1.ConfiguredHeaders
-	(*ConfiguredProxy)(nil),             // 12: rootfence.internal.v1.ConfiguredProxy
-	(*ServiceSettings)(nil),             // 13: rootfence.internal.v1.ServiceSettings
-	(*StoredKey)(nil),                   // 14: rootfence.internal.v1.StoredKey
-	(*WatchControl)(nil),                // 15: rootfence.internal.v1.WatchControl
-	(*ChangeControl)(nil),               // 16: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 17: rootfence.internal.v1.RaiseVersion
-	(*Repair)(nil),                      // 18: rootfence.internal.v1.Repair
-	(*RepairMove)(nil),                  // 19: rootfence.internal.v1.RepairMove
-	(*Founded)(nil),                     // 20: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 21: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 22: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 23: rootfence.internal.v1.Probe
-	(*Drain)(nil),                       // 24: rootfence.internal.v1.Drain
-	(*OwedBound)(nil),                   // 25: rootfence.internal.v1.OwedBound
-	(*Examination)(nil),                 // 26: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 27: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 28: rootfence.internal.v1.AuditCursor
-	nil,                                 // 29: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 30: rootfence.v1.ClusterMap
-	(*apiv1.KeyFingerprints)(nil),       // 31: rootfence.v1.KeyFingerprints
-	(*apiv1.Webhook)(nil),               // 32: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 33: rootfence.v1.Provider
-	(*Observation)(nil),                 // 34: rootfence.internal.v1.Observation
-	(*apiv1.NoteSecretsRequest)(nil),    // 35: rootfence.v1.NoteSecretsRequest
-	(*apiv1.ProxySettings)(nil),         // 36: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 37: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 38: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 39: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 40: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 41: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 42: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 43: rootfence.v1.SetAddressRequest
-	(*apiv1.SetRepairRequest)(nil),      // 44: rootfence.v1.SetRepairRequest
-	(*apiv1.SetLeaderZonesRequest)(nil), // 45: rootfence.v1.SetLeaderZonesRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 46: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 47: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 48: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 49: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 50: rootfence.v1.GrowServiceRequest
-	(*apiv1.RemoveServiceRequest)(nil),  // 51: rootfence.v1.RemoveServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 52: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 53: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 54: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 55: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 56: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 57: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 58: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 59: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 60: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 61: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 62: rootfence.internal.v1.UncheckedEvent
+	(*AccessToken)(nil),                 // 8: rootfence.internal.v1.AccessToken
+	(*NoteSecrets)(nil),                 // 9: rootfence.internal.v1.NoteSecrets
+	(*NoteToolServer)(nil),              // 10: rootfence.internal.v1.NoteToolServer
+	(*FirstUpstream)(nil),               // 11: rootfence.internal.v1.FirstUpstream
+	(*ConfiguredHeaders)(nil),           // 12: rootfence.internal.v1.ConfiguredHeaders
+	(*ConfiguredProxy)(nil),             // 13: rootfence.internal.v1.ConfiguredProxy
+	(*ServiceSettings)(nil),             // 14: rootfence.internal.v1.ServiceSettings
+	(*StoredKey)(nil),                   // 15: rootfence.internal.v1.StoredKey
+	(*WatchControl)(nil),                // 16: rootfence.internal.v1.WatchControl
+	(*ChangeControl)(nil),               // 17: rootfence.internal.v1.ChangeControl
+	(*RaiseVersion)(nil),                // 18: rootfence.internal.v1.RaiseVersion
+	(*Repair)(nil),                      // 19: rootfence.internal.v1.Repair
+	(*RepairMove)(nil),                  // 20: rootfence.internal.v1.RepairMove
+	(*Founded)(nil),                     // 21: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 22: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 23: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 24: rootfence.internal.v1.Probe
+	(*Drain)(nil),                       // 25: rootfence.internal.v1.Drain
+	(*OwedBound)(nil),                   // 26: rootfence.internal.v1.OwedBound
+	(*Examination)(nil),                 // 27: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 28: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 29: rootfence.internal.v1.AuditCursor
+	nil,                                 // 30: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 31: rootfence.v1.ClusterMap
+	(*apiv1.KeyFingerprints)(nil),       // 32: rootfence.v1.KeyFingerprints
+	(*apiv1.Webhook)(nil),               // 33: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 34: rootfence.v1.Provider
+	(*Observation)(nil),                 // 35: rootfence.internal.v1.Observation
+	(*apiv1.NoteSecretsRequest)(nil),    // 36: rootfence.v1.NoteSecretsRequest
+	(*apiv1.ProxySettings)(nil),         // 37: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 38: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 39: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 40: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 41: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 42: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 43: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 44: rootfence.v1.SetAddressRequest
+	(*apiv1.SetRepairRequest)(nil),      // 45: rootfence.v1.SetRepairRequest
+	(*apiv1.SetLeaderZonesRequest)(nil), // 46: rootfence.v1.SetLeaderZonesRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 47: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 48: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 49: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 50: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 51: rootfence.v1.GrowServiceRequest
+	(*apiv1.RemoveServiceRequest)(nil),  // 52: rootfence.v1.RemoveServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 53: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 54: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 55: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 56: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 57: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 58: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 59: rootfence.v1.SetServiceRequest
+	(*apiv1.AuditEvent)(nil),            // 60: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 61: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 62: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 63: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	30, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
-	14, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	31, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	32, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	33, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	34, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
-	13, // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
+	31, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	15, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
+	32, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	33, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	34, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	35, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	14, // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
 	7,  // 7: rootfence.internal.v1.ControlState.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
-	10, // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
+	11, // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
 	6,  // 9: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
 	5,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
 	2,  // 11: rootfence.internal.v1.ControlState.edges:type_name -> rootfence.internal.v1.EdgeHolder
-	35, // 12: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
-	10, // 13: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	11, // 14: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	36, // 15: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	37, // 16: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	2,  // 17: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
-	38, // 18: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	39, // 19: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	40, // 20: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	41, // 21: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	42, // 22: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	43, // 23: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	44, // 24: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
-	45, // 25: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
-	46, // 26: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	47, // 27: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
-	14, // 28: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	48, // 29: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	49, // 30: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	50, // 31: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	51, // 32: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
-	52, // 33: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	53, // 34: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	54, // 35: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	55, // 36: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	56, // 37: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	57, // 38: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	58, // 39: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	5,  // 40: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	19, // 41: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
-	0,  // 42: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
-	59, // 43: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	1,  // 44: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	59, // 45: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	60, // 46: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	59, // 47: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
-	1,  // 48: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	61, // 49: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	13, // 50: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	27, // 51: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	12, // 52: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	26, // 53: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	25, // 54: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	24, // 55: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	62, // 56: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	29, // 57: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	8,  // 12: rootfence.internal.v1.UpstreamSecrets.access_tokens:type_name -> rootfence.internal.v1.AccessToken
+	36, // 13: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
+	11, // 14: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	12, // 15: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	37, // 16: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	38, // 17: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	2,  // 18: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
+	39, // 19: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	40, // 20: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	41, // 21: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	42, // 22: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	43, // 23: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	44, // 24: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	45, // 25: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
+	46, // 26: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
+	47, // 27: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	48, // 28: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	15, // 29: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	49, // 30: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	50, // 31: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	51, // 32: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	52, // 33: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
+	53, // 34: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	54, // 35: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	55, // 36: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	56, // 37: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	57, // 38: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	58, // 39: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	59, // 40: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	5,  // 41: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	20, // 42: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
+	0,  // 43: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
+	60, // 44: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	1,  // 45: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	60, // 46: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	61, // 47: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	60, // 48: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
+	1,  // 49: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	62, // 50: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	14, // 51: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	28, // 52: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	13, // 53: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	27, // 54: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	26, // 55: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	25, // 56: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	63, // 57: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	30, // 58: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2611,7 +2680,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 	file_rootfence_internal_v1_observe_proto_init()
 	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_scrub_proto_init()
-	file_rootfence_internal_v1_control_proto_msgTypes[15].OneofWrappers = []any{
+	file_rootfence_internal_v1_control_proto_msgTypes[16].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),
 		(*ChangeControl_ReplaceNode)(nil),
@@ -2642,7 +2711,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

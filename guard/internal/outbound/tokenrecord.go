@@ -1,0 +1,82 @@
+package outbound
+
+import (
+	"context"
+	"crypto/sha256"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/backoff"
+	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// Witnesses can lose their disks or be replaced, so most of them may lack a token that has been sent. The control
+// group therefore records a fingerprint of each, and news counts only if it says that none is missing.
+// See journal/witnesses-of-secrets.md.
+
+var errLacksToken = reason.Unavailable.Errorf("the upstream has been sent an OAuth token that this proxy cannot " +
+	"learn, and so could not mask. Bring back the service's other nodes, wait until the token expires, " +
+	"or end it at the upstream and run `rootfence service end-secrets`")
+
+// fingerprintOfToken can be quick, since a token is no password. Clusters store these, so it must never change.
+func fingerprintOfToken(token string) []byte {
+	sum := sha256.Sum256([]byte("rootfence access token\n" + token))
+	return sum[:16]
+}
+
+func (k *Keeper) recordsTokens() bool {
+	return k.register.note != nil && k.current.subscription != nil && !k.isEndpoint
+}
+
+// recordToken follows a token's announcement, so that no proxy is asked for a text that only this one has.
+// It reports whether the token may be sent, and gives up the lock meanwhile.
+func (k *Keeper) recordToken(token string) bool {
+	if !k.recordsTokens() {
+		return true
+	}
+	k.publish(k.current.file, k.current.token)
+	k.save() // It must outlast this process too.
+	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
+	defer cancel()
+	life := time.Until(k.live[token])
+	_, err := k.noteTokens(ctx, &apiv1.AccessTokens{Next: fingerprintOfToken(token), LifeMs: life.Milliseconds()})
+	if err != nil {
+		k.complaints.Do(func() { k.log.Warn("the cluster did not record a new OAuth token", "err", err) })
+	}
+	return err == nil
+}
+
+// confirmTokens returns nil if the keeper has every token that is recorded. It gives up the lock meanwhile.
+// A service without OAuth does not need the control group for its answers.
+func (k *Keeper) confirmTokens(ctx context.Context) error {
+	if !k.recordsTokens() || k.current.file.settings[oauthURL] == "" && len(k.live) == 0 {
+		return nil
+	}
+	for hasAskedPeers := false; ; hasAskedPeers = true {
+		tokens := &apiv1.AccessTokens{}
+		for token := range k.live {
+			tokens.Known = append(tokens.Known, fingerprintOfToken(token))
+		}
+		switch missing, err := k.noteTokens(ctx, tokens); {
+		case err != nil || missing == 0:
+			return err
+		case hasAskedPeers:
+			return errLacksToken
+		}
+		k.tell()
+	}
+}
+
+// noteTokens keeps trying until ctx ends, and gives up the lock meanwhile.
+func (k *Keeper) noteTokens(ctx context.Context, tokens *apiv1.AccessTokens) (missing uint32, _ error) {
+	note := k.register.note
+	k.mu.Unlock()
+	defer k.mu.Lock()
+	for failures := 1; ; failures++ {
+		answer, err := note(ctx, &apiv1.NoteSecretsRequest{AccessTokens: tokens})
+		if err == nil || !pause.For(ctx, backoff.Delay(failures)) {
+			return answer.GetMissing(), err
+		}
+	}
+}
