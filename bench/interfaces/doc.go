@@ -2,6 +2,5 @@
 //
 //	go test -run '^$' -bench . ./bench/interfaces
 //
-// The script through-an-edge also times the clients in other languages, and the MCP gateway.
-// The HTTP proxy has its own benchmark, in guard/httpguard.
+// The script through-an-edge also times the clients in other languages, the MCP gateway and the HTTP proxy.
 package interfaces

@@ -84,7 +84,9 @@ func BenchmarkEdge(b *testing.B) {
 			sampling.Wait()
 			rate := float64(served.Load()) / time.Since(began).Seconds()
 			b.ReportMetric(1000*open/max(samples, 1)/rate, "permit-ms")
-			b.ReportMetric((cpuSeconds(b, edge)-before)*1e6/float64(served.Load()), "edge-us/call")
+			spent := cpuSeconds(b, edge) - before
+			b.ReportMetric(spent*1e6/float64(served.Load()), "edge-us/call")
+			b.ReportMetric(float64(served.Load())/spent, "calls/core-s")
 			b.ReportMetric(rate, "served/s")
 		})
 	}
