@@ -251,7 +251,7 @@ type ClusterMap struct {
 	LeaderZones []string `protobuf:"bytes,40,rep,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
 	// The generations that this one was restored from, oldest first.
 	Restored []*Restored `protobuf:"bytes,200,rep,name=restored,proto3" json:"restored,omitempty"`
-	// From cluster version 6. Unset means off.
+	// From cluster version 6. Unset means the defaults.
 	Repair        *RepairSettings `protobuf:"bytes,300,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -874,7 +874,9 @@ type Group struct {
 	Founders []uint64 `protobuf:"varint,71,rep,packed,name=founders,proto3" json:"founders,omitempty"`
 	// If set, the partition is a tenant of a shared log, and this is the id of that log's first tenant.
 	// The tenants of a log have the same members and the same leader. It never changes.
-	Log           uint32 `protobuf:"varint,72,opt,name=log,proto3" json:"log,omitempty"`
+	Log uint32 `protobuf:"varint,72,opt,name=log,proto3" json:"log,omitempty"`
+	// From cluster version 6. Of a shared log, only the first tenant has any.
+	Standbys      []*Standby `protobuf:"bytes,300,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +988,68 @@ func (x *Group) GetLog() uint32 {
 	return 0
 }
 
+func (x *Group) GetStandbys() []*Standby {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
+// A node to which the cluster may move one of a group's replicas by itself. When most members have restarted, they
+// wait for the standbys too, since they may have forgotten such a move.
+type Standby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Every present and former member has saved a map that names this standby. Until then it gets no replica.
+	Known         bool `protobuf:"varint,2,opt,name=known,proto3" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Standby) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Standby) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
 // One thing that a key's holder did.
 type AuditEvent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1002,7 +1066,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1078,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[13]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1091,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -1078,7 +1142,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1154,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[14]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1167,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListAuditEventsRequest) GetActor() string {
@@ -1147,7 +1211,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1223,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[15]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1236,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -1204,7 +1268,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1280,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[16]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1293,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 // What one node says of itself.
@@ -1249,6 +1313,8 @@ type NodeStatus struct {
 	Services  []string `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
 	// Those of its services whose present settings it cannot use, as when it lacks their credential file.
 	UnusableServices []string `protobuf:"bytes,300,rep,name=unusable_services,json=unusableServices,proto3" json:"unusable_services,omitempty"`
+	// The version of the newest map that is on its disk.
+	SavedMapVersion uint64 `protobuf:"varint,301,opt,name=saved_map_version,json=savedMapVersion,proto3" json:"saved_map_version,omitempty"`
 	// The revision of the secrets that it started with.
 	SecretsRevision uint64 `protobuf:"varint,8,opt,name=secrets_revision,json=secretsRevision,proto3" json:"secrets_revision,omitempty"`
 	// Its groups refuse new work, to keep room for fences and certificates.
@@ -1285,7 +1351,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1363,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[17]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1376,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetCaller() string {
@@ -1381,6 +1447,13 @@ func (x *NodeStatus) GetUnusableServices() []string {
 		return x.UnusableServices
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetSavedMapVersion() uint64 {
+	if x != nil {
+		return x.SavedMapVersion
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetSecretsRevision() uint64 {
@@ -1526,7 +1599,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1611,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[18]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1624,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1670,7 +1743,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1755,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[19]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1768,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1720,7 +1793,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1805,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[20]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1818,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type Health struct {
@@ -1773,7 +1846,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1858,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[21]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1871,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Health) GetClusterId() string {
@@ -1892,7 +1965,7 @@ type ScrubHealth struct {
 
 func (x *ScrubHealth) Reset() {
 	*x = ScrubHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1977,7 @@ func (x *ScrubHealth) String() string {
 func (*ScrubHealth) ProtoMessage() {}
 
 func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[22]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1990,7 @@ func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubHealth.ProtoReflect.Descriptor instead.
 func (*ScrubHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScrubHealth) GetPasses() uint64 {
@@ -1953,7 +2026,7 @@ type KeyFingerprints struct {
 
 func (x *KeyFingerprints) Reset() {
 	*x = KeyFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2038,7 @@ func (x *KeyFingerprints) String() string {
 func (*KeyFingerprints) ProtoMessage() {}
 
 func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2051,7 @@ func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyFingerprints) GetRevision() uint64 {
@@ -2007,7 +2080,7 @@ type KeyListFingerprints struct {
 
 func (x *KeyListFingerprints) Reset() {
 	*x = KeyListFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2092,7 @@ func (x *KeyListFingerprints) String() string {
 func (*KeyListFingerprints) ProtoMessage() {}
 
 func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2105,7 @@ func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyListFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyListFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyListFingerprints) GetWhole() []byte {
@@ -2061,7 +2134,7 @@ type RegisterKeysRequest struct {
 
 func (x *RegisterKeysRequest) Reset() {
 	*x = RegisterKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2146,7 @@ func (x *RegisterKeysRequest) String() string {
 func (*RegisterKeysRequest) ProtoMessage() {}
 
 func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2159,7 @@ func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterKeysRequest.ProtoReflect.Descriptor instead.
 func (*RegisterKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RegisterKeysRequest) GetBefore() *KeyFingerprints {
@@ -2120,7 +2193,7 @@ type RestorePointHealth struct {
 
 func (x *RestorePointHealth) Reset() {
 	*x = RestorePointHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2205,7 @@ func (x *RestorePointHealth) String() string {
 func (*RestorePointHealth) ProtoMessage() {}
 
 func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2218,7 @@ func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePointHealth.ProtoReflect.Descriptor instead.
 func (*RestorePointHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RestorePointHealth) GetNumber() uint64 {
@@ -2187,7 +2260,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2272,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2285,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeHealth) GetNode() *Node {
@@ -2250,7 +2323,7 @@ type ArchiveHealth struct {
 
 func (x *ArchiveHealth) Reset() {
 	*x = ArchiveHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2335,7 @@ func (x *ArchiveHealth) String() string {
 func (*ArchiveHealth) ProtoMessage() {}
 
 func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2348,7 @@ func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveHealth.ProtoReflect.Descriptor instead.
 func (*ArchiveHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ArchiveHealth) GetLagMs() uint64 {
@@ -2335,6 +2408,8 @@ type GroupHealth struct {
 	Service string                 `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
 	// The nodes that the map names.
 	Members []string `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	// The nodes to which the cluster may move one of its replicas by itself.
+	Standbys []string `protobuf:"bytes,300,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	// Empty if no node that answered leads it.
 	Leader string `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Its voters are not yet its members.
@@ -2371,7 +2446,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2458,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2471,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -2430,6 +2505,13 @@ func (x *GroupHealth) GetService() string {
 func (x *GroupHealth) GetMembers() []string {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *GroupHealth) GetStandbys() []string {
+	if x != nil {
+		return x.Standbys
 	}
 	return nil
 }
@@ -2583,7 +2665,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2677,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2690,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -2629,7 +2711,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2723,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2736,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -2686,7 +2768,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2780,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2793,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -2747,7 +2829,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2841,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2854,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -2799,7 +2881,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2893,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2906,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -2845,7 +2927,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2939,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2952,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -2907,7 +2989,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3001,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3014,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -2966,7 +3048,7 @@ type SetLeaderZonesRequest struct {
 
 func (x *SetLeaderZonesRequest) Reset() {
 	*x = SetLeaderZonesRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3060,7 @@ func (x *SetLeaderZonesRequest) String() string {
 func (*SetLeaderZonesRequest) ProtoMessage() {}
 
 func (x *SetLeaderZonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3073,7 @@ func (x *SetLeaderZonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeaderZonesRequest.ProtoReflect.Descriptor instead.
 func (*SetLeaderZonesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetLeaderZonesRequest) GetZones() []string {
@@ -3014,7 +3096,7 @@ type SetAddressRequest struct {
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3108,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3121,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -3065,7 +3147,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3159,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3172,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -3112,7 +3194,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3206,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3219,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -3173,7 +3255,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3267,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3280,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -3245,7 +3327,7 @@ type RemoveServiceRequest struct {
 
 func (x *RemoveServiceRequest) Reset() {
 	*x = RemoveServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3339,7 @@ func (x *RemoveServiceRequest) String() string {
 func (*RemoveServiceRequest) ProtoMessage() {}
 
 func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3352,7 @@ func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServiceRequest.ProtoReflect.Descriptor instead.
 func (*RemoveServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveServiceRequest) GetService() string {
@@ -3294,7 +3376,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3388,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3401,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -3356,7 +3438,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3450,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3463,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -3417,7 +3499,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3511,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3524,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -3473,7 +3555,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3567,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3580,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -3534,7 +3616,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3628,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3641,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -3594,7 +3676,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3688,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3701,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Key) GetName() string {
@@ -3677,7 +3759,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3771,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3784,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -3739,7 +3821,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3833,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3846,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -3796,7 +3878,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3890,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3903,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 type ListKeysResponse struct {
@@ -3833,7 +3915,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3927,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3940,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3877,7 +3959,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3971,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3984,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{53}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -3984,7 +4066,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
 	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x14\n" +
 	"\x05allow\x18\x04 \x03(\tR\x05allow\x12\x18\n" +
-	"\aremoved\x18H \x01(\bR\aremoved\"\x9a\x02\n" +
+	"\aremoved\x18H \x01(\bR\aremoved\"\xce\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3997,7 +4079,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0eformer_members\x18\x14 \x03(\x04R\rformerMembers\x12\x14\n" +
 	"\x05added\x18F \x01(\bR\x05added\x12\x1a\n" +
 	"\bfounders\x18G \x03(\x04R\bfounders\x12\x10\n" +
-	"\x03log\x18H \x01(\rR\x03log\"\x83\x01\n" +
+	"\x03log\x18H \x01(\rR\x03log\x122\n" +
+	"\bstandbys\x18\xac\x02 \x03(\v2\x15.rootfence.v1.StandbyR\bstandbys\"3\n" +
+	"\aStandby\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
+	"\x05known\x18\x02 \x01(\bR\x05known\"\x83\x01\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
@@ -4015,7 +4101,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xc6\b\n" +
+	"\x14GetNodeStatusRequest\"\xf3\b\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -4028,7 +4114,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.rootfence.v1.ReplicaStatusR\breplicas\x12\x1c\n" +
 	"\tauthority\x18\x06 \x01(\bR\tauthority\x12\x1a\n" +
 	"\bservices\x18\a \x03(\tR\bservices\x12,\n" +
-	"\x11unusable_services\x18\xac\x02 \x03(\tR\x10unusableServices\x12)\n" +
+	"\x11unusable_services\x18\xac\x02 \x03(\tR\x10unusableServices\x12+\n" +
+	"\x11saved_map_version\x18\xad\x02 \x01(\x04R\x0fsavedMapVersion\x12)\n" +
 	"\x10secrets_revision\x18\b \x01(\x04R\x0fsecretsRevision\x12\x1e\n" +
 	"\vlow_on_disk\x18\t \x01(\bR\tlowOnDisk\x12\x1a\n" +
 	"\bstopping\x18( \x01(\bR\bstopping\x12$\n" +
@@ -4124,13 +4211,14 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"restorable\x18\x05 \x01(\bR\n" +
 	"restorable\x12\x18\n" +
 	"\asuspect\x18\x0f \x01(\bR\asuspect\x12&\n" +
-	"\x0fneeds_older_key\x18\x10 \x01(\bR\rneedsOlderKey\"\xe0\x06\n" +
+	"\x0fneeds_older_key\x18\x10 \x01(\bR\rneedsOlderKey\"\xfd\x06\n" +
 	"\vGroupHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12\x18\n" +
-	"\amembers\x18\x05 \x03(\tR\amembers\x12\x16\n" +
+	"\amembers\x18\x05 \x03(\tR\amembers\x12\x1b\n" +
+	"\bstandbys\x18\xac\x02 \x03(\tR\bstandbys\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06moving\x18\a \x01(\bR\x06moving\x12\x1a\n" +
 	"\bstarting\x18F \x01(\bR\bstarting\x12\x10\n" +
@@ -4294,7 +4382,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*EndSecretsRequest)(nil),       // 0: rootfence.v1.EndSecretsRequest
 	(*EndSecretsResponse)(nil),      // 1: rootfence.v1.EndSecretsResponse
@@ -4309,68 +4397,69 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*Node)(nil),                    // 10: rootfence.v1.Node
 	(*Service)(nil),                 // 11: rootfence.v1.Service
 	(*Group)(nil),                   // 12: rootfence.v1.Group
-	(*AuditEvent)(nil),              // 13: rootfence.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 14: rootfence.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 15: rootfence.v1.ListAuditEventsResponse
-	(*GetNodeStatusRequest)(nil),    // 16: rootfence.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 17: rootfence.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 18: rootfence.v1.ReplicaStatus
-	(*LogPosition)(nil),             // 19: rootfence.v1.LogPosition
-	(*GetHealthRequest)(nil),        // 20: rootfence.v1.GetHealthRequest
-	(*Health)(nil),                  // 21: rootfence.v1.Health
-	(*ScrubHealth)(nil),             // 22: rootfence.v1.ScrubHealth
-	(*KeyFingerprints)(nil),         // 23: rootfence.v1.KeyFingerprints
-	(*KeyListFingerprints)(nil),     // 24: rootfence.v1.KeyListFingerprints
-	(*RegisterKeysRequest)(nil),     // 25: rootfence.v1.RegisterKeysRequest
-	(*RestorePointHealth)(nil),      // 26: rootfence.v1.RestorePointHealth
-	(*NodeHealth)(nil),              // 27: rootfence.v1.NodeHealth
-	(*ArchiveHealth)(nil),           // 28: rootfence.v1.ArchiveHealth
-	(*GroupHealth)(nil),             // 29: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 30: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 31: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 32: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 33: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 34: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 35: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 36: rootfence.v1.ReplaceNodeRequest
-	(*SetLeaderZonesRequest)(nil),   // 37: rootfence.v1.SetLeaderZonesRequest
-	(*SetAddressRequest)(nil),       // 38: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 39: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 40: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 41: rootfence.v1.AddServiceRequest
-	(*RemoveServiceRequest)(nil),    // 42: rootfence.v1.RemoveServiceRequest
-	(*GrowServiceRequest)(nil),      // 43: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 44: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 45: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 46: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 47: rootfence.v1.MapChange
-	(*Key)(nil),                     // 48: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 49: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 50: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 51: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 52: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 53: rootfence.v1.RevokeKeyRequest
-	nil,                             // 54: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 55: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	nil,                             // 56: rootfence.v1.KeyFingerprints.ListsEntry
-	nil,                             // 57: rootfence.v1.KeyListFingerprints.KeysEntry
-	(*commonv1.Declarations)(nil),   // 58: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 59: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 60: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 61: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 62: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 63: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 64: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 65: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 66: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 67: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 68: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 69: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 70: rootfence.v1.ListProvidersResponse
+	(*Standby)(nil),                 // 13: rootfence.v1.Standby
+	(*AuditEvent)(nil),              // 14: rootfence.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),  // 15: rootfence.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil), // 16: rootfence.v1.ListAuditEventsResponse
+	(*GetNodeStatusRequest)(nil),    // 17: rootfence.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 18: rootfence.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 19: rootfence.v1.ReplicaStatus
+	(*LogPosition)(nil),             // 20: rootfence.v1.LogPosition
+	(*GetHealthRequest)(nil),        // 21: rootfence.v1.GetHealthRequest
+	(*Health)(nil),                  // 22: rootfence.v1.Health
+	(*ScrubHealth)(nil),             // 23: rootfence.v1.ScrubHealth
+	(*KeyFingerprints)(nil),         // 24: rootfence.v1.KeyFingerprints
+	(*KeyListFingerprints)(nil),     // 25: rootfence.v1.KeyListFingerprints
+	(*RegisterKeysRequest)(nil),     // 26: rootfence.v1.RegisterKeysRequest
+	(*RestorePointHealth)(nil),      // 27: rootfence.v1.RestorePointHealth
+	(*NodeHealth)(nil),              // 28: rootfence.v1.NodeHealth
+	(*ArchiveHealth)(nil),           // 29: rootfence.v1.ArchiveHealth
+	(*GroupHealth)(nil),             // 30: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 31: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 32: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 33: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 34: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 35: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 36: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 37: rootfence.v1.ReplaceNodeRequest
+	(*SetLeaderZonesRequest)(nil),   // 38: rootfence.v1.SetLeaderZonesRequest
+	(*SetAddressRequest)(nil),       // 39: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 40: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 41: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 42: rootfence.v1.AddServiceRequest
+	(*RemoveServiceRequest)(nil),    // 43: rootfence.v1.RemoveServiceRequest
+	(*GrowServiceRequest)(nil),      // 44: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 45: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 46: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 47: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 48: rootfence.v1.MapChange
+	(*Key)(nil),                     // 49: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 50: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 51: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 52: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 53: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 54: rootfence.v1.RevokeKeyRequest
+	nil,                             // 55: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 56: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	nil,                             // 57: rootfence.v1.KeyFingerprints.ListsEntry
+	nil,                             // 58: rootfence.v1.KeyListFingerprints.KeysEntry
+	(*commonv1.Declarations)(nil),   // 59: rootfence.v1.Declarations
+	(*SetServiceRequest)(nil),       // 60: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 61: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 62: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 63: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 64: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 65: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 66: rootfence.v1.ListProvidersRequest
+	(*SetServiceResponse)(nil),      // 67: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 68: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 69: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 70: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 71: rootfence.v1.ListProvidersResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	54, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	55, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	12, // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	10, // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	11, // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
@@ -4380,102 +4469,103 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	5,  // 8: rootfence.v1.ClusterMap.repair:type_name -> rootfence.v1.RepairSettings
 	5,  // 9: rootfence.v1.SetRepairRequest.repair:type_name -> rootfence.v1.RepairSettings
 	8,  // 10: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	58, // 11: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
-	13, // 12: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
-	18, // 13: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	55, // 14: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	23, // 15: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	19, // 16: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
-	19, // 17: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
-	27, // 18: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	29, // 19: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	26, // 20: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	22, // 21: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
-	23, // 22: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	56, // 23: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	57, // 24: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
-	23, // 25: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
-	23, // 26: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
-	10, // 27: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	17, // 28: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	18, // 29: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	28, // 30: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	10, // 31: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	10, // 32: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	9,  // 33: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	11, // 34: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	58, // 35: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	4,  // 36: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	48, // 37: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	48, // 38: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	24, // 39: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
-	2,  // 40: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	16, // 41: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	20, // 42: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	30, // 43: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	51, // 44: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	14, // 45: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	32, // 46: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	34, // 47: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	35, // 48: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	36, // 49: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	40, // 50: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	38, // 51: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	6,  // 52: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
-	37, // 53: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
-	39, // 54: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	25, // 55: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
-	41, // 56: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	43, // 57: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	42, // 58: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
-	44, // 59: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	59, // 60: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	49, // 61: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	53, // 62: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	60, // 63: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	61, // 64: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	62, // 65: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	63, // 66: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	64, // 67: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	65, // 68: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	45, // 69: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	0,  // 70: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	3,  // 71: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	17, // 72: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	21, // 73: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	31, // 74: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	52, // 75: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	15, // 76: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	33, // 77: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	47, // 78: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	47, // 79: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	47, // 80: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	47, // 81: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	47, // 82: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	47, // 83: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
-	47, // 84: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
-	47, // 85: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	47, // 86: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	47, // 87: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	47, // 88: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	47, // 89: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
-	47, // 90: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	66, // 91: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	50, // 92: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	50, // 93: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	67, // 94: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	67, // 95: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	68, // 96: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	69, // 97: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	69, // 98: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	70, // 99: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	46, // 100: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 101: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	71, // [71:102] is the sub-list for method output_type
-	40, // [40:71] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	59, // 11: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	13, // 12: rootfence.v1.Group.standbys:type_name -> rootfence.v1.Standby
+	14, // 13: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
+	19, // 14: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
+	56, // 15: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	24, // 16: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	20, // 17: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
+	20, // 18: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
+	28, // 19: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	30, // 20: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	27, // 21: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	23, // 22: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
+	24, // 23: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	57, // 24: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	58, // 25: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	24, // 26: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
+	24, // 27: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
+	10, // 28: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	18, // 29: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	19, // 30: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	29, // 31: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	10, // 32: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	10, // 33: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	9,  // 34: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	11, // 35: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	59, // 36: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	4,  // 37: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	49, // 38: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	49, // 39: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	25, // 40: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
+	2,  // 41: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	17, // 42: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	21, // 43: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	31, // 44: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	52, // 45: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	15, // 46: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	33, // 47: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	35, // 48: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	36, // 49: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	37, // 50: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	41, // 51: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	39, // 52: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	6,  // 53: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
+	38, // 54: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
+	40, // 55: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	26, // 56: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	42, // 57: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	44, // 58: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	43, // 59: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
+	45, // 60: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	60, // 61: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	50, // 62: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	54, // 63: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	61, // 64: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	62, // 65: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	63, // 66: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	64, // 67: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	65, // 68: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	66, // 69: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	46, // 70: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 71: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	3,  // 72: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	18, // 73: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	22, // 74: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	32, // 75: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	53, // 76: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	16, // 77: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	34, // 78: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	48, // 79: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	48, // 80: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	48, // 81: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	48, // 82: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	48, // 83: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	48, // 84: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
+	48, // 85: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
+	48, // 86: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	48, // 87: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	48, // 88: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	48, // 89: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	48, // 90: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
+	48, // 91: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	67, // 92: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	51, // 93: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	51, // 94: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	68, // 95: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	68, // 96: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	69, // 97: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	70, // 98: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	70, // 99: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	71, // 100: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	47, // 101: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 102: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	72, // [72:103] is the sub-list for method output_type
+	41, // [41:72] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -4486,15 +4576,15 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_providers_proto_init()
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
-	file_rootfence_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[45].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -17,14 +17,11 @@ func newNodeRepairCommand(cluster *clusterFlags, output *outputFlags) *cobra.Com
 	command := &cobra.Command{
 		Use:   "repair on|off",
 		Short: "Say whether, and how soon, the cluster moves replicas by itself",
-		Long: `Say whether, and how soon, the cluster moves replicas by itself. It is off in a new cluster.
+		Long: `Say whether, and how soon, the cluster moves replicas by itself. It is on in a new cluster.
 
 The replicas of a node that stays silent move to nodes in free zones that are set up for them.
 A node that was added, or has come back, gets a share once it has answered for as long.
-Turning it off does not stop a move that has begun.
-
-Repair never removes a node, so remove one that it has replaced, and erase its disk. If that
-node returns just as its former peers start on empty disks, their group can lose data.`,
+Repair never removes a node. Turning it off does not stop a move that has begun.`,
 		Example: `  rootfence node repair on --after 10m
   rootfence node repair off`,
 		Args:      cobra.ExactArgs(1),

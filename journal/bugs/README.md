@@ -384,7 +384,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
-| [A replaced node returns to empty disks, and the group forgets](replication/replaced-node-returns-to-empty-disks.md) | open |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | fixed in part |
 | [A bad sector in the log keeps a node from starting](replication/unreadable-log-stops-start.md) | fixed in part |
 | [A leader could panic when a sweep ended during its look at the store](replication/audit-after-a-sweep-panics.md) | fixed |
@@ -426,6 +425,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a swap of volumes was undone, the authority refused its own disk](replication/own-disk-refused-after-swap.md) | fixed |
 | [One read error at a start discarded a sound disk](replication/passing-read-error-drops-disk.md) | fixed |
 | [A replica said that it was ready between two snapshots](replication/ready-between-two-snapshots.md) | fixed |
+| [A replaced node returns to empty disks, and the group forgets](replication/replaced-node-returns-to-empty-disks.md) | fixed |
 | [The results of open permits filled a disk that was at its reserve](replication/results-overrun-the-reserve.md) | fixed |
 | [The scrubber listed a store's files while Pebble took the list apart](replication/scrub-races-a-flush.md) | fixed |
 | [Two logs that had lost their ends followed a member that lagged](replication/short-logs-follow-lagging-member.md) | fixed |

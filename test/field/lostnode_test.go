@@ -78,13 +78,24 @@ func (s *site) awaitShare(node string) (shared *apiv1.GroupHealth) {
 	return shared
 }
 
+// awaitStandbys waits until repair could replace a member of each group.
+func (s *site) awaitStandbys() {
+	s.Helper()
+	s.Until("each group has a standby", func() bool {
+		groups := s.health("authority-0").GetGroups()
+		hasNone := func(g *apiv1.GroupHealth) bool { return g.Standbys == nil }
+		return groups != nil && !slices.ContainsFunc(groups, hasNone)
+	})
+}
+
 // The first node is only cut off, and so is there again to replace the second, which loses its disk.
 func TestSilentNodesAreReplacedWithNoCommand(t *testing.T) {
 	s := start(t, local.Spec{Colocate: true})
 	s.addSpare("spare")
 	traffic := s.Traffic(4, rest)
-	s.must("node", "repair", "on", "--after", "1s")
+	s.awaitStandbys()
 	s.cutOff("authority-2")
+	s.must("node", "repair", "on", "--after", "1s")
 	s.awaitMembers("authority-0", "authority-1", "spare")
 	traffic.Revoke(1)
 	traffic.Progress()

@@ -62,8 +62,8 @@ func (w *world) repairWhile(goesOn func() bool) {
 			m := leader.Map()
 			view := w.viewFrom(leader.node, m)
 			attendance.Note(time.Time{}.Add(w.now), m, view.Answers)
-			if moves := repair.Plan(m, view, &attendance); moves != nil {
-				w.makeMoves(&pb.Repair{MapVersion: m.Proto.Version, Moves: moves})
+			if request := repair.Plan(m, view, &attendance); request != nil {
+				w.makeMoves(request)
 			}
 		}
 		off := &apiv1.SetRepairRequest{Repair: &apiv1.RepairSettings{Off: true}}
@@ -88,6 +88,12 @@ func (w *world) viewFrom(asker *node, m *topology.Map) repair.View {
 	}
 	view := repair.View{
 		Answers: answers, Accepts: func(id topology.NodeID, _ *topology.Group) bool { return answers(id) },
+		SavedMap: func(id topology.NodeID) uint64 {
+			if !answers(id) {
+				return 0
+			}
+			return w.node(id).state.Map.Version
+		},
 		Groups: map[topology.GroupID]repair.Standing{},
 	}
 	for _, g := range m.Groups {

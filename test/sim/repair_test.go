@@ -38,10 +38,17 @@ func (w *world) repairAround(lost ...topology.NodeID) {
 	}
 }
 
-// startRepair returns a function that ends it.
+// startRepair waits until every other node is a known standby of each log, and returns a function that ends repair.
 func (w *world) startRepair() (stop func()) {
 	stopped := false
 	w.repairWhile(func() bool { return !stopped })
+	lacksStandbys := func(g *topology.Group) bool {
+		return g.Log() == g.ID && len(g.Members)+len(g.KnownStandbys) < len(w.nodes)
+	}
+	prepared := func() bool { return !slices.ContainsFunc(mapOf(w.node(1).state).Groups, lacksStandbys) }
+	if !w.await(20*ms, timeout, prepared) {
+		history.Violate(history.Progress, "the spares have not become standbys")
+	}
 	return func() { stopped = true }
 }
 

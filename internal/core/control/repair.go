@@ -38,12 +38,15 @@ func (d *draft) setRepair(wanted *apiv1.RepairSettings) (*apiv1.AuditEvent, erro
 		return nil, reason.Invalid.Errorf("repair cannot wait for %v; give a time from %v to %v",
 			after, MinRepairAfter, MaxRepairAfter)
 	}
-	if proto.Equal(d.Map.Repair, wanted) {
+	if had := d.Map.Repair; had.GetOff() == wanted.GetOff() && had.GetAfterMs() == wanted.GetAfterMs() {
 		return nil, nil
 	}
 	event := &apiv1.AuditEvent{Action: "set-repair", Target: "on", Detail: "after " + after.String()}
-	if d.Map.Repair = wanted; wanted == nil || wanted.Off {
+	if d.Map.Repair = wanted; wanted.GetOff() {
 		event.Target, event.Detail = "off", ""
+		for _, g := range d.Map.Groups {
+			g.Standbys = nil
+		}
 	}
 	return event, nil
 }
@@ -57,6 +60,11 @@ func (r *role) repair(request *pb.Repair, reply replica.Answer[*pb.ControlState]
 		return
 	}
 	d := &draft{ControlState: proto.CloneOf(r.proposed), timeMs: r.leader.WallTime().UnixMilli()}
+	for _, set := range request.Standbys {
+		if g := find(d.Map.Groups, func(g *apiv1.Group) bool { return g.Id == set.Log }); g != nil {
+			g.Standbys = slices.Clone(set.Standbys)
+		}
+	}
 	events, err := d.makeMoves(m, request.Moves)
 	if err != nil {
 		reply(nil, err)
@@ -68,7 +76,7 @@ func (r *role) repair(request *pb.Repair, reply replica.Answer[*pb.ControlState]
 	r.propose(&pb.ControlEntry{State: d.ControlState, Moves: events}, func() { reply(d.ControlState, nil) })
 }
 
-// makeMoves changes only members and who takes a share. In particular it removes no node.
+// makeMoves changes only members, standbys and who takes a share. In particular it removes no node.
 func (d *draft) makeMoves(m *topology.Map, moves []*pb.RepairMove) (events []*apiv1.AuditEvent, err error) {
 	node := func(id uint64) *apiv1.Node { return find(d.Map.Nodes, func(n *apiv1.Node) bool { return n.Id == id }) }
 	for i, move := range moves {
@@ -85,6 +93,10 @@ func (d *draft) makeMoves(m *topology.Map, moves []*pb.RepairMove) (events []*ap
 			}
 		} else if err := swap(d.tenantsWith(g), from, to); err != nil {
 			return nil, err
+		} else {
+			// Every saved map has the node that leaves, as a member or a standby.
+			isHeir := func(s *apiv1.Standby) bool { return s.Node == to.Id }
+			g.Standbys = append(slices.DeleteFunc(g.Standbys, isHeir), &apiv1.Standby{Node: from.Id, Known: true})
 		}
 		from.TakesShare = from.TakesShare || move.Kind == pb.RepairMove_KIND_REPAIR
 		events = append(events, &apiv1.AuditEvent{

@@ -32,9 +32,6 @@ func TestRepairOnlyMovesOneMemberToAFreeZone(t *testing.T) {
 	}
 	refused(reason.Unavailable, version, repair(3, 5))
 	version = ask(t, g, &pb.RaiseVersion{Version: uint32(topology.SixthVersion), MapVersion: version}).Map.Version
-	refused(reason.Unavailable, version, repair(3, 5)) // Nobody has turned it on.
-	on := &pb.ChangeControl_SetRepair{SetRepair: &apiv1.SetRepairRequest{Repair: &apiv1.RepairSettings{}}}
-	version = ask(t, g, &pb.ChangeControl{Secret: operatorKey, Change: on}).Map.Version
 	refused(reason.Unavailable, version-1, repair(3, 5))
 	refused(reason.Invalid, version, repair(3, 4))
 	refused(reason.Invalid, version, repair(3, 9))
@@ -44,6 +41,9 @@ func TestRepairOnlyMovesOneMemberToAFreeZone(t *testing.T) {
 	m := ask(t, g, &pb.Repair{MapVersion: version, Moves: []*pb.RepairMove{repair(3, 5)}}).Map
 	if lost := m.Nodes[2]; !slices.Equal(m.Groups[1].Members, []uint64{2, 5, 1}) || lost.Removed || !lost.TakesShare {
 		t.Fatalf("the map is %v", m)
+	}
+	if s := m.Groups[1].Standbys; len(s) != 1 || s[0].Node != 3 || !s[0].Known {
+		t.Errorf("the standbys are %v", s)
 	}
 	events := ask(t, g, &pb.ListAudit{}).Events
 	if e := events[len(events)-1]; e.Action != "repair-replica" || e.Target != "authority.0" || e.Detail != "n3 to n5" {
@@ -57,7 +57,14 @@ func TestRepairOnlyMovesOneMemberToAFreeZone(t *testing.T) {
 	if ask(t, g, move("control", "n3", "n4")).Map.Nodes[2].TakesShare {
 		t.Error("a node that an operator has emptied would be filled again")
 	}
+	set := &pb.SetStandbys{Log: 2, Standbys: []*apiv1.Standby{{Node: 6}}}
+	m = ask(t, g, &pb.Repair{MapVersion: m.Version + 1, Standbys: []*pb.SetStandbys{set}}).Map
+	if s := m.Groups[1].Standbys; len(s) != 1 || s[0].Node != 6 {
+		t.Fatalf("the map is %v", m)
+	}
 	off := &pb.ChangeControl_SetRepair{SetRepair: &apiv1.SetRepairRequest{Repair: &apiv1.RepairSettings{Off: true}}}
-	version = ask(t, g, &pb.ChangeControl{Secret: operatorKey, Change: off}).Map.Version
-	refused(reason.Unavailable, version, repair(2, 6))
+	if m = ask(t, g, &pb.ChangeControl{Secret: operatorKey, Change: off}).Map; m.Groups[1].Standbys != nil {
+		t.Error("a restart would still wait for the standby")
+	}
+	refused(reason.Unavailable, m.Version, repair(2, 6))
 }

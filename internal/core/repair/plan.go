@@ -5,6 +5,7 @@
 // Invariants:
 //   - At most one member of a group is not yet a voter.
 //   - A replica goes only to a node that answers, is set up for it, and is in a free zone.
+//   - That node is a voter already, or a standby of which every present and former member knows.
 //   - A group moves only while it has a leader, and a majority of its members is ready.
 //   - Each move for a share lessens the difference between two nodes, so such moves come to an end.
 package repair
@@ -26,6 +27,8 @@ type View struct {
 	Answers func(topology.NodeID) bool
 	// Accepts reports that the node is fit for another replica, and is set up for the group.
 	Accepts func(topology.NodeID, *topology.Group) bool
+	// SavedMap returns the version of the map on the node's disk, or 0 if it is not known.
+	SavedMap func(topology.NodeID) uint64
 	// Groups lacks those that have no leader.
 	Groups map[topology.GroupID]Standing
 }
@@ -78,8 +81,8 @@ func weight(g *topology.Group) int {
 	return 1
 }
 
-// Plan returns the moves to make now, at most one for each log.
-func Plan(m *topology.Map, view View, attendance *Attendance) []*pb.RepairMove {
+// Plan returns the changes to make now, with at most one move for each log, or nil.
+func Plan(m *topology.Map, view View, attendance *Attendance) *pb.Repair {
 	if !m.Repairs() {
 		return nil
 	}
@@ -96,7 +99,11 @@ func Plan(m *topology.Map, view View, attendance *Attendance) []*pb.RepairMove {
 			p.spreadLeader(id)
 		}
 	}
-	return p.moves
+	standbys := p.changeStandbys(attendance)
+	if p.moves == nil && standbys == nil {
+		return nil
+	}
+	return &pb.Repair{MapVersion: m.Proto.Version, Moves: p.moves, Standbys: standbys}
 }
 
 // repair reports whether it has moved a lost member. That may itself be a newcomer which never became a voter.
@@ -142,6 +149,10 @@ func (p *planner) mayShare(g *topology.Group, from, to topology.NodeID) bool {
 }
 
 func (p *planner) mayTake(g *topology.Group, from, to topology.NodeID) bool {
+	return (slices.Contains(g.KnownStandbys, to) || slices.Contains(p.Groups[g.ID].Voters, to)) && p.fits(g, from, to)
+}
+
+func (p *planner) fits(g *topology.Group, from, to topology.NodeID) bool {
 	return !slices.Contains(g.Members, to) && p.m.HasFreeZone(g, from, to) &&
 		!slices.ContainsFunc(g.Tenants(), func(tenant *topology.Group) bool { return !p.Accepts(to, tenant) })
 }

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,11 +24,15 @@ type scene struct {
 	// voters, if set, are those of the first group.
 	voters  ids
 	minutes int
+	// standbys, if set, are every group's. Otherwise each other node is a known one.
+	standbys []*apiv1.Standby
+	// unsaved lack the newest map.
+	unsaved ids
 	edit    func(*apiv1.ClusterMap)
 }
 
 func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
-	p := &apiv1.ClusterMap{ClusterVersion: uint32(topology.SixthVersion), Repair: &apiv1.RepairSettings{}}
+	p := &apiv1.ClusterMap{ClusterVersion: uint32(topology.SixthVersion), Version: 7}
 	for i, zone := range s.zones {
 		p.Nodes = append(p.Nodes, &apiv1.Node{
 			Id: uint64(i + 1), Name: fmt.Sprint("n", i+1), Zone: string(zone),
@@ -44,6 +49,12 @@ func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
 		for _, digit := range members {
 			g.Members = append(g.Members, uint64(digit-'0'))
 		}
+		g.Standbys = s.standbys
+		for _, n := range p.Nodes {
+			if s.standbys == nil && !slices.Contains(g.Members, n.Id) {
+				g.Standbys = append(g.Standbys, &apiv1.Standby{Node: n.Id, Known: true})
+			}
+		}
 		p.Groups = append(p.Groups, g)
 	}
 	if s.edit != nil {
@@ -55,6 +66,12 @@ func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
 		Answers: func(id topology.NodeID) bool { return !isSilent(id) },
 		Accepts: func(id topology.NodeID, _ *topology.Group) bool {
 			return !isSilent(id) && !slices.Contains(s.unfit, id)
+		},
+		SavedMap: func(id topology.NodeID) uint64 {
+			if isSilent(id) || slices.Contains(s.unsaved, id) {
+				return p.Version - 1
+			}
+			return p.Version
 		},
 		Groups: map[topology.GroupID]repair.Standing{},
 	}
@@ -89,6 +106,9 @@ func TestPlan(t *testing.T) {
 		"five in three zones": {scene{zones: "aabbcab", groups: "12345", silent: ids{3}, minutes: 3}, "g1:3>7"},
 		"five in two zones":   {scene{zones: "aabbcab", groups: "12345", silent: ids{5}, minutes: 3}, ""},
 		"not set up":          {scene{zones: "abcd", groups: "123", silent: ids{3}, unfit: ids{4}, minutes: 3}, ""},
+		"a standby of which the lost node may not know": {
+			scene{zones: "abcd", groups: "123", silent: ids{3}, minutes: 3, standbys: []*apiv1.Standby{{Node: 4}}}, "",
+		},
 		"a few at a time": {
 			scene{zones: "abcd", groups: "123 231 312", silent: ids{3}, minutes: 3}, "g1:3>4 g2:3>4",
 		},
@@ -99,7 +119,10 @@ func TestPlan(t *testing.T) {
 			scene{zones: "abcde", groups: "124", voters: ids{1, 2, 3}, silent: ids{2}, minutes: 3}, "",
 		},
 		"the newcomer is lost, and the old member is back": {
-			scene{zones: "abcde", groups: "124", voters: ids{1, 2, 5}, silent: ids{4}, minutes: 3}, "g1:4>5",
+			scene{
+				zones: "abcde", groups: "124", voters: ids{1, 2, 5}, silent: ids{4}, minutes: 3,
+				standbys: []*apiv1.Standby{},
+			}, "g1:4>5",
 		},
 		"off": {scene{zones: "abcd", groups: "123", silent: ids{3}, minutes: 3, edit: func(m *apiv1.ClusterMap) {
 			m.Repair = &apiv1.RepairSettings{Off: true}
@@ -124,7 +147,7 @@ func TestPlan(t *testing.T) {
 		},
 	} {
 		var got []string
-		for _, move := range repair.Plan(c.build()) {
+		for _, move := range repair.Plan(c.build()).GetMoves() {
 			got = append(got, fmt.Sprintf("g%d:%d>%d", move.Log, move.From, move.To))
 		}
 		if strings.Join(got, " ") != c.want {
@@ -133,10 +156,43 @@ func TestPlan(t *testing.T) {
 	}
 }
 
+func TestStandbys(t *testing.T) {
+	none, listed := []*apiv1.Standby{}, []*apiv1.Standby{{Node: 4}}
+	for name, c := range map[string]struct {
+		scene
+		want string
+	}{
+		"a spare":                {scene{standbys: none}, "[4 false]"},
+		"not set up":             {scene{standbys: none, unfit: ids{4}}, "unchanged"},
+		"one zone":               {scene{standbys: none, zones: "aaaa"}, "unchanged"},
+		"all have saved the map": {scene{standbys: listed}, "[4 true]"},
+		"a member has not":       {scene{standbys: listed, unsaved: ids{3}}, "unchanged"},
+		"a former member has not": {scene{
+			standbys: listed, zones: "abcde", silent: ids{5},
+			edit: func(m *apiv1.ClusterMap) { m.Groups[0].FormerMembers = []uint64{5} },
+		}, "unchanged"},
+		"the spare reboots": {scene{silent: ids{4}, minutes: 2}, "unchanged"},
+		"the spare is lost": {scene{silent: ids{4}, minutes: 3}, "[]"},
+	} {
+		c.zones, c.groups = cmp.Or(c.zones, "abcd"), "123"
+		got := "unchanged"
+		for _, set := range repair.Plan(c.build()).GetStandbys() {
+			var words []any
+			for _, s := range set.Standbys {
+				words = append(words, s.Node, s.Known)
+			}
+			got = fmt.Sprint(words)
+		}
+		if got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
 func TestAPauseOfTheAskerIsNoSilence(t *testing.T) {
 	m, view, attendance := scene{zones: "abcd", groups: "123", silent: ids{3}}.build()
 	attendance.Note(time.Unix(3600, 0), m, view.Answers)
-	if moves := repair.Plan(m, view, attendance); moves != nil {
+	if moves := repair.Plan(m, view, attendance).GetMoves(); moves != nil {
 		t.Fatal(moves)
 	}
 }
@@ -145,7 +201,7 @@ func TestSpreadingEndsWithEvenShares(t *testing.T) {
 	groups := strings.Fields(strings.Repeat("123 231 312 ", 4))
 	for rounds := 0; ; rounds++ {
 		s := scene{zones: "abcabc", groups: strings.Join(groups, " "), added: ids{4, 5, 6}, minutes: 3}
-		moves := repair.Plan(s.build())
+		moves := repair.Plan(s.build()).GetMoves()
 		if moves == nil {
 			break
 		}

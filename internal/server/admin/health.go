@@ -153,6 +153,7 @@ func assemble(m *topology.Map, statuses []*apiv1.NodeStatus) *cluster {
 		health := &apiv1.GroupHealth{
 			Id: uint32(g.ID), Name: g.Name, Kind: g.Kind, Service: g.Service,
 			Members: names(m, g.Members), Replicas: replicas[uint32(g.ID)], Starting: g.Founders != nil,
+			Standbys: names(m, m.Group(g.Log()).KnownStandbys),
 		}
 		if g.SharesLog() {
 			health.Log = m.Group(g.Log()).Name

@@ -30,13 +30,13 @@ func (s *Server) repair(
 	for _, answer := range answers {
 		statuses = append(statuses, answer.Status)
 	}
-	if len(repair.Plan(m, s.viewOf(m, assemble(m, statuses)), attendance)) == 0 {
+	if repair.Plan(m, s.viewOf(m, assemble(m, statuses)), attendance) == nil {
 		return
 	}
 	view := s.viewOf(m, s.inspect(ctx, m))
 	attendance.Note(time.Now(), m, view.Answers)
-	request := &pb.Repair{MapVersion: m.Proto.Version, Moves: repair.Plan(m, view, attendance)}
-	if len(request.Moves) == 0 {
+	request := repair.Plan(m, view, attendance)
+	if request == nil {
 		return
 	}
 	state, err := control.Ask(ctx, s.config.Host, topology.Control, request, urgent(callTimeout))
@@ -78,7 +78,8 @@ func (c *cluster) forRepair(m *topology.Map, keys *apiv1.KeyFingerprints) repair
 			n := c.nodes[m.NodeName(id)]
 			return fit[id] && canHold(n, g.Kind, g.Service) && !slices.Contains(n.UnusableServices, g.Service)
 		},
-		Groups: map[topology.GroupID]repair.Standing{},
+		SavedMap: func(id topology.NodeID) uint64 { return c.nodes[m.NodeName(id)].GetSavedMapVersion() },
+		Groups:   map[topology.GroupID]repair.Standing{},
 	}
 	for _, g := range c.groups {
 		if leader := leaderOf(g); leader != nil {

@@ -74,7 +74,7 @@ func (x RepairMove_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RepairMove_Kind.Descriptor instead.
 func (RepairMove_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19, 0}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // What the control group replicates, and every node caches.
@@ -1617,6 +1617,7 @@ type Repair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	Moves         []*RepairMove          `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	Standbys      []*SetStandbys         `protobuf:"bytes,3,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,6 +1666,66 @@ func (x *Repair) GetMoves() []*RepairMove {
 	return nil
 }
 
+func (x *Repair) GetStandbys() []*SetStandbys {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
+// Replaces the standbys of a group with a log of its own, or of the first tenant of a shared one.
+type SetStandbys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
+	Standbys      []*apiv1.Standby       `protobuf:"bytes,2,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStandbys) Reset() {
+	*x = SetStandbys{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStandbys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStandbys) ProtoMessage() {}
+
+func (x *SetStandbys) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStandbys.ProtoReflect.Descriptor instead.
+func (*SetStandbys) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetStandbys) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *SetStandbys) GetStandbys() []*apiv1.Standby {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
 type RepairMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RepairMove_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=rootfence.internal.v1.RepairMove_Kind" json:"kind,omitempty"`
@@ -1678,7 +1739,7 @@ type RepairMove struct {
 
 func (x *RepairMove) Reset() {
 	*x = RepairMove{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1751,7 @@ func (x *RepairMove) String() string {
 func (*RepairMove) ProtoMessage() {}
 
 func (x *RepairMove) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1764,7 @@ func (x *RepairMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMove.ProtoReflect.Descriptor instead.
 func (*RepairMove) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairMove) GetKind() RepairMove_Kind {
@@ -1744,7 +1805,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1817,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1830,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -1791,7 +1852,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1864,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1877,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -1850,7 +1911,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1923,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1936,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -1948,7 +2009,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2021,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2034,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -2065,7 +2126,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2138,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2151,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -2121,7 +2182,7 @@ type OwedBound struct {
 
 func (x *OwedBound) Reset() {
 	*x = OwedBound{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2194,7 @@ func (x *OwedBound) String() string {
 func (*OwedBound) ProtoMessage() {}
 
 func (x *OwedBound) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2207,7 @@ func (x *OwedBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedBound.ProtoReflect.Descriptor instead.
 func (*OwedBound) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OwedBound) GetDigest() []byte {
@@ -2181,7 +2242,7 @@ type Examination struct {
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2254,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2267,7 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Examination) GetPeers() []uint64 {
@@ -2235,7 +2296,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2308,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2321,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -2297,7 +2358,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2370,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2383,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -2463,11 +2524,15 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fRaiseVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"b\n" +
+	"mapVersion\"\xa2\x01\n" +
 	"\x06Repair\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x127\n" +
-	"\x05moves\x18\x02 \x03(\v2!.rootfence.internal.v1.RepairMoveR\x05moves\"\xcd\x01\n" +
+	"\x05moves\x18\x02 \x03(\v2!.rootfence.internal.v1.RepairMoveR\x05moves\x12>\n" +
+	"\bstandbys\x18\x03 \x03(\v2\".rootfence.internal.v1.SetStandbysR\bstandbys\"R\n" +
+	"\vSetStandbys\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\x121\n" +
+	"\bstandbys\x18\x02 \x03(\v2\x15.rootfence.v1.StandbyR\bstandbys\"\xcd\x01\n" +
 	"\n" +
 	"RepairMove\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.rootfence.internal.v1.RepairMove.KindR\x04kind\x12\x10\n" +
@@ -2538,7 +2603,7 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_rootfence_internal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(RepairMove_Kind)(0),                // 0: rootfence.internal.v1.RepairMove.Kind
 	(*ControlState)(nil),                // 1: rootfence.internal.v1.ControlState
@@ -2560,58 +2625,60 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*ChangeControl)(nil),               // 17: rootfence.internal.v1.ChangeControl
 	(*RaiseVersion)(nil),                // 18: rootfence.internal.v1.RaiseVersion
 	(*Repair)(nil),                      // 19: rootfence.internal.v1.Repair
-	(*RepairMove)(nil),                  // 20: rootfence.internal.v1.RepairMove
-	(*Founded)(nil),                     // 21: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 22: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 23: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 24: rootfence.internal.v1.Probe
-	(*Drain)(nil),                       // 25: rootfence.internal.v1.Drain
-	(*OwedBound)(nil),                   // 26: rootfence.internal.v1.OwedBound
-	(*Examination)(nil),                 // 27: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 28: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 29: rootfence.internal.v1.AuditCursor
-	nil,                                 // 30: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 31: rootfence.v1.ClusterMap
-	(*apiv1.KeyFingerprints)(nil),       // 32: rootfence.v1.KeyFingerprints
-	(*apiv1.Webhook)(nil),               // 33: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 34: rootfence.v1.Provider
-	(*Observation)(nil),                 // 35: rootfence.internal.v1.Observation
-	(*apiv1.NoteSecretsRequest)(nil),    // 36: rootfence.v1.NoteSecretsRequest
-	(*apiv1.ProxySettings)(nil),         // 37: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 38: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 39: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 40: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 41: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 42: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 43: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 44: rootfence.v1.SetAddressRequest
-	(*apiv1.SetRepairRequest)(nil),      // 45: rootfence.v1.SetRepairRequest
-	(*apiv1.SetLeaderZonesRequest)(nil), // 46: rootfence.v1.SetLeaderZonesRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 47: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 48: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 49: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 50: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 51: rootfence.v1.GrowServiceRequest
-	(*apiv1.RemoveServiceRequest)(nil),  // 52: rootfence.v1.RemoveServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 53: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 54: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 55: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 56: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 57: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 58: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 59: rootfence.v1.SetServiceRequest
-	(*apiv1.AuditEvent)(nil),            // 60: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 61: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 62: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 63: rootfence.internal.v1.UncheckedEvent
+	(*SetStandbys)(nil),                 // 20: rootfence.internal.v1.SetStandbys
+	(*RepairMove)(nil),                  // 21: rootfence.internal.v1.RepairMove
+	(*Founded)(nil),                     // 22: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 23: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 24: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 25: rootfence.internal.v1.Probe
+	(*Drain)(nil),                       // 26: rootfence.internal.v1.Drain
+	(*OwedBound)(nil),                   // 27: rootfence.internal.v1.OwedBound
+	(*Examination)(nil),                 // 28: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 29: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 30: rootfence.internal.v1.AuditCursor
+	nil,                                 // 31: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 32: rootfence.v1.ClusterMap
+	(*apiv1.KeyFingerprints)(nil),       // 33: rootfence.v1.KeyFingerprints
+	(*apiv1.Webhook)(nil),               // 34: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 35: rootfence.v1.Provider
+	(*Observation)(nil),                 // 36: rootfence.internal.v1.Observation
+	(*apiv1.NoteSecretsRequest)(nil),    // 37: rootfence.v1.NoteSecretsRequest
+	(*apiv1.ProxySettings)(nil),         // 38: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 39: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 40: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 41: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 42: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 43: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 44: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 45: rootfence.v1.SetAddressRequest
+	(*apiv1.SetRepairRequest)(nil),      // 46: rootfence.v1.SetRepairRequest
+	(*apiv1.SetLeaderZonesRequest)(nil), // 47: rootfence.v1.SetLeaderZonesRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 48: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 49: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 50: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 51: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 52: rootfence.v1.GrowServiceRequest
+	(*apiv1.RemoveServiceRequest)(nil),  // 53: rootfence.v1.RemoveServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 54: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 55: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 56: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 57: rootfence.v1.RemoveProviderRequest
+	(*apiv1.ObserveRequest)(nil),        // 58: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 59: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 60: rootfence.v1.SetServiceRequest
+	(*apiv1.Standby)(nil),               // 61: rootfence.v1.Standby
+	(*apiv1.AuditEvent)(nil),            // 62: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 63: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 64: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 65: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	31, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	32, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	15, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	32, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	33, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	34, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	35, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	33, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	34, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	35, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	36, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
 	14, // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
 	7,  // 7: rootfence.internal.v1.ControlState.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
 	11, // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
@@ -2619,57 +2686,59 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	5,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
 	2,  // 11: rootfence.internal.v1.ControlState.edges:type_name -> rootfence.internal.v1.EdgeHolder
 	8,  // 12: rootfence.internal.v1.UpstreamSecrets.access_tokens:type_name -> rootfence.internal.v1.AccessToken
-	36, // 13: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
+	37, // 13: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
 	11, // 14: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
 	12, // 15: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	37, // 16: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	38, // 17: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	38, // 16: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	39, // 17: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
 	2,  // 18: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
-	39, // 19: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	40, // 20: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	41, // 21: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	42, // 22: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	43, // 23: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	44, // 24: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	45, // 25: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
-	46, // 26: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
-	47, // 27: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	48, // 28: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	40, // 19: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	41, // 20: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	42, // 21: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	43, // 22: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	44, // 23: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	45, // 24: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	46, // 25: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
+	47, // 26: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
+	48, // 27: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	49, // 28: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
 	15, // 29: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	49, // 30: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	50, // 31: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	51, // 32: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	52, // 33: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
-	53, // 34: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	54, // 35: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	55, // 36: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	56, // 37: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	57, // 38: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	58, // 39: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	59, // 40: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	50, // 30: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	51, // 31: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	52, // 32: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	53, // 33: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
+	54, // 34: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	55, // 35: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	56, // 36: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	57, // 37: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	58, // 38: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	59, // 39: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	60, // 40: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
 	5,  // 41: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	20, // 42: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
-	0,  // 43: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
-	60, // 44: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	1,  // 45: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	60, // 46: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	61, // 47: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	60, // 48: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
-	1,  // 49: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	62, // 50: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	14, // 51: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	28, // 52: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	13, // 53: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	27, // 54: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	26, // 55: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	25, // 56: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	63, // 57: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	30, // 58: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	21, // 42: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
+	20, // 43: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
+	61, // 44: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
+	0,  // 45: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
+	62, // 46: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	1,  // 47: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	62, // 48: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	63, // 49: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	62, // 50: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
+	1,  // 51: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	64, // 52: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	14, // 53: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	29, // 54: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	13, // 55: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	28, // 56: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	27, // 57: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	26, // 58: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	65, // 59: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	31, // 60: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2711,7 +2780,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,13 +9,7 @@ import (
 const DefaultRepairAfter = 3 * time.Minute
 
 // Repairs reports whether the cluster moves replicas by itself.
-//
-// Repair replaces a lost machine with nobody on call. It is off until an operator turns it on, because a replaced
-// node that returns to empty disks can make its group forget. Turn it on where a second loss during an unattended
-// first is the greater risk. See journal/bugs/replication/replaced-node-returns-to-empty-disks.md.
-func (m *Map) Repairs() bool {
-	return m.ClusterVersion() >= SixthVersion && m.Proto.Repair != nil && !m.Proto.Repair.Off
-}
+func (m *Map) Repairs() bool { return m.ClusterVersion() >= SixthVersion && !m.Proto.Repair.GetOff() }
 
 // RepairAfter returns how long a node must be silent before its replicas move, or must answer before it gets a share.
 func (m *Map) RepairAfter() time.Duration {

@@ -2,8 +2,8 @@
 // slot, and which nodes hold a group.
 //
 // A Map never changes. From one version to the next, groups are only added and
-// keep their slots and their logs; only their members and founders, the nodes and the services' declarations and
-// patterns change.
+// keep their slots and their logs; only their members, founders and standbys, the nodes and the services'
+// declarations and patterns change.
 package topology
 
 import (
@@ -49,6 +49,8 @@ type Group struct {
 	Former []NodeID
 	// Founders may start the group from empty disks. There are none once it has had a leader.
 	Founders []NodeID
+	// Standbys may have got a replica from repair since this map. It gives one only to KnownStandbys.
+	Standbys, KnownStandbys []NodeID
 
 	// tenants is nil unless the group is in a shared log.
 	tenants []*Group
@@ -177,6 +179,11 @@ func (m *Map) add(p *apiv1.Group) error {
 	}
 	for _, id := range p.Founders {
 		g.Founders = append(g.Founders, NodeID(id))
+	}
+	for _, s := range p.Standbys {
+		if g.Standbys = append(g.Standbys, NodeID(s.GetNode())); s.GetKnown() {
+			g.KnownStandbys = append(g.KnownStandbys, NodeID(s.Node))
+		}
 	}
 	owner := KindAuthority
 	if g.Kind == KindSink {

@@ -1,8 +1,8 @@
 # A replaced node returns to empty disks, and the group forgets
 
-Status: open.
+Status: fixed.
 
-**Found by** reading. test/cases/disks/replaced-node-returns-to-empty-disks.py shows a confirmed effect that is committed again.
+**Found by** reading. A script on real processes had a confirmed effect committed again.
 
 **Cause.** C is silent, and [repair](../../repair-without-a-person.md) moves its replica to D. A and B then lose their disks, and so start from the map in their settings, which names A, B and C.
 C returns, and has never heard of the move. All three have answered each other, none names D, and they serve C's old log.
@@ -10,14 +10,27 @@ Before repair, a move past a silent member needed an operator's word that it was
 
 It takes the loss of most members' disks, and that none of the three hears of the newer map before their polls end. In the one run with the authority up, they heard in time, and waited for D.
 
-| option | why not |
+| option | verdict |
 |---|---|
 | An empty replica waits until the control group has confirmed its node's map | Not built. It would cover the sinks. The control group cannot wait for itself, and an old disk does not look empty |
-| One copy among empty disks needs a vouch | Not built. It would cover every group, but two lost disks of three, which now heal by themselves, would need a person |
+| One copy among empty disks needs a vouch | Not built. It misses old disks too, and two lost disks of three, which heal by themselves, would need a person |
+| Repair is off by default | Used for a while. It only hid the loss |
+| Wait for every node that repair could have chosen | Not built. It misses a node that was added after C fell silent, and one dead node would hold up every later restart |
+| **Name the possible heirs beforehand, and wait for those** | Chosen |
 
-No rule does both. Had D never been added, and A and B lost their disks just after C fell silent, the three would have the same disks and hear the same messages, and C's log would be whole.
+Had D never been added, and A and B lost their disks just after C fell silent, the three would have had the same disks and heard the same messages. So no rule for the start alone could be right: C's disk has to differ before C falls silent.
 
-**So repair is off by default,** though it was built to be on. A cluster with default settings then keeps the promise of earlier releases, that one whole disk loses nothing.
-One rule is still to try: after a start on mostly empty disks, also wait for every node that repair could have chosen. It would miss only a node that none of the three has heard of.
+**Fix.** The map lists each group's *standbys*. Repair uses one only after every present and former member has saved a map that lists it.
+An answer to a poll says whether its sender has reached its floor since its own start, and lists the standbys of its map. If most members have not reached their floors, the round also waits for the standbys of the newest map that it has heard of.
+This needs no control group, so it covers that group too. The list is for each group, because a standby's answer is believed, and a sink must not speak for the authority.
 
-**Remedy.** Run `node remove` for a node that repair has replaced, and erase its disk, or let it return while the cluster runs.
+**Cost.**
+
+- After a loss of power, a group also waits for a standby that does not come back, until someone vouches. A standby is dropped after three minutes of silence, so a machine that was lost earlier holds up nothing.
+- A spare that is added after a loss is not used until an operator replaces or removes the lost node.
+
+**What the model showed.** Its first version failed: C's disk went back to before D was listed, and C fell silent before it had the map again. All three have then been rolled back, which the promises already exclude, so the model now assumes the same.
+
+**Moves by hand** need no standby. They are refused unless every member answers, or the operator calls one dead, so the node that leaves gets the new map. If it dies in that very moment, it is covered only if the new node was a standby.
+
+**Tests.** `TestAReplacedMemberReturnsToDisksThatForgotTheMove`, with empty disks and with old ones, and model/standby.pml.
