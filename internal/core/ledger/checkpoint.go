@@ -157,7 +157,7 @@ func (w *rootWriter) writeRoots() {
 	sorted, w.places = g.byRoot()
 	for some := range slices.Chunk(sorted, WarmBatch) {
 		for _, root := range some {
-			w.noise += uint64(g.roots[root.owner].nameLength)
+			w.noise += g.roots[root.owner].touch()
 		}
 		for _, root := range some {
 			w.noise += uint64(len(g.roots[root.owner].tail.Load()))

@@ -101,8 +101,13 @@ func TestAFollowerKeepsNoIndexOrTalliesUntilItLeads(t *testing.T) {
 	}
 }
 
-func TestARootFillsTwoCacheLines(t *testing.T) {
-	if size := unsafe.Sizeof(RootLedger{}); size > 2*cacheLine {
+func TestARootWithAUsualNameFillsThreeCacheLines(t *testing.T) {
+	var rl RootLedger
+	if size := unsafe.Sizeof(rl); size != 3*cacheLine {
 		t.Errorf("a root takes %d bytes", size)
+	}
+	root := ident.NewRoot("nightly-invoices-0194f3a2-7c1e-7b52-9d3a-5f6e8a1b2c4d", 1)
+	if rl.setName(root); rl.longName != nil || rl.name() != root {
+		t.Errorf("the root %s is not kept in place", root)
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // RootLedger is the rows filed under one root. A node has hundreds of thousands, most with a handful of rows,
-// so it fills just two cache lines, and lies in a slab that the cache uses again.
+// so it fills just three cache lines, and lies in a slab that the cache uses again.
 //
 // A checkpoint's Write reads the name, the head and the frozen generation's span, and adds to the tail. Nothing
 // else changes those before Done, and a root with pending rows is never evicted.
@@ -20,7 +20,6 @@ type RootLedger struct {
 	tail store.TagHolder
 	// longName has a name that does not fit in shortName.
 	longName   *ident.Root
-	shortName  [20]byte
 	nameLength uint8
 	// loaded says that index, rows and tail are set. Only Find and Append need them.
 	loaded        bool
@@ -41,7 +40,9 @@ type RootLedger struct {
 	rows uint64
 	// spans has the pending rows of the two generations, by the parity of their numbers.
 	spans [2]span
-	_     [8]byte
+	// shortName has room for the ids that are usual, such as a UUID with a prefix. Every lookup compares the name,
+	// and a longName costs it two more waits for memory.
+	shortName [88]byte
 }
 
 // rootIndex is a root's head, with the bytes that its runs and their filters take.
@@ -75,6 +76,11 @@ func (rl *RootLedger) name() ident.Root {
 		return *rl.longName
 	}
 	return ident.Root(codec.View(rl.shortName[:rl.nameLength]))
+}
+
+// touch reads from each of the root's cache lines.
+func (rl *RootLedger) touch() (noise uint64) {
+	return uint64(rl.nameLength) + uint64(rl.shortName[0]) + uint64(rl.shortName[len(rl.shortName)-1])
 }
 
 // Append files a copy of the row, and sets its Sequence.

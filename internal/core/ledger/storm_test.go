@@ -5,6 +5,7 @@ package ledger
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -33,7 +34,7 @@ func BenchmarkStorm(b *testing.B) {
 	}
 	roots, random := make([]ident.Root, 40_000), rand.New(rand.NewPCG(1, 1))
 	for i := range roots {
-		roots[i] = nthRoot(i)
+		roots[i] = ident.NewRoot(fmt.Sprintf("run-%032x", i), 1) // As long as a UUID.
 	}
 	var rows [WarmBatch]Row
 	var lookups [WarmBatch]Lookup

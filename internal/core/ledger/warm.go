@@ -50,7 +50,7 @@ func (l *Ledger) WarmRoots(lookups []Lookup) {
 	var noise uint64
 	for _, rl := range roots[:len(lookups)] {
 		if rl != nil {
-			noise += uint64(rl.nameLength)
+			noise += rl.touch()
 		}
 	}
 	l.noise += noise
@@ -115,7 +115,7 @@ func (l *Ledger) warm(lookups []Lookup, finds bool) (allLoaded bool) {
 		}
 	}
 	for _, rl := range roots[:n] {
-		noise += uint64(rl.nameLength) + rl.rows
+		noise += rl.touch()
 	}
 	l.noise += noise
 	if finds {
