@@ -109,7 +109,7 @@ func decodeStored[M any, V interface {
 // with the table's prefix as the kind.
 func OpenStream(state store.Reader, mirrored ...Table) *Stream {
 	s := &Stream{
-		table: store.NewBytesTable(state, streamPrefix, 0), state: storedState(state), mirrored: map[byte]Table{},
+		table: store.NewConstantsTable(state, streamPrefix, 0), state: storedState(state), mirrored: map[byte]Table{},
 	}
 	for _, table := range mirrored {
 		s.mirrored[table.Prefix()] = table
