@@ -105,11 +105,12 @@ func (r *Runner) NewBatch() *Batch {
 }
 
 // Add refuses the effect if the service, or its root, has too many under way.
+// The request's payload must not change before Start returns.
 func (b *Batch) Add(carrier ident.Carrier, request *apiv1.CommitRequest) error {
 	if err := b.runner.places.Enter(carrier); err != nil {
 		return err
 	}
-	b.carriers, *b.effects = append(b.carriers, carrier), append(*b.effects, copyEffect(request))
+	b.carriers, *b.effects = append(b.carriers, carrier), append(*b.effects, effectOf(request))
 	return nil
 }
 
@@ -128,12 +129,11 @@ func (b *Batch) Start(report func([]guard.Finished)) {
 	effectLists.Put(b.effects)
 }
 
-// copyEffect copies a request, which may point into a message that a slow upstream must not keep in memory.
-func copyEffect(r *apiv1.CommitRequest) guard.Effect {
-	keyAt, payloadAt := len(r.Token), len(r.Token)+len(r.Key)
-	b := make([]byte, 0, payloadAt+len(r.Payload))
-	b = append(append(append(b, r.Token...), r.Key...), r.Payload...)
-	return guard.Effect{Token: codec.View(b[:keyAt]), Key: codec.View(b[keyAt:payloadAt]), Payload: b[payloadAt:]}
+// effectOf copies a request's text, which may point into a message that a slow upstream must not keep in memory.
+// The pipeline copies the payload.
+func effectOf(r *apiv1.CommitRequest) guard.Effect {
+	text := codec.View(append(append(make([]byte, 0, len(r.Token)+len(r.Key)), r.Token...), r.Key...))
+	return guard.Effect{Token: text[:len(r.Token)], Key: text[len(r.Token):], Payload: r.Payload}
 }
 
 // Run resolves permits until ctx ends, and then lets the effects under way settle.

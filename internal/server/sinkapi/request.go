@@ -2,6 +2,7 @@ package sinkapi
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"sync"
@@ -147,6 +148,7 @@ func (r *request) unpack(all []*apiv1.SinkAnswer, reply *pb.Results, failure err
 	if r.ended {
 		return all
 	}
+	all = slices.Grow(all, cmp.Or(len(reply.GetPositions()), len(r.ops)))
 	tally := r.server.tally(r.partition.Service)
 	var result sink.Result
 	answer := func(position int, failure error) {
