@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -150,7 +151,7 @@ func TestLedgerAgreesWithModel(t *testing.T) {
 	for seed := range uint64(50) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: memoryDB(t), saved: model{}}
-			names := [...]string{"root-", "a-name-too-long-to-lie-in-its-record-"}
+			names := [...]string{"root-", strings.Repeat("too-long-to-lie-in-its-record-", 3)}
 			for i := range 1 + x.random.IntN(12) {
 				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint(names[i/2%2], i/2), uint32(1+i%2)))
 			}
