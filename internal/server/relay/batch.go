@@ -2,7 +2,6 @@ package relay
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/rootfence/rootfence/internal/base/stack"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -41,29 +40,20 @@ func CopyRequests(batch *intake.Batch, room []byte) []byte {
 	return room
 }
 
-type encoder struct {
-	intake.Answers
-	encoded []byte
-}
-
-var spareEncoders = sync.Pool{New: func() any { return new(encoder) }}
-
 // Answer lets start begin the tickets' calls on another goroutine, and passes on their answers as they come.
 // No goroutine waits for them. With inOrder, Answer returns only after start.
 func Answer[A batchedAnswer](
-	caller replica.Caller, self topology.NodeID, tickets []intake.Ticket, inOrder bool, start func(*Outbox[A]),
+	couriers *Couriers, caller replica.Caller, self topology.NodeID, tickets []intake.Ticket, inOrder bool,
+	start func(*Outbox[A]),
 ) {
 	out, passOn, started := &Outbox[A]{}, passingOn[A](caller, self, tickets), make(chan struct{})
-	drain := func() {
-		stack.Grow()
-		out.drain(passOn)
-	}
-	out.wake = func() { go drain() }
+	drain := func(e *encoder) { out.drain(func(parts []Part[A]) { passOn(e, parts) }) }
+	out.wake = func() { couriers.add(drain) }
 	go func() {
 		stack.Grow()
 		start(out)
 		close(started)
-		out.drain(passOn)
+		deliver(drain)
 	}()
 	if inOrder {
 		<-started
@@ -72,11 +62,11 @@ func Answer[A batchedAnswer](
 
 // passingOn returns what answers the tickets. It also names each leader that is another node,
 // so that the caller can go there directly.
-func passingOn[A batchedAnswer](caller replica.Caller, self topology.NodeID, tickets []intake.Ticket) func([]Part[A]) {
+func passingOn[A batchedAnswer](
+	caller replica.Caller, self topology.NodeID, tickets []intake.Ticket,
+) func(*encoder, []Part[A]) {
 	var answers []A
-	return func(parts []Part[A]) {
-		e := spareEncoders.Get().(*encoder)
-		defer spareEncoders.Put(e)
+	return func(e *encoder, parts []Part[A]) {
 		for _, p := range parts {
 			var ticket *intake.Ticket
 			answers = p.Unpack(answers[:0])
@@ -94,6 +84,5 @@ func passingOn[A batchedAnswer](caller replica.Caller, self topology.NodeID, tic
 				}
 			}
 		}
-		e.Flush()
 	}
 }

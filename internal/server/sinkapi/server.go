@@ -56,6 +56,7 @@ type Server struct {
 	cluster    string
 	services   *services
 	operations *prometheus.CounterVec
+	couriers   *relay.Couriers
 }
 
 // New returns a server that is ready for calls.
@@ -75,6 +76,7 @@ func New(config Config) *Server {
 	}
 	s.services = &services{added: make(chan *hosted)}
 	s.services.current.Store(first)
+	s.couriers = new(relay.Couriers)
 	return s
 }
 

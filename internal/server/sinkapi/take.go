@@ -34,7 +34,7 @@ func (s *Server) Take(received *intake.Batch) {
 	// The key is checked for each batch, so that revoking it reaches open connections.
 	g := s.gate(received.Key, received.Service)
 	b := batch{server: s, room: &answerRoom{}, arrived: time.Now(), parser: &g.parser}
-	relay.Answer(s.config.Caller, s.config.Self, tickets, received.InOrder, func(out *outbox) {
+	relay.Answer(s.couriers, s.config.Caller, s.config.Self, tickets, received.InOrder, func(out *outbox) {
 		defer calls.release()
 		out.Sent = b.room.release
 		g.checkKey(calls.list)

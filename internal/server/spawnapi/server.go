@@ -35,9 +35,10 @@ type Server struct {
 	// workers that take or refuse new ones, so that neither can hold up the other.
 	minters *relay.Workers
 	// slow has an element for each request under way for the spawns of rebound parents.
-	slow    chan struct{}
-	queues  map[topology.GroupID]*spawnQueue
-	spawned prometheus.Counter
+	slow     chan struct{}
+	queues   map[topology.GroupID]*spawnQueue
+	spawned  prometheus.Counter
+	couriers relay.Couriers
 }
 
 // New returns a server that is ready for calls.

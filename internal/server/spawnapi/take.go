@@ -22,7 +22,8 @@ func (a *Server) Take(batch *intake.Batch) {
 		decoded++
 	}
 	malformed.Flush()
-	relay.Answer(a.config.Caller, a.config.Self, tickets, batch.InOrder, func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
+	caller, self := a.config.Caller, a.config.Self
+	relay.Answer(&a.couriers, caller, self, tickets, batch.InOrder, func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
 		a.takeSpawns(&spawnCaller{tickets[0].Caller.Gone, out}, calls[:decoded])
 	})
 }
