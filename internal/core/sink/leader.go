@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/share"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -30,7 +31,7 @@ type role struct {
 	encodedResult       []byte
 
 	// These describe the entries that are being made, or are proposed and not yet applied.
-	keysUnderWay   map[uint64]int
+	keysUnderWay   share.Counts
 	fencesUnderWay map[ident.Root]int
 	// drafts has the runs that the service has not finished, and proposed those that are not yet applied.
 	drafts, proposed []*effectsRun
@@ -57,7 +58,6 @@ type role struct {
 func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r := &role{
 		machine: m, leader: leader, since: leader.Now(),
-		reserved: reservations{byRoot: map[ident.Root]int{}}, keysUnderWay: map[uint64]int{},
 		fencesUnderWay: map[ident.Root]int{}, leavesUnderWay: map[ident.Root]int{},
 		unconfirmed: map[ident.Root]replica.Instant{},
 	}

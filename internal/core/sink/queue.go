@@ -192,13 +192,13 @@ func (r *role) takeTurn(work []waitingOp, done func()) {
 		}
 		w.fingerprint = r.ledger.Fingerprint(op.Carrier, op.Key)
 		// What the entries under way will do to this key, or to its root, is not yet in the state.
-		unsure := r.keysUnderWay[w.fingerprint] > 0
+		unsure := r.keysUnderWay.Of(w.fingerprint) > 0
 		if decides && (unsure || r.fencesUnderWay[w.root] > 0) {
 			r.held = append(r.held, *w)
 			return
 		}
 		w.fresh = w.fresh && !unsure
-		r.keysUnderWay[w.fingerprint]++
+		r.keysUnderWay.Raise(w.fingerprint)
 		w.request.logged++
 		taken = append(taken, *w)
 	})
@@ -255,7 +255,7 @@ func (r *role) proposeOps(work []waitingOp, view slotRanges, done func()) {
 func (r *role) leaveLog(work []waitingOp) {
 	for i := range work {
 		if !work[i].settles {
-			decrement(r.keysUnderWay, work[i].fingerprint)
+			r.keysUnderWay.Lower(work[i].fingerprint)
 		}
 		work[i].request.logged--
 	}

@@ -144,7 +144,7 @@ func (r *role) repeated(op *Op, s carrierRoots) Status {
 
 // hasRoomForPermit estimates the root's other permits at this one's size. That matters only to a root near its share.
 func (r *role) hasRoomForPermit(root ident.Root, size int) bool {
-	own := len(r.permits.byRoot.of(root)) + r.reserved.byRoot[root]
+	own := len(r.permits.byRoot.of(root)) + r.reserved.byRoot.Of(share.KeyOf(root))
 	if own >= maxOpenPermitsNearReserve && r.leader.NearReserve() {
 		return false
 	}
@@ -155,14 +155,14 @@ func (r *role) hasRoomForPermit(root ident.Root, size int) bool {
 
 // reservations counts the permits that are on their way into the log.
 type reservations struct {
-	byRoot map[ident.Root]int
+	byRoot share.Counts
 	bytes  int
 }
 
 func (r *reservations) take(w *waitingOp) {
 	w.reserved = true
 	r.bytes += len(w.encoded)
-	r.byRoot[w.root]++
+	r.byRoot.Raise(share.KeyOf(w.root))
 }
 
 // release does nothing for an operation that holds no room.
@@ -170,6 +170,6 @@ func (r *reservations) release(w *waitingOp) {
 	if w.reserved {
 		w.reserved = false
 		r.bytes -= len(w.encoded)
-		decrement(r.byRoot, w.root)
+		r.byRoot.Lower(share.KeyOf(w.root))
 	}
 }

@@ -27,38 +27,37 @@ type Places struct {
 	mu      sync.Mutex
 	closed  bool
 	taken   int
-	byRoot  map[ident.Root]int
+	byRoot  share.Counts
 	running sync.WaitGroup
 }
 
 // New returns that many places.
-func New(limit int) *Places { return &Places{limit: limit, byRoot: map[ident.Root]int{}} }
+func New(limit int) *Places { return &Places{limit: limit} }
 
 // Enter takes a place, or refuses at once.
 func (p *Places) Enter(carrier ident.Carrier) error {
+	root := share.KeyOf(carrier.Birth)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch own := p.byRoot[carrier.Birth]; {
+	switch own := p.byRoot.Of(root); {
 	case p.closed:
 		return errClosed
 	case own >= min(p.limit/4, maxOfRoot) || !share.Fits(1, own, p.taken, p.limit):
 		return errFull
 	}
 	p.taken++
-	p.byRoot[carrier.Birth]++
+	p.byRoot.Raise(root)
 	p.running.Add(1)
 	return nil
 }
 
 // Leave gives back the place that Enter took.
 func (p *Places) Leave(carrier ident.Carrier) {
+	root := share.KeyOf(carrier.Birth)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.taken--
-	p.byRoot[carrier.Birth]--
-	if p.byRoot[carrier.Birth] == 0 {
-		delete(p.byRoot, carrier.Birth)
-	}
+	p.byRoot.Lower(root)
 	p.running.Done()
 }
 
