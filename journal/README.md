@@ -93,6 +93,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [External effects in batches, and the client's linger](external-effects-in-batches.md)
 - [One road for an external effect](one-road.md)
 - [Cheaper permits, with the same log](cheaper-permits.md)
+- [Cold memory in a sink](cold-memory-in-a-sink.md)
 - [The roofline of an effect, and which design gets near it](roofline.md)
 - [Services share a sink, on fixed trios](shared-sinks.md)
 - [Services share logs](services-share-logs.md)
