@@ -191,6 +191,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The real fleet on separate machines](the-real-fleet-on-separate-machines.md)
 - [The steps of a revoke, and the settings that were tried on them](the-steps-of-a-revoke.md)
 - [Edges in overload, and what a call costs them](edges-in-overload.md)
+- [Can an edge's cost be halved without changing its design?](cold-connections.md)
 - [A record of calls through edges, held against the promises](a-record-through-edges.md)
 - [Frames, their server, and the door](frames-server.md)
 - [A revoke that hung because two copies of one cluster met](two-copies-of-one-cluster.md)
