@@ -126,7 +126,7 @@ func (g *group) submit(c *call) error {
 		return errFull
 	}
 	if !c.relayed {
-		c.key = g.client.key
+		c.key = g.client.currentKey()
 	}
 	c.group, c.began = g, g.client.now()
 	c.dispatchAt(c.began)

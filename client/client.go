@@ -36,6 +36,9 @@ type Config struct {
 	OperatorURLs map[string]string
 	// Key is an API key. Agents need none: their tokens are enough to spawn and commit.
 	Key string
+	// KeyFile, in place of Key, names a file with an API key or an identity's token, such as a Kubernetes
+	// ServiceAccount's. The client reads it again at most once a second, so the file may be replaced at any time.
+	KeyFile string
 	// TLS is used for https URLs. Nil trusts the system's certificate authorities.
 	TLS *tls.Config
 	// Dial, if set, opens the connections in place of TCP. It is given a HOST:PORT.
@@ -69,6 +72,8 @@ type Client struct {
 	operatorURLs map[string]string
 	began        time.Time
 	key          string
+	// keyFile is nil unless the key comes from a file.
+	keyFile *keyFile
 	// life ends with Close.
 	life context.Context
 	end  context.CancelFunc
@@ -107,11 +112,16 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
 		return nil, reason.Invalid.Errorf("the client has no URL; name at least one node")
 	}
-	if strings.ContainsFunc(config.Key, func(r rune) bool { return r <= ' ' || r > '~' }) {
+	if strings.ContainsFunc(config.Key, isInNoKey) {
 		return nil, reason.Invalid.Errorf(
 			"the API key has a space, a line break or another character that no key has; copy it again")
 	}
+	file, err := openKeyFile(config)
+	if err != nil {
+		return nil, err
+	}
 	c := newClient(config)
+	c.keyFile = file
 	if err := c.connect(ctx, config.URLs); err != nil {
 		c.Close()
 		return nil, err
@@ -122,7 +132,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 func newClient(config Config) *Client {
 	c := &Client{tls: config.TLS, dial: config.Dial, key: config.Key, began: time.Now(), nodes: map[string]*node{}}
 	c.life, c.end = context.WithCancel(context.Background())
-	if config.Key != "" {
+	if config.Key != "" || config.KeyFile != "" {
 		c.operatorURLs = maps.Clone(config.OperatorURLs)
 	}
 	c.ungrouped, c.watcher.slow = newGroup(c, &topology.Group{}), map[*group]*node{}

@@ -43,6 +43,8 @@ var clusterReads = map[string]bool{
 	apiv1.Cluster_GetHealth_FullMethodName: true, apiv1.Cluster_CheckRestart_FullMethodName: true,
 	apiv1.Cluster_ListKeys_FullMethodName: true, apiv1.Cluster_ListAuditEvents_FullMethodName: true,
 	apiv1.Cluster_ListWebhooks_FullMethodName: true, apiv1.Cluster_ListProviders_FullMethodName: true,
+	apiv1.Cluster_ListTrusts_FullMethodName: true, apiv1.Cluster_ListSignIns_FullMethodName: true,
+	apiv1.Cluster_GetCaller_FullMethodName: true,
 }
 
 func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {

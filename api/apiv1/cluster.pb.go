@@ -3998,7 +3998,7 @@ var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"-\n" +
+	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"-\n" +
 	"\x11EndSecretsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\"\x14\n" +
 	"\x12EndSecretsResponse\"4\n" +
@@ -4330,7 +4330,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12%\n" +
 	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xc5\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xbf\x15\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +
@@ -4368,7 +4368,13 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\rListProviders\x12\".rootfence.v1.ListProvidersRequest\x1a#.rootfence.v1.ListProvidersResponse\x12F\n" +
 	"\aObserve\x12\x1c.rootfence.v1.ObserveRequest\x1a\x1d.rootfence.v1.ObserveResponse\x12O\n" +
 	"\n" +
-	"EndSecrets\x12\x1f.rootfence.v1.EndSecretsRequest\x1a .rootfence.v1.EndSecretsResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
+	"EndSecrets\x12\x1f.rootfence.v1.EndSecretsRequest\x1a .rootfence.v1.EndSecretsResponse\x12D\n" +
+	"\bSetTrust\x12\x1d.rootfence.v1.SetTrustRequest\x1a\x19.rootfence.v1.TrustChange\x12J\n" +
+	"\vRemoveTrust\x12 .rootfence.v1.RemoveTrustRequest\x1a\x19.rootfence.v1.TrustChange\x12O\n" +
+	"\n" +
+	"ListTrusts\x12\x1f.rootfence.v1.ListTrustsRequest\x1a .rootfence.v1.ListTrustsResponse\x12A\n" +
+	"\tGetCaller\x12\x1e.rootfence.v1.GetCallerRequest\x1a\x14.rootfence.v1.Caller\x12R\n" +
+	"\vListSignIns\x12 .rootfence.v1.ListSignInsRequest\x1a!.rootfence.v1.ListSignInsResponseB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"
 
 var (
 	file_rootfence_v1_cluster_proto_rawDescOnce sync.Once
@@ -4451,11 +4457,20 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*SetProviderRequest)(nil),      // 64: rootfence.v1.SetProviderRequest
 	(*RemoveProviderRequest)(nil),   // 65: rootfence.v1.RemoveProviderRequest
 	(*ListProvidersRequest)(nil),    // 66: rootfence.v1.ListProvidersRequest
-	(*SetServiceResponse)(nil),      // 67: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 68: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 69: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 70: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 71: rootfence.v1.ListProvidersResponse
+	(*SetTrustRequest)(nil),         // 67: rootfence.v1.SetTrustRequest
+	(*RemoveTrustRequest)(nil),      // 68: rootfence.v1.RemoveTrustRequest
+	(*ListTrustsRequest)(nil),       // 69: rootfence.v1.ListTrustsRequest
+	(*GetCallerRequest)(nil),        // 70: rootfence.v1.GetCallerRequest
+	(*ListSignInsRequest)(nil),      // 71: rootfence.v1.ListSignInsRequest
+	(*SetServiceResponse)(nil),      // 72: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 73: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 74: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 75: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 76: rootfence.v1.ListProvidersResponse
+	(*TrustChange)(nil),             // 77: rootfence.v1.TrustChange
+	(*ListTrustsResponse)(nil),      // 78: rootfence.v1.ListTrustsResponse
+	(*Caller)(nil),                  // 79: rootfence.v1.Caller
+	(*ListSignInsResponse)(nil),     // 80: rootfence.v1.ListSignInsResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
@@ -4530,39 +4545,49 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	66, // 69: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
 	46, // 70: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
 	0,  // 71: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	3,  // 72: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	18, // 73: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	22, // 74: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	32, // 75: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	53, // 76: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	16, // 77: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	34, // 78: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	48, // 79: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	48, // 80: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	48, // 81: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	48, // 82: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	48, // 83: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	48, // 84: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
-	48, // 85: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
-	48, // 86: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	48, // 87: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	48, // 88: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	48, // 89: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	48, // 90: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
-	48, // 91: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	67, // 92: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	51, // 93: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	51, // 94: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	68, // 95: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	68, // 96: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	69, // 97: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	70, // 98: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	70, // 99: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	71, // 100: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	47, // 101: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 102: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	72, // [72:103] is the sub-list for method output_type
-	41, // [41:72] is the sub-list for method input_type
+	67, // 72: rootfence.v1.Cluster.SetTrust:input_type -> rootfence.v1.SetTrustRequest
+	68, // 73: rootfence.v1.Cluster.RemoveTrust:input_type -> rootfence.v1.RemoveTrustRequest
+	69, // 74: rootfence.v1.Cluster.ListTrusts:input_type -> rootfence.v1.ListTrustsRequest
+	70, // 75: rootfence.v1.Cluster.GetCaller:input_type -> rootfence.v1.GetCallerRequest
+	71, // 76: rootfence.v1.Cluster.ListSignIns:input_type -> rootfence.v1.ListSignInsRequest
+	3,  // 77: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	18, // 78: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	22, // 79: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	32, // 80: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	53, // 81: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	16, // 82: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	34, // 83: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	48, // 84: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	48, // 85: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	48, // 86: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	48, // 87: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	48, // 88: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	48, // 89: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
+	48, // 90: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
+	48, // 91: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	48, // 92: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	48, // 93: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	48, // 94: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	48, // 95: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
+	48, // 96: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	72, // 97: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	51, // 98: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	51, // 99: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	73, // 100: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	73, // 101: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	74, // 102: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	75, // 103: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	75, // 104: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	76, // 105: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	47, // 106: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 107: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	77, // 108: rootfence.v1.Cluster.SetTrust:output_type -> rootfence.v1.TrustChange
+	77, // 109: rootfence.v1.Cluster.RemoveTrust:output_type -> rootfence.v1.TrustChange
+	78, // 110: rootfence.v1.Cluster.ListTrusts:output_type -> rootfence.v1.ListTrustsResponse
+	79, // 111: rootfence.v1.Cluster.GetCaller:output_type -> rootfence.v1.Caller
+	80, // 112: rootfence.v1.Cluster.ListSignIns:output_type -> rootfence.v1.ListSignInsResponse
+	77, // [77:113] is the sub-list for method output_type
+	41, // [41:77] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
 	41, // [41:41] is the sub-list for extension extendee
 	0,  // [0:41] is the sub-list for field type_name
@@ -4573,6 +4598,7 @@ func file_rootfence_v1_cluster_proto_init() {
 	if File_rootfence_v1_cluster_proto != nil {
 		return
 	}
+	file_rootfence_v1_identities_proto_init()
 	file_rootfence_v1_providers_proto_init()
 	file_rootfence_v1_settings_proto_init()
 	file_rootfence_v1_webhooks_proto_init()

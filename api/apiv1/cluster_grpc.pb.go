@@ -50,6 +50,11 @@ const (
 	Cluster_ListProviders_FullMethodName   = "/rootfence.v1.Cluster/ListProviders"
 	Cluster_Observe_FullMethodName         = "/rootfence.v1.Cluster/Observe"
 	Cluster_EndSecrets_FullMethodName      = "/rootfence.v1.Cluster/EndSecrets"
+	Cluster_SetTrust_FullMethodName        = "/rootfence.v1.Cluster/SetTrust"
+	Cluster_RemoveTrust_FullMethodName     = "/rootfence.v1.Cluster/RemoveTrust"
+	Cluster_ListTrusts_FullMethodName      = "/rootfence.v1.Cluster/ListTrusts"
+	Cluster_GetCaller_FullMethodName       = "/rootfence.v1.Cluster/GetCaller"
+	Cluster_ListSignIns_FullMethodName     = "/rootfence.v1.Cluster/ListSignIns"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -103,6 +108,15 @@ type ClusterClient interface {
 	Observe(ctx context.Context, in *ObserveRequest, opts ...grpc.CallOption) (*ObserveResponse, error)
 	// From version 6. Records that a service's upstream accepts no secret but those that its proxies or gateways now send.
 	EndSecrets(ctx context.Context, in *EndSecretsRequest, opts ...grpc.CallOption) (*EndSecretsResponse, error)
+	// From version 6. These two need an operator's API key. No identity's token will do.
+	SetTrust(ctx context.Context, in *SetTrustRequest, opts ...grpc.CallOption) (*TrustChange, error)
+	RemoveTrust(ctx context.Context, in *RemoveTrustRequest, opts ...grpc.CallOption) (*TrustChange, error)
+	// Needs an auditor's key.
+	ListTrusts(ctx context.Context, in *ListTrustsRequest, opts ...grpc.CallOption) (*ListTrustsResponse, error)
+	// Needs any valid key or token.
+	GetCaller(ctx context.Context, in *GetCallerRequest, opts ...grpc.CallOption) (*Caller, error)
+	// Needs no key.
+	ListSignIns(ctx context.Context, in *ListSignInsRequest, opts ...grpc.CallOption) (*ListSignInsResponse, error)
 }
 
 type clusterClient struct {
@@ -423,6 +437,56 @@ func (c *clusterClient) EndSecrets(ctx context.Context, in *EndSecretsRequest, o
 	return out, nil
 }
 
+func (c *clusterClient) SetTrust(ctx context.Context, in *SetTrustRequest, opts ...grpc.CallOption) (*TrustChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrustChange)
+	err := c.cc.Invoke(ctx, Cluster_SetTrust_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RemoveTrust(ctx context.Context, in *RemoveTrustRequest, opts ...grpc.CallOption) (*TrustChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrustChange)
+	err := c.cc.Invoke(ctx, Cluster_RemoveTrust_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ListTrusts(ctx context.Context, in *ListTrustsRequest, opts ...grpc.CallOption) (*ListTrustsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTrustsResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListTrusts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) GetCaller(ctx context.Context, in *GetCallerRequest, opts ...grpc.CallOption) (*Caller, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Caller)
+	err := c.cc.Invoke(ctx, Cluster_GetCaller_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ListSignIns(ctx context.Context, in *ListSignInsRequest, opts ...grpc.CallOption) (*ListSignInsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSignInsResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListSignIns_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -474,6 +538,15 @@ type ClusterServer interface {
 	Observe(context.Context, *ObserveRequest) (*ObserveResponse, error)
 	// From version 6. Records that a service's upstream accepts no secret but those that its proxies or gateways now send.
 	EndSecrets(context.Context, *EndSecretsRequest) (*EndSecretsResponse, error)
+	// From version 6. These two need an operator's API key. No identity's token will do.
+	SetTrust(context.Context, *SetTrustRequest) (*TrustChange, error)
+	RemoveTrust(context.Context, *RemoveTrustRequest) (*TrustChange, error)
+	// Needs an auditor's key.
+	ListTrusts(context.Context, *ListTrustsRequest) (*ListTrustsResponse, error)
+	// Needs any valid key or token.
+	GetCaller(context.Context, *GetCallerRequest) (*Caller, error)
+	// Needs no key.
+	ListSignIns(context.Context, *ListSignInsRequest) (*ListSignInsResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -576,6 +649,21 @@ func (UnimplementedClusterServer) Observe(context.Context, *ObserveRequest) (*Ob
 }
 func (UnimplementedClusterServer) EndSecrets(context.Context, *EndSecretsRequest) (*EndSecretsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method EndSecrets not implemented")
+}
+func (UnimplementedClusterServer) SetTrust(context.Context, *SetTrustRequest) (*TrustChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetTrust not implemented")
+}
+func (UnimplementedClusterServer) RemoveTrust(context.Context, *RemoveTrustRequest) (*TrustChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveTrust not implemented")
+}
+func (UnimplementedClusterServer) ListTrusts(context.Context, *ListTrustsRequest) (*ListTrustsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTrusts not implemented")
+}
+func (UnimplementedClusterServer) GetCaller(context.Context, *GetCallerRequest) (*Caller, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCaller not implemented")
+}
+func (UnimplementedClusterServer) ListSignIns(context.Context, *ListSignInsRequest) (*ListSignInsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSignIns not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -1156,6 +1244,96 @@ func _Cluster_EndSecrets_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_SetTrust_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetTrustRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetTrust(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetTrust_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetTrust(ctx, req.(*SetTrustRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RemoveTrust_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveTrustRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RemoveTrust(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RemoveTrust_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RemoveTrust(ctx, req.(*RemoveTrustRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ListTrusts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTrustsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListTrusts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListTrusts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListTrusts(ctx, req.(*ListTrustsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_GetCaller_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCallerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).GetCaller(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_GetCaller_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).GetCaller(ctx, req.(*GetCallerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ListSignIns_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSignInsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListSignIns(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListSignIns_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListSignIns(ctx, req.(*ListSignInsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1286,6 +1464,26 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "EndSecrets",
 			Handler:    _Cluster_EndSecrets_Handler,
+		},
+		{
+			MethodName: "SetTrust",
+			Handler:    _Cluster_SetTrust_Handler,
+		},
+		{
+			MethodName: "RemoveTrust",
+			Handler:    _Cluster_RemoveTrust_Handler,
+		},
+		{
+			MethodName: "ListTrusts",
+			Handler:    _Cluster_ListTrusts_Handler,
+		},
+		{
+			MethodName: "GetCaller",
+			Handler:    _Cluster_GetCaller_Handler,
+		},
+		{
+			MethodName: "ListSignIns",
+			Handler:    _Cluster_ListSignIns_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -21,6 +21,7 @@ import (
 const (
 	clusterVariable = "ROOTFENCE_CLUSTER"
 	keyVariable     = "ROOTFENCE_KEY"
+	keyFileVariable = "ROOTFENCE_KEY_FILE"
 
 	callTimeout = incident.CallTimeout
 )
@@ -70,6 +71,9 @@ func (f *clusterFlags) config() (client.Config, error) {
 			}
 		}
 	}
+	if file := os.Getenv(keyFileVariable); file != "" && cmp.Or(f.key, os.Getenv(keyVariable)) == "" {
+		settings.Key, settings.KeyFile = "", file
+	}
 	settings.Key = strings.TrimSpace(cmp.Or(f.key, os.Getenv(keyVariable), settings.Key))
 	return settings, err
 }
@@ -80,6 +84,9 @@ func (f *clusterFlags) connect(ctx context.Context) (*client.Client, error) {
 		return f.connected, nil
 	}
 	settings, err := f.config()
+	if err == nil && settings.Key+settings.KeyFile == "" {
+		settings.KeyFile, err = f.resumeSession(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

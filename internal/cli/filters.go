@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/reason"
@@ -29,7 +30,7 @@ var auditActions = []string{
 	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-service", "remove-webhook",
 	"repair-replica", "replace-node", "restore", "set-repair", "spread-leader", "spread-replica",
 	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-leader-zones",
-	"set-provider", "set-service", "set-webhook",
+	"remove-trust", "set-provider", "set-service", "set-trust", "set-webhook",
 	"settle", "signal-missed", "signal-revoked", "stop", "suspend", "tool-server", "unblock", "use-root", "vouch",
 }
 
@@ -68,6 +69,10 @@ func checkRootFilter(command *cobra.Command, cluster *clusterFlags, filter *apiv
 
 // checkKeyName fails if no key has ever had the name, and warns if that cannot be known.
 func checkKeyName(command *cobra.Command, cluster *clusterFlags, name string) error {
+	if access.IsIdentity(name) {
+		say(command.ErrOrStderr(), "Nothing matches. Check the spelling of %q, since identities are not listed.", name)
+		return nil
+	}
 	list, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.ListKeys, &apiv1.ListKeysRequest{})
 	switch {
 	case slices.ContainsFunc(list.GetKeys(), func(key *apiv1.Key) bool { return key.Name == name }):

@@ -122,6 +122,10 @@ func (f *gatewayFlags) run(command *cobra.Command, cluster *clusterFlags) error 
 		if err != nil {
 			return err
 		}
+		if settings.KeyFile != "" {
+			return fmt.Errorf("the gateway seals secrets with its API key, so set %s in place of %s",
+				keyVariable, keyFileVariable)
+		}
 		f.Store = file.FormerSecrets(settings.Key)
 	}
 	effects := guard.NewUnderLock(c.GuardSink(f.service), f.Log, lock)

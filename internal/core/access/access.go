@@ -71,6 +71,8 @@ type Authorizer interface {
 	// RevokesOnly returns the issuers to whose roots such a key is limited, as a revoker.
 	// It is nil if the key has no such role, or is also an operator, a revoker or one of lifting.
 	RevokesOnly(key string, lifting ...Role) []string
+	// Labels returns those that the caller's new roots must have. Do not change them.
+	Labels(key string) (map[string]string, error)
 }
 
 // Prefix starts every secret, so that a scanner can find one that has leaked.
@@ -132,19 +134,30 @@ func (keys Keys) Authorize(secret string, anyOf ...Role) (actor string, err erro
 	if key.RevokedBy != "" {
 		return "", reason.Unauthenticated.Errorf("the API key %q was revoked; ask an operator for a new one", key.Name)
 	}
-	for _, role := range key.Roles {
-		if Role(role) == Operator || slices.ContainsFunc(anyOf, Role(role).includes) {
-			return key.Name, nil
-		}
+	if allows(key.Roles, anyOf) {
+		return key.Name, nil
 	}
 	return "", reason.Forbidden.Errorf("the API key %q has the roles %s; this call needs a key with the role %s",
 		key.Name, strings.Join(key.Roles, ", "), alternatives(anyOf))
 }
 
+func allows(roles []string, anyOf []Role) bool {
+	for _, role := range roles {
+		if Role(role) == Operator || slices.ContainsFunc(anyOf, Role(role).includes) {
+			return true
+		}
+	}
+	return false
+}
+
 // Rights implements Authorizer.
 func (keys Keys) Rights(secret string) *pb.Rights {
+	return rightsOf(keys[Hash(secret)].GetKey().GetRoles())
+}
+
+func rightsOf(roles []string) *pb.Rights {
 	rights := &pb.Rights{}
-	for _, role := range keys[Hash(secret)].GetKey().GetRoles() {
+	for _, role := range roles {
 		rights.Operator = rights.Operator || Role(role) == Operator
 		if name, ok := Role(role).IssuerFor(); ok {
 			rights.Issuers = append(rights.Issuers, name)
@@ -153,18 +166,26 @@ func (keys Keys) Rights(secret string) *pb.Rights {
 	return rights
 }
 
+// Labels implements Authorizer. Only identities have any.
+func (Keys) Labels(string) (map[string]string, error) { return nil, nil }
+
 // RevokesOnly implements Authorizer.
-func (keys Keys) RevokesOnly(secret string, lifting ...Role) (issuers []string) {
-	for _, text := range keys[Hash(secret)].GetKey().GetRoles() {
+func (keys Keys) RevokesOnly(secret string, lifting ...Role) []string {
+	issuers, _ := limitOf(keys[Hash(secret)].GetKey().GetRoles(), lifting)
+	return issuers
+}
+
+func limitOf(roles []string, lifting []Role) (issuers []string, lifted bool) {
+	for _, text := range roles {
 		role := Role(text)
 		if role == Operator || role == Revoker || slices.Contains(lifting, role) {
-			return nil
+			return nil, true
 		}
 		if name, ok := role.RevokerFor(); ok {
 			issuers = append(issuers, name)
 		}
 	}
-	return issuers
+	return issuers, false
 }
 
 func alternatives(roles []Role) string {

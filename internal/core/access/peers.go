@@ -76,7 +76,7 @@ func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Me
 	case *pb.FindEdgesBehind, *pb.GetGauges, *pb.GetScrub:
 		return true // Every node serves the Cluster API.
 	case *pb.ChangeControl:
-		return true // The control group checks the operator's key in it.
+		return request.Operator == nil || p.IsAuthority(from) // The control group itself checks an operator's key.
 	case *pb.ConfiguredHeaders:
 		return p.Hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.FirstUpstream:

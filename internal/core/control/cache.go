@@ -34,6 +34,8 @@ const clearingWait = 2 * time.Second
 type Cache struct {
 	// Self is the node. Set it before the cache is used.
 	Self topology.NodeID
+	// Verifier checks identities' tokens. Set it before the cache is used. Without it, only keys are accepted.
+	Verifier Verifier
 
 	path     string
 	snapshot atomic.Pointer[snapshot]
@@ -219,14 +221,26 @@ func (c *Cache) KeysInDoubt() bool {
 
 // RevokesOnly implements access.Authorizer.
 func (c *Cache) RevokesOnly(key string, lifting ...access.Role) []string {
+	if c.isToken(key) {
+		return c.accepted(key).RevokesOnly(lifting...)
+	}
 	return c.snapshot.Load().keys.RevokesOnly(key, lifting...)
 }
 
 // Rights implements access.Authorizer.
-func (c *Cache) Rights(key string) *pb.Rights { return c.snapshot.Load().keys.Rights(key) }
+func (c *Cache) Rights(key string) *pb.Rights {
+	if c.isToken(key) {
+		return c.accepted(key).Rights()
+	}
+	return c.snapshot.Load().keys.Rights(key)
+}
 
 // KeyName returns the name of a key that is not known to be revoked, whatever its roles, or "".
 func (c *Cache) KeyName(key string) string {
+	if c.isToken(key) {
+		caller, _ := c.lastKnownCaller(key)
+		return caller.GetName()
+	}
 	if stored := c.snapshot.Load().keys[access.Hash(key)].GetKey(); stored.GetRevokedBy() == "" {
 		return stored.GetName()
 	}
@@ -236,6 +250,13 @@ func (c *Cache) KeyName(key string) string {
 // AuthorizeLastKnown checks a key without a lease, so it may honour a revoked one.
 // It is for the calls that an operator needs to bring the control group back.
 func (c *Cache) AuthorizeLastKnown(key string, anyOf ...access.Role) (actor string, err error) {
+	if c.isToken(key) {
+		who, err := c.identify(key)
+		if err != nil {
+			return "", err
+		}
+		return who.Authorize(anyOf...)
+	}
 	s := c.snapshot.Load()
 	if s.ownEdges.AllowsShared(anyOf) {
 		anyOf = append(append(make([]access.Role, 0, 8), anyOf...), access.Edge)

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -27,7 +26,7 @@ func Decide(
 	change *pb.ChangeControl,
 	now time.Time,
 ) (*pb.ControlState, *apiv1.AuditEvent, error) {
-	actor, err := access.Index(state.Keys).Authorize(change.Secret, access.Operator)
+	actor, err := operatorOf(state, change)
 	if err != nil {
 		if RevokedItself(state, change.Secret, change.GetRevokeKey().GetName()) {
 			return state, nil, nil
@@ -97,6 +96,10 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 		return d.setProvider(c.SetProvider.GetProvider())
 	case *pb.ChangeControl_RemoveProvider:
 		return d.removeProvider(c.RemoveProvider.GetName()), nil
+	case *pb.ChangeControl_SetTrust:
+		return d.setTrust(c.SetTrust.GetTrust())
+	case *pb.ChangeControl_RemoveTrust:
+		return d.removeTrust(c.RemoveTrust.GetName())
 	case *pb.ChangeControl_Observe:
 		return d.observe(c.Observe)
 	case *pb.ChangeControl_EndSecrets:

@@ -90,7 +90,8 @@ func (s *Server) changeMap(
 	if check != nil {
 		// The map is read first, so that the version sent is no newer than anything checked.
 		m := s.config.Cache.Map()
-		change.Secret, change.MapVersion = rpc.Key(ctx), m.Proto.Version
+		s.config.Cache.Sign(change, rpc.Key(ctx))
+		change.MapVersion = m.Proto.Version
 		next, event, err := control.Decide(s.config.Cache.State(), change, time.Time{})
 		if err == nil && event != nil {
 			err = s.checkWithRetries(ctx, m, func(c *cluster) error {

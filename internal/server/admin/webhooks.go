@@ -54,16 +54,21 @@ func (s *Server) RemoveWebhook(ctx context.Context, request *apiv1.RemoveWebhook
 
 // operate makes a change that needs an operator's key, and no check against the nodes.
 func (s *Server) operate(ctx context.Context, change *pb.ChangeControl) (*pb.ControlState, error) {
-	if err := s.require(ctx, access.Operator); err != nil {
-		return nil, err
-	}
-	// Nodes of an older version could not read the request, so it is checked here first.
-	change.Secret = rpc.Key(ctx)
-	if _, _, err := control.Decide(s.config.Cache.State(), change, time.Time{}); err != nil {
+	if err := s.rehearse(ctx, change); err != nil {
 		return nil, err
 	}
 	state, _, err := s.commit(ctx, change)
 	return state, err
+}
+
+// rehearse checks a change on this node, since nodes of an older version could not read the request.
+func (s *Server) rehearse(ctx context.Context, change *pb.ChangeControl) error {
+	if err := s.require(ctx, access.Operator); err != nil {
+		return err
+	}
+	s.config.Cache.Sign(change, rpc.Key(ctx))
+	_, _, err := control.Decide(s.config.Cache.State(), change, time.Time{})
+	return err
 }
 
 // ListWebhooks implements apiv1.ClusterServer. It needs an operator, since a URL may be a secret.

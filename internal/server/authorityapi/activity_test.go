@@ -17,6 +17,7 @@ import (
 type anyKey struct{ access.Authorizer }
 
 func (anyKey) Authorize(string, ...access.Role) (string, error) { return "operator", nil }
+func (anyKey) Labels(string) (map[string]string, error)         { return nil, nil }
 func (anyKey) RevokesOnly(string, ...access.Role) []string      { return nil }
 
 // archivingCluster has a root that is live at first, and in the archive by the time that its partition is asked.

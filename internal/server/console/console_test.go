@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/console"
 )
 
@@ -23,7 +24,8 @@ func TestOnlyTheConsolesFilesAreServedAndAllUnderThePolicy(t *testing.T) {
 		{"../console.go", http.StatusNotFound, "text/plain"},
 	} {
 		got := httptest.NewRecorder()
-		console.Handler().ServeHTTP(got, httptest.NewRequest(http.MethodGet, console.Path+want.path, nil))
+		handler := console.Handler(func() []*apiv1.SignIn { return nil })
+		handler.ServeHTTP(got, httptest.NewRequest(http.MethodGet, console.Path+want.path, nil))
 		if contentType := got.Header().Get("Content-Type"); got.Code != want.status ||
 			!strings.HasPrefix(contentType, want.contentType) {
 			t.Errorf("%q: got %d and %s, want %d and %s", want.path, got.Code, contentType, want.status,

@@ -81,6 +81,8 @@ func (r *rig) Authorize(string, ...access.Role) (string, error) {
 	return "tester", nil
 }
 
+func (*rig) Labels(string) (map[string]string, error) { return nil, nil }
+
 func (*rig) RevokesOnly(string, ...access.Role) []string { return nil }
 func (*rig) Rights(string) *pb.Rights                    { return nil }
 

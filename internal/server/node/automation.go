@@ -10,7 +10,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// automaton is a job of an authority node that deals with another system, with no person in the loop.
+// automaton is a job that deals with another system, with no person in the loop.
 type automaton interface {
 	Run(context.Context)
 	// Problems returns what needs attention, given the node's name.
@@ -19,6 +19,7 @@ type automaton interface {
 
 func (n *node) startAutomation() {
 	c := n.config
+	n.automation = []automaton{n.identities}
 	if !c.Authority {
 		return
 	}
@@ -26,12 +27,12 @@ func (n *node) startAutomation() {
 		Caller: n.host, Self: c.ID, Cache: n.cache, StopReport: n.front.StopReport, Dir: c.Dir, Log: n.log,
 		DataDir: c.DataDir, Share: n.admin.ShareDebt,
 	})
-	n.automation = []automaton{
+	n.automation = append(n.automation,
 		n.providers,
 		webhooks.New(webhooks.Config{
 			Caller: n.host, Self: c.ID, State: n.cache.State, Current: n.cache.Current, Dir: c.Dir, Log: n.log,
 		}),
-	}
+	)
 }
 
 func (n *node) owe(bound *pb.OwedBound) {

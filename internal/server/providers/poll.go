@@ -132,7 +132,7 @@ func (r *Receiver) poll(ctx context.Context, s stream, p *poll) (map[string]stri
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Content-Language", "en")
 	var answer struct{ Sets map[string]string }
-	err = callForJSON(r.polls, request, maxPollAnswer, &answer)
+	err = r.polls.CallForJSON(request, maxPollAnswer, &answer)
 	return answer.Sets, err
 }
 

@@ -1,10 +1,15 @@
 package relay
 
 import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net/http"
 	"net/url"
 	"time"
+
+	"golang.org/x/oauth2"
 )
 
 // maxOutsideConnections is for one host.
@@ -24,6 +29,13 @@ func NewOutside(timeout time.Duration) *Outside {
 	}}
 }
 
+// TrustOnly replaces the system's certificate authorities. Call it before the first call.
+func (o *Outside) TrustOnly(pem string) {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(pem))
+	o.client.Transport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: roots}
+}
+
 // Do is http.Client.Do, but its error lacks the URL, whose path may be a secret.
 func (o *Outside) Do(request *http.Request) (*http.Response, error) {
 	answer, err := o.client.Do(request)
@@ -35,3 +47,8 @@ func (o *Outside) Do(request *http.Request) (*http.Response, error) {
 
 // Close closes the idle connections.
 func (o *Outside) Close() { o.client.CloseIdleConnections() }
+
+// ForOAuth returns a context with which golang.org/x/oauth2 makes its calls through this client.
+func (o *Outside) ForOAuth(ctx context.Context) context.Context {
+	return context.WithValue(ctx, oauth2.HTTPClient, &o.client)
+}

@@ -74,7 +74,7 @@ func (x RepairMove_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RepairMove_Kind.Descriptor instead.
 func (RepairMove_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20, 0}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // What the control group replicates, and every node caches.
@@ -106,7 +106,9 @@ type ControlState struct {
 	// From version 5.
 	Holds []*ServiceHold `protobuf:"bytes,152,rep,name=holds,proto3" json:"holds,omitempty"`
 	// From version 6. Every edge that may have a lease on the settings.
-	Edges         []*EdgeHolder `protobuf:"bytes,170,rep,name=edges,proto3" json:"edges,omitempty"`
+	Edges []*EdgeHolder `protobuf:"bytes,170,rep,name=edges,proto3" json:"edges,omitempty"`
+	// From version 6, oldest first.
+	Trusts        []*apiv1.Trust `protobuf:"bytes,600,rep,name=trusts,proto3" json:"trusts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *ControlState) GetHolds() []*ServiceHold {
 func (x *ControlState) GetEdges() []*EdgeHolder {
 	if x != nil {
 		return x.Edges
+	}
+	return nil
+}
+
+func (x *ControlState) GetTrusts() []*apiv1.Trust {
+	if x != nil {
+		return x.Trusts
 	}
 	return nil
 }
@@ -1139,6 +1148,8 @@ type ChangeControl struct {
 	//	*ChangeControl_RemoveWebhook
 	//	*ChangeControl_SetProvider
 	//	*ChangeControl_RemoveProvider
+	//	*ChangeControl_SetTrust
+	//	*ChangeControl_RemoveTrust
 	//	*ChangeControl_Observe
 	//	*ChangeControl_EndSecrets
 	//	*ChangeControl_SetService
@@ -1147,7 +1158,9 @@ type ChangeControl struct {
 	// When set, a change of a service is refused unless the service still has this hold.
 	HoldId string `protobuf:"bytes,152,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
-	MapVersion    uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// From version 6, in place of the secret. Only an authority node may send it.
+	Operator      *VerifiedOperator `protobuf:"bytes,602,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1380,24 @@ func (x *ChangeControl) GetRemoveProvider() *apiv1.RemoveProviderRequest {
 	return nil
 }
 
+func (x *ChangeControl) GetSetTrust() *apiv1.SetTrustRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_SetTrust); ok {
+			return x.SetTrust
+		}
+	}
+	return nil
+}
+
+func (x *ChangeControl) GetRemoveTrust() *apiv1.RemoveTrustRequest {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeControl_RemoveTrust); ok {
+			return x.RemoveTrust
+		}
+	}
+	return nil
+}
+
 func (x *ChangeControl) GetObserve() *apiv1.ObserveRequest {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeControl_Observe); ok {
@@ -1415,6 +1446,13 @@ func (x *ChangeControl) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *ChangeControl) GetOperator() *VerifiedOperator {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
 }
 
 type isChangeControl_Change interface {
@@ -1497,6 +1535,14 @@ type ChangeControl_RemoveProvider struct {
 	RemoveProvider *apiv1.RemoveProviderRequest `protobuf:"bytes,123,opt,name=remove_provider,json=removeProvider,proto3,oneof"`
 }
 
+type ChangeControl_SetTrust struct {
+	SetTrust *apiv1.SetTrustRequest `protobuf:"bytes,600,opt,name=set_trust,json=setTrust,proto3,oneof"`
+}
+
+type ChangeControl_RemoveTrust struct {
+	RemoveTrust *apiv1.RemoveTrustRequest `protobuf:"bytes,601,opt,name=remove_trust,json=removeTrust,proto3,oneof"`
+}
+
 type ChangeControl_Observe struct {
 	Observe *apiv1.ObserveRequest `protobuf:"bytes,124,opt,name=observe,proto3,oneof"`
 }
@@ -1551,6 +1597,10 @@ func (*ChangeControl_SetProvider) isChangeControl_Change() {}
 
 func (*ChangeControl_RemoveProvider) isChangeControl_Change() {}
 
+func (*ChangeControl_SetTrust) isChangeControl_Change() {}
+
+func (*ChangeControl_RemoveTrust) isChangeControl_Change() {}
+
 func (*ChangeControl_Observe) isChangeControl_Change() {}
 
 func (*ChangeControl_EndSecrets) isChangeControl_Change() {}
@@ -1558,6 +1608,60 @@ func (*ChangeControl_EndSecrets) isChangeControl_Change() {}
 func (*ChangeControl_SetService) isChangeControl_Change() {}
 
 func (*ChangeControl_Hold) isChangeControl_Change() {}
+
+// A caller whose token the sending node has verified.
+type VerifiedOperator struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The trust that gives the role, as that node knows it.
+	Trust         *apiv1.Trust `protobuf:"bytes,2,opt,name=trust,proto3" json:"trust,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifiedOperator) Reset() {
+	*x = VerifiedOperator{}
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedOperator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedOperator) ProtoMessage() {}
+
+func (x *VerifiedOperator) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedOperator.ProtoReflect.Descriptor instead.
+func (*VerifiedOperator) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *VerifiedOperator) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *VerifiedOperator) GetTrust() *apiv1.Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return nil
+}
 
 // Sets the cluster version, which every node of that map was heard to know. Reply: ControlState.
 type RaiseVersion struct {
@@ -1570,7 +1674,7 @@ type RaiseVersion struct {
 
 func (x *RaiseVersion) Reset() {
 	*x = RaiseVersion{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1686,7 @@ func (x *RaiseVersion) String() string {
 func (*RaiseVersion) ProtoMessage() {}
 
 func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[17]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1699,7 @@ func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
 func (*RaiseVersion) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaiseVersion) GetVersion() uint32 {
@@ -1624,7 +1728,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1740,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[18]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1753,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Repair) GetMapVersion() uint64 {
@@ -1684,7 +1788,7 @@ type SetStandbys struct {
 
 func (x *SetStandbys) Reset() {
 	*x = SetStandbys{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1800,7 @@ func (x *SetStandbys) String() string {
 func (*SetStandbys) ProtoMessage() {}
 
 func (x *SetStandbys) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[19]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1813,7 @@ func (x *SetStandbys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbys.ProtoReflect.Descriptor instead.
 func (*SetStandbys) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetStandbys) GetLog() uint32 {
@@ -1739,7 +1843,7 @@ type RepairMove struct {
 
 func (x *RepairMove) Reset() {
 	*x = RepairMove{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1855,7 @@ func (x *RepairMove) String() string {
 func (*RepairMove) ProtoMessage() {}
 
 func (x *RepairMove) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[20]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1868,7 @@ func (x *RepairMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMove.ProtoReflect.Descriptor instead.
 func (*RepairMove) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepairMove) GetKind() RepairMove_Kind {
@@ -1805,7 +1909,7 @@ type Founded struct {
 
 func (x *Founded) Reset() {
 	*x = Founded{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1921,7 @@ func (x *Founded) String() string {
 func (*Founded) ProtoMessage() {}
 
 func (x *Founded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[21]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1934,7 @@ func (x *Founded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founded.ProtoReflect.Descriptor instead.
 func (*Founded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Founded) GetGroup() uint32 {
@@ -1852,7 +1956,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1968,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[22]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1981,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordEvent) GetId() string {
@@ -1911,7 +2015,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2027,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[23]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2040,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ControlEntry) GetFormat() uint32 {
@@ -2009,7 +2113,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2125,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[24]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2138,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -2126,7 +2230,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2242,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[25]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2255,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -2182,7 +2286,7 @@ type OwedBound struct {
 
 func (x *OwedBound) Reset() {
 	*x = OwedBound{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2298,7 @@ func (x *OwedBound) String() string {
 func (*OwedBound) ProtoMessage() {}
 
 func (x *OwedBound) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[26]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2311,7 @@ func (x *OwedBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedBound.ProtoReflect.Descriptor instead.
 func (*OwedBound) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OwedBound) GetDigest() []byte {
@@ -2242,7 +2346,7 @@ type Examination struct {
 
 func (x *Examination) Reset() {
 	*x = Examination{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2358,7 @@ func (x *Examination) String() string {
 func (*Examination) ProtoMessage() {}
 
 func (x *Examination) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[27]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2371,7 @@ func (x *Examination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examination.ProtoReflect.Descriptor instead.
 func (*Examination) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Examination) GetPeers() []uint64 {
@@ -2296,7 +2400,7 @@ type ServiceNote struct {
 
 func (x *ServiceNote) Reset() {
 	*x = ServiceNote{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2412,7 @@ func (x *ServiceNote) String() string {
 func (*ServiceNote) ProtoMessage() {}
 
 func (x *ServiceNote) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[28]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2425,7 @@ func (x *ServiceNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceNote.ProtoReflect.Descriptor instead.
 func (*ServiceNote) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ServiceNote) GetService() string {
@@ -2358,7 +2462,7 @@ type AuditCursor struct {
 
 func (x *AuditCursor) Reset() {
 	*x = AuditCursor{}
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[29]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2474,7 @@ func (x *AuditCursor) String() string {
 func (*AuditCursor) ProtoMessage() {}
 
 func (x *AuditCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_control_proto_msgTypes[29]
+	mi := &file_rootfence_internal_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2487,7 @@ func (x *AuditCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCursor.ProtoReflect.Descriptor instead.
 func (*AuditCursor) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_internal_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AuditCursor) GetFormat() uint32 {
@@ -2411,7 +2515,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x1brootfence/v1/webhooks.proto\"\x84\a\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x1brootfence/v1/webhooks.proto\"\xb2\a\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -2428,7 +2532,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x0ffirst_upstreams\x18\x97\x01 \x03(\v2$.rootfence.internal.v1.FirstUpstreamR\x0efirstUpstreams\x12F\n" +
 	"\ftool_servers\x18\xa0\x01 \x03(\v2\".rootfence.internal.v1.ToolServersR\vtoolServers\x129\n" +
 	"\x05holds\x18\x98\x01 \x03(\v2\".rootfence.internal.v1.ServiceHoldR\x05holds\x128\n" +
-	"\x05edges\x18\xaa\x01 \x03(\v2!.rootfence.internal.v1.EdgeHolderR\x05edges\"8\n" +
+	"\x05edges\x18\xaa\x01 \x03(\v2!.rootfence.internal.v1.EdgeHolderR\x05edges\x12,\n" +
+	"\x06trusts\x18\xd8\x04 \x03(\v2\x13.rootfence.v1.TrustR\x06trusts\"8\n" +
 	"\n" +
 	"EdgeHolder\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
@@ -2482,7 +2587,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x125\n" +
-	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xa5\r\n" +
+	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xf2\x0e\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -2510,7 +2615,9 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"setWebhook\x12K\n" +
 	"\x0eremove_webhook\x18y \x01(\v2\".rootfence.v1.RemoveWebhookRequestH\x00R\rremoveWebhook\x12E\n" +
 	"\fset_provider\x18z \x01(\v2 .rootfence.v1.SetProviderRequestH\x00R\vsetProvider\x12N\n" +
-	"\x0fremove_provider\x18{ \x01(\v2#.rootfence.v1.RemoveProviderRequestH\x00R\x0eremoveProvider\x128\n" +
+	"\x0fremove_provider\x18{ \x01(\v2#.rootfence.v1.RemoveProviderRequestH\x00R\x0eremoveProvider\x12=\n" +
+	"\tset_trust\x18\xd8\x04 \x01(\v2\x1d.rootfence.v1.SetTrustRequestH\x00R\bsetTrust\x12F\n" +
+	"\fremove_trust\x18\xd9\x04 \x01(\v2 .rootfence.v1.RemoveTrustRequestH\x00R\vremoveTrust\x128\n" +
 	"\aobserve\x18| \x01(\v2\x1c.rootfence.v1.ObserveRequestH\x00R\aobserve\x12C\n" +
 	"\vend_secrets\x18\xa5\x01 \x01(\v2\x1f.rootfence.v1.EndSecretsRequestH\x00R\n" +
 	"endSecrets\x12C\n" +
@@ -2519,8 +2626,12 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x04hold\x18\x97\x01 \x01(\v2\".rootfence.internal.v1.ServiceHoldH\x00R\x04hold\x12\x18\n" +
 	"\ahold_id\x18\x98\x01 \x01(\tR\x06holdId\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
-	"mapVersionB\b\n" +
-	"\x06change\"I\n" +
+	"mapVersion\x12D\n" +
+	"\boperator\x18\xda\x04 \x01(\v2'.rootfence.internal.v1.VerifiedOperatorR\boperatorB\b\n" +
+	"\x06change\"Q\n" +
+	"\x10VerifiedOperator\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x05trust\x18\x02 \x01(\v2\x13.rootfence.v1.TrustR\x05trust\"I\n" +
 	"\fRaiseVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2603,7 +2714,7 @@ func file_rootfence_internal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_rootfence_internal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_rootfence_internal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(RepairMove_Kind)(0),                // 0: rootfence.internal.v1.RepairMove.Kind
 	(*ControlState)(nil),                // 1: rootfence.internal.v1.ControlState
@@ -2623,122 +2734,131 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*StoredKey)(nil),                   // 15: rootfence.internal.v1.StoredKey
 	(*WatchControl)(nil),                // 16: rootfence.internal.v1.WatchControl
 	(*ChangeControl)(nil),               // 17: rootfence.internal.v1.ChangeControl
-	(*RaiseVersion)(nil),                // 18: rootfence.internal.v1.RaiseVersion
-	(*Repair)(nil),                      // 19: rootfence.internal.v1.Repair
-	(*SetStandbys)(nil),                 // 20: rootfence.internal.v1.SetStandbys
-	(*RepairMove)(nil),                  // 21: rootfence.internal.v1.RepairMove
-	(*Founded)(nil),                     // 22: rootfence.internal.v1.Founded
-	(*RecordEvent)(nil),                 // 23: rootfence.internal.v1.RecordEvent
-	(*ControlEntry)(nil),                // 24: rootfence.internal.v1.ControlEntry
-	(*Probe)(nil),                       // 25: rootfence.internal.v1.Probe
-	(*Drain)(nil),                       // 26: rootfence.internal.v1.Drain
-	(*OwedBound)(nil),                   // 27: rootfence.internal.v1.OwedBound
-	(*Examination)(nil),                 // 28: rootfence.internal.v1.Examination
-	(*ServiceNote)(nil),                 // 29: rootfence.internal.v1.ServiceNote
-	(*AuditCursor)(nil),                 // 30: rootfence.internal.v1.AuditCursor
-	nil,                                 // 31: rootfence.internal.v1.AuditCursor.ReadEntry
-	(*apiv1.ClusterMap)(nil),            // 32: rootfence.v1.ClusterMap
-	(*apiv1.KeyFingerprints)(nil),       // 33: rootfence.v1.KeyFingerprints
-	(*apiv1.Webhook)(nil),               // 34: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),              // 35: rootfence.v1.Provider
-	(*Observation)(nil),                 // 36: rootfence.internal.v1.Observation
-	(*apiv1.NoteSecretsRequest)(nil),    // 37: rootfence.v1.NoteSecretsRequest
-	(*apiv1.ProxySettings)(nil),         // 38: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 39: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 40: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 41: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 42: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 43: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 44: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 45: rootfence.v1.SetAddressRequest
-	(*apiv1.SetRepairRequest)(nil),      // 46: rootfence.v1.SetRepairRequest
-	(*apiv1.SetLeaderZonesRequest)(nil), // 47: rootfence.v1.SetLeaderZonesRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 48: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 49: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 50: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 51: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 52: rootfence.v1.GrowServiceRequest
-	(*apiv1.RemoveServiceRequest)(nil),  // 53: rootfence.v1.RemoveServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 54: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 55: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 56: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 57: rootfence.v1.RemoveProviderRequest
-	(*apiv1.ObserveRequest)(nil),        // 58: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 59: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 60: rootfence.v1.SetServiceRequest
-	(*apiv1.Standby)(nil),               // 61: rootfence.v1.Standby
-	(*apiv1.AuditEvent)(nil),            // 62: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 63: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 64: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 65: rootfence.internal.v1.UncheckedEvent
+	(*VerifiedOperator)(nil),            // 18: rootfence.internal.v1.VerifiedOperator
+	(*RaiseVersion)(nil),                // 19: rootfence.internal.v1.RaiseVersion
+	(*Repair)(nil),                      // 20: rootfence.internal.v1.Repair
+	(*SetStandbys)(nil),                 // 21: rootfence.internal.v1.SetStandbys
+	(*RepairMove)(nil),                  // 22: rootfence.internal.v1.RepairMove
+	(*Founded)(nil),                     // 23: rootfence.internal.v1.Founded
+	(*RecordEvent)(nil),                 // 24: rootfence.internal.v1.RecordEvent
+	(*ControlEntry)(nil),                // 25: rootfence.internal.v1.ControlEntry
+	(*Probe)(nil),                       // 26: rootfence.internal.v1.Probe
+	(*Drain)(nil),                       // 27: rootfence.internal.v1.Drain
+	(*OwedBound)(nil),                   // 28: rootfence.internal.v1.OwedBound
+	(*Examination)(nil),                 // 29: rootfence.internal.v1.Examination
+	(*ServiceNote)(nil),                 // 30: rootfence.internal.v1.ServiceNote
+	(*AuditCursor)(nil),                 // 31: rootfence.internal.v1.AuditCursor
+	nil,                                 // 32: rootfence.internal.v1.AuditCursor.ReadEntry
+	(*apiv1.ClusterMap)(nil),            // 33: rootfence.v1.ClusterMap
+	(*apiv1.KeyFingerprints)(nil),       // 34: rootfence.v1.KeyFingerprints
+	(*apiv1.Webhook)(nil),               // 35: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),              // 36: rootfence.v1.Provider
+	(*Observation)(nil),                 // 37: rootfence.internal.v1.Observation
+	(*apiv1.Trust)(nil),                 // 38: rootfence.v1.Trust
+	(*apiv1.NoteSecretsRequest)(nil),    // 39: rootfence.v1.NoteSecretsRequest
+	(*apiv1.ProxySettings)(nil),         // 40: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 41: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 42: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 43: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 44: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 45: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 46: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 47: rootfence.v1.SetAddressRequest
+	(*apiv1.SetRepairRequest)(nil),      // 48: rootfence.v1.SetRepairRequest
+	(*apiv1.SetLeaderZonesRequest)(nil), // 49: rootfence.v1.SetLeaderZonesRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 50: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 51: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 52: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 53: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 54: rootfence.v1.GrowServiceRequest
+	(*apiv1.RemoveServiceRequest)(nil),  // 55: rootfence.v1.RemoveServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 56: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 57: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 58: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 59: rootfence.v1.RemoveProviderRequest
+	(*apiv1.SetTrustRequest)(nil),       // 60: rootfence.v1.SetTrustRequest
+	(*apiv1.RemoveTrustRequest)(nil),    // 61: rootfence.v1.RemoveTrustRequest
+	(*apiv1.ObserveRequest)(nil),        // 62: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 63: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 64: rootfence.v1.SetServiceRequest
+	(*apiv1.Standby)(nil),               // 65: rootfence.v1.Standby
+	(*apiv1.AuditEvent)(nil),            // 66: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 67: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 68: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 69: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
-	32, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
+	33, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
 	15, // 1: rootfence.internal.v1.ControlState.keys:type_name -> rootfence.internal.v1.StoredKey
-	33, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	34, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
-	35, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
-	36, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
+	34, // 2: rootfence.internal.v1.ControlState.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	35, // 3: rootfence.internal.v1.ControlState.webhooks:type_name -> rootfence.v1.Webhook
+	36, // 4: rootfence.internal.v1.ControlState.providers:type_name -> rootfence.v1.Provider
+	37, // 5: rootfence.internal.v1.ControlState.observations:type_name -> rootfence.internal.v1.Observation
 	14, // 6: rootfence.internal.v1.ControlState.settings:type_name -> rootfence.internal.v1.ServiceSettings
 	7,  // 7: rootfence.internal.v1.ControlState.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
 	11, // 8: rootfence.internal.v1.ControlState.first_upstreams:type_name -> rootfence.internal.v1.FirstUpstream
 	6,  // 9: rootfence.internal.v1.ControlState.tool_servers:type_name -> rootfence.internal.v1.ToolServers
 	5,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
 	2,  // 11: rootfence.internal.v1.ControlState.edges:type_name -> rootfence.internal.v1.EdgeHolder
-	8,  // 12: rootfence.internal.v1.UpstreamSecrets.access_tokens:type_name -> rootfence.internal.v1.AccessToken
-	37, // 13: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
-	11, // 14: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	12, // 15: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	38, // 16: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	39, // 17: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	2,  // 18: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
-	40, // 19: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	41, // 20: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	42, // 21: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	43, // 22: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	44, // 23: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	45, // 24: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	46, // 25: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
-	47, // 26: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
-	48, // 27: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	49, // 28: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
-	15, // 29: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	50, // 30: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	51, // 31: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	52, // 32: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	53, // 33: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
-	54, // 34: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	55, // 35: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	56, // 36: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	57, // 37: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	58, // 38: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	59, // 39: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	60, // 40: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	5,  // 41: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	21, // 42: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
-	20, // 43: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
-	61, // 44: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
-	0,  // 45: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
-	62, // 46: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	1,  // 47: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	62, // 48: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	63, // 49: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	62, // 50: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
-	1,  // 51: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	64, // 52: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	14, // 53: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	29, // 54: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	13, // 55: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	28, // 56: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	27, // 57: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	26, // 58: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	65, // 59: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	31, // 60: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	38, // 12: rootfence.internal.v1.ControlState.trusts:type_name -> rootfence.v1.Trust
+	8,  // 13: rootfence.internal.v1.UpstreamSecrets.access_tokens:type_name -> rootfence.internal.v1.AccessToken
+	39, // 14: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
+	11, // 15: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	12, // 16: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	40, // 17: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	41, // 18: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	2,  // 19: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
+	42, // 20: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	43, // 21: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	44, // 22: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	45, // 23: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	46, // 24: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	47, // 25: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	48, // 26: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
+	49, // 27: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
+	50, // 28: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	51, // 29: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	15, // 30: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	52, // 31: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	53, // 32: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	54, // 33: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	55, // 34: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
+	56, // 35: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	57, // 36: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	58, // 37: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	59, // 38: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	60, // 39: rootfence.internal.v1.ChangeControl.set_trust:type_name -> rootfence.v1.SetTrustRequest
+	61, // 40: rootfence.internal.v1.ChangeControl.remove_trust:type_name -> rootfence.v1.RemoveTrustRequest
+	62, // 41: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	63, // 42: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	64, // 43: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	5,  // 44: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	18, // 45: rootfence.internal.v1.ChangeControl.operator:type_name -> rootfence.internal.v1.VerifiedOperator
+	38, // 46: rootfence.internal.v1.VerifiedOperator.trust:type_name -> rootfence.v1.Trust
+	22, // 47: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
+	21, // 48: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
+	65, // 49: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
+	0,  // 50: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
+	66, // 51: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	1,  // 52: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	66, // 53: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	67, // 54: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	66, // 55: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
+	1,  // 56: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	68, // 57: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	14, // 58: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	30, // 59: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	13, // 60: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	29, // 61: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	28, // 62: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	27, // 63: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	69, // 64: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	32, // 65: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2769,6 +2889,8 @@ func file_rootfence_internal_v1_control_proto_init() {
 		(*ChangeControl_RemoveWebhook)(nil),
 		(*ChangeControl_SetProvider)(nil),
 		(*ChangeControl_RemoveProvider)(nil),
+		(*ChangeControl_SetTrust)(nil),
+		(*ChangeControl_RemoveTrust)(nil),
 		(*ChangeControl_Observe)(nil),
 		(*ChangeControl_EndSecrets)(nil),
 		(*ChangeControl_SetService)(nil),
@@ -2780,7 +2902,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_control_proto_rawDesc), len(file_rootfence_internal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@
 import { randomUUID } from "node:crypto";
 import type { SecureContextOptions } from "node:tls";
 import { Cluster } from "./cluster.js";
+import { credential } from "./credential.js";
 import { kindOf, messageOf, RootfenceError, reasonOf, retry } from "./errors.js";
 import { Guard } from "./guard.js";
 import type { Block, NewRoot, ResumeRequest, SuspendRequest, Suspension } from "./lifecycle.js";
@@ -43,6 +44,8 @@ const revokeStepMs = 1000;
 export interface ClientOptions {
   /** An API key. An agent needs none. */
   key?: string;
+  /** A file with an API key or an identity's token. It is read again at most once a second, so it may be replaced. */
+  keyFile?: string;
   /** For https nodes, such as `{ ca }`. The default trusts what Node.js trusts. */
   tls?: SecureContextOptions;
 }
@@ -80,15 +83,11 @@ export interface Carrier {
 /** A cluster, found from one or more of its nodes on the first call. A process should share one. */
 export class Client {
   readonly #cluster: Cluster;
-  readonly #key: string;
+  readonly #key: () => string;
 
-  constructor(urls: string | readonly string[], { key = "", tls = {} }: ClientOptions = {}) {
-    if (!/^[!-~]*$/.test(key)) {
-      const message = "the API key has a space, a line break or another stray character; copy it again";
-      throw new RootfenceError("INVALID", message);
-    }
+  constructor(urls: string | readonly string[], { key = "", keyFile, tls = {} }: ClientOptions = {}) {
+    this.#key = credential(key, keyFile);
     this.#cluster = new Cluster([urls].flat(), tls);
-    this.#key = key;
   }
 
   /** Creates all of the carriers under the token's, or none. They come back in the same order. */
@@ -274,7 +273,7 @@ export class Client {
    */
   guard(service: string, { lockFile }: { lockFile?: string | undefined } = {}): Guard {
     const sink = (method: string, request: Json) =>
-      this.#cluster.attempt(service, `Sink/${method}`, request, this.#key);
+      this.#cluster.attempt(service, `Sink/${method}`, request, this.#key());
     return new Guard(service, sink, undefined, lockFile === undefined ? undefined : takeLock(lockFile));
   }
 
@@ -307,7 +306,7 @@ export class Client {
   }
 
   #authority(method: string, request: Json): Promise<Json> {
-    return this.#cluster.attempt(authority, `Authority/${method}`, request, this.#key);
+    return this.#cluster.attempt(authority, `Authority/${method}`, request, this.#key());
   }
 }
 

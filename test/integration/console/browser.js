@@ -25,6 +25,9 @@ const browser = await chromium.launch({
 });
 after(() => browser.close());
 
+/** The other servers of its own that a test may send the browser to. @type {string[]} */
+export const otherOrigins = [];
+
 export class Tab {
   /** @param {Page} page */
   constructor(page) {
@@ -108,7 +111,9 @@ export function scenario(name, steps) {
     /** @type {string[]} */
     const faults = [];
     /** @param {string} url */
-    const checkURL = (url) => (!url.includes(`${origin}/`) || url.includes("rfk_")) && faults.push(`went to ${url}`);
+    const isOurs = (url) => [origin, ...otherOrigins].some((ours) => url.includes(`${ours}/`));
+    /** @param {string} url */
+    const checkURL = (url) => (!isOurs(url) || url.includes("rfk_")) && faults.push(`went to ${url}`);
     page.on("request", (request) => checkURL(request.url()));
     page.on("framenavigated", (frame) => checkURL(frame.url()));
     page.on("pageerror", (error) => faults.push(error.message));

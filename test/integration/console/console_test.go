@@ -70,6 +70,10 @@ func TestStoppingOneCarrier(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "stop.test.js")
 }
 
+func TestSigningInAtAnIssuer(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "signin.test.js")
+}
+
 func TestPagesStayTrue(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "truth.test.js")
 }

@@ -91,6 +91,7 @@
  *     {incidents: Incident[], more: boolean, nextPageToken: string}],
  *   "Authority/GetIncident": [{id: string}, {incident: Incident, revocations: Revocation[]}],
  *   "Authority/GetBundle": [{roots: RootEpoch[], incident: string}, {bundle: string}],
+ *   "Cluster/ListSignIns": [{}, {signIns: import("./oidc.js").SignIn[]}],
  *   "Cluster/GetMap": [{}, {map: {clusterId: string}}],
  *   "Cluster/GetHealth": [{}, Health],
  *   "Cluster/GetNodeStatus": [{}, {caller: string, callerMayRevoke: boolean}],

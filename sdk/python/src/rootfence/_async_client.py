@@ -1,6 +1,7 @@
 """The client for asyncio."""
 
 import functools
+import os
 import ssl
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -25,8 +26,15 @@ def _awaited(
 class AsyncClient:
     """Client's calls, to be awaited. A call that is cancelled goes on with its retries, and may still take effect."""
 
-    def __init__(self, urls: str | Sequence[str], *, key: str = "", tls: ssl.SSLContext | None = None) -> None:
-        self.sync = Client(urls, key=key, tls=tls)
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        key: str = "",
+        key_file: str | os.PathLike[str] | None = None,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        self.sync = Client(urls, key=key, key_file=key_file, tls=tls)
         """The same client with blocking calls, for a guard and for Runs."""
 
     spawn = _awaited(Client.spawn)

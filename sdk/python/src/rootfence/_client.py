@@ -1,7 +1,6 @@
 """The calls of agents, issuers and revokers. A retry repeats the same request, so it cannot act twice."""
 
 import os
-import re
 import secrets
 import ssl
 from collections.abc import Callable, Mapping, Sequence
@@ -10,6 +9,7 @@ from datetime import datetime
 from typing import Literal, Self, TypeVar
 
 from ._cluster import Cluster
+from ._credential import Credential
 from ._errors import Error, retry
 from ._guard import Guard
 from ._lifecycle import (
@@ -95,13 +95,19 @@ class Client:
     """A cluster, found from one or more of its nodes on the first call. Threads may share it.
 
     An agent needs no `key`. `tls` is for https nodes, and trusts the system's certificate authorities by default.
+    `key_file` has an API key or an identity's token. It is read again at most once a second, so it may be replaced.
     """
 
-    def __init__(self, urls: str | Sequence[str], *, key: str = "", tls: ssl.SSLContext | None = None) -> None:
-        if not re.fullmatch(r"[!-~]*", key):
-            raise Error("INVALID", "the API key has a space, a line break or another stray character; copy it again")
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        key: str = "",
+        key_file: str | os.PathLike[str] | None = None,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        self._key = Credential(key, key_file)
         self._cluster = Cluster([urls] if isinstance(urls, str) else urls, tls)
-        self._key = key
 
     def spawn(self, token: str, *carriers: CarrierSpec, retry_for: float = _RETRY_FOR) -> list[Carrier]:
         """Create all of the carriers under the token's, or none. They come back in the same order."""
@@ -320,7 +326,7 @@ class Client:
         """
 
         def sink(name: str, request: Json) -> Json:
-            return self._cluster.attempt(service, f"Sink/{name}", request, self._key)
+            return self._cluster.attempt(service, f"Sink/{name}", request, self._key.current())
 
         return Guard(service, sink, lock=None if lock_file is None else take_lock(lock_file))
 
@@ -357,7 +363,7 @@ class Client:
             raise
 
     def _authority(self, method: str, request: Json) -> Json:
-        return self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key)
+        return self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key.current())
 
 
 def _persist(attempt: Callable[[], T], seconds: float, *, stops: bool = False, new_work: bool = False) -> T:
