@@ -25,11 +25,14 @@ The command now gives OLD's replica of such a group to that third node.
 
 With `--after 1s` and little data, on a crowded machine, a group had its new voter 0.6 s after the map changed, of which 0.3 s is the wait before a pass is asked for. Live latency while a large store is copied was not measured.
 
+`workloads/small/machine-lost.json` kills one host of four under 1,000 effects a second. In one run on a crowded machine, its replicas had all moved 9.9 s after repair was due, and none of 55,504 effects failed.
+The p99 of single seconds was 24 to 112 ms meanwhile, and 29 to 106 before the fault.
+
 Of 4,000 simulated runs in which repair waits only 0.1 to 1 s, one did not recover. A damaged voter had lost an entry that only a learner had, and all the others had restarted.
 That is the stall which [a damaged log](one-rule-for-a-damaged-log.md) must not end by itself, since a learner cannot lead. The simulated operator had counted the learner's copy as a reason to wait, and no longer does.
 
 A second reading tried these on real processes, and found nothing: a newcomer that is killed as its first replica arrives, `replace --dead` after a repair, a cluster with one node of 0.5.0,
-and five replicas with two down, of which a third is killed and then put back from a copy. It did find that [a replaced node can return to empty disks](bugs/replication/replaced-node-returns-to-empty-disks.md).
+and five replicas with two down, of which a third is killed and then put back from a copy. It did find that [a replaced node can return to empty disks](bugs/replication/replaced-node-returns-to-empty-disks.md), which standbys now make safe.
 
 ## Limits
 

@@ -39,6 +39,7 @@ type Report struct {
 	Runs    []RunInfo                  `json:"runs"`
 	Faults  []FaultInfo                `json:"faults"`
 	Upgrade *FaultInfo                 `json:"upgrade,omitempty"`
+	Repair  *FaultInfo                 `json:"repair,omitempty"`
 	Growths []FaultInfo                `json:"growths,omitempty"`
 	Archive *ArchiveInfo               `json:"archive,omitempty"`
 	// Groups has each group's busy share, the busiest first. Refusals says why live effects were refused.
@@ -84,6 +85,7 @@ func (r *run) report(samples *measure.Samples) *Report {
 	report := &Report{
 		Workload: r.w.Name, Violations: r.rec.Complaints.List(), Limits: r.w.Limits,
 		Runs: []RunInfo{info}, Notes: r.generator.Shortfalls(), Upgrade: r.upgraded, Growths: r.grown,
+		Repair:  r.repaired,
 		Archive: r.archive,
 	}
 	if r.Cluster != "" && (r.w.Machines > 1 || r.w.RoundTrip > 0 || r.w.SinksPerService > 3) {

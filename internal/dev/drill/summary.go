@@ -107,6 +107,9 @@ func (s *summary) writeEvents() {
 		s.line("faults", "%d; longest outage %v ms, slowest recovery %v ms",
 			len(s.Faults), m["live_outage_ms"], m["recovery_ms"])
 	}
+	if r := s.Repair; r != nil {
+		s.line("repaired", "%s, between %.1f and %.1f s", r.What, r.Start, r.End)
+	}
 	for _, g := range s.Growths {
 		s.line("grown", "%s, between %.1f and %.1f s", g.What, g.Start, g.End)
 	}

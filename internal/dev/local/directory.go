@@ -122,6 +122,11 @@ func (c *Cluster) create(ctx context.Context) (*config.Plan, *record, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if c.spec.Zones {
+		for _, n := range plan.Map.Nodes {
+			n.Zone = "host" + n.Name[strings.LastIndexByte(n.Name, '-'):]
+		}
+	}
 	c.Restored = source
 	r := &record{Version: config.Version, Ports: ports, Upstreams: upstreams}
 	if err := config.WriteJSON(c.path(recordFile), r); err != nil {

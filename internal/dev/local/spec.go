@@ -37,6 +37,8 @@ type Spec struct {
 	AuthorityNodes, Replicas            int
 	// Edges is how many edges the services share, at least. Each isolated service gets as many. They run Binary.
 	Edges int
+	// Zones puts the nodes whose names end in the same number in a zone of their own, as if they shared a machine.
+	Zones bool
 	// Colocate has three processes host every group.
 	Colocate bool
 	// Isolate gives every service processes and keys of its own.

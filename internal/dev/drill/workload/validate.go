@@ -111,6 +111,11 @@ func (w *Workload) Validate() error {
 		within(p, key+"partitions", g.Partitions, 2, limits.PartitionsPerService)
 		p.require(i == 0 || g.At >= w.Growths[i-1].At, "%sat_s is before the last growth's; list them in order", key)
 	}
+	if w.RepairAfter != 0 {
+		within(p, "repair_after_s", w.RepairAfter, 1, w.Duration)
+		p.require(len(w.Faults) == 1 && w.Faults[0].Target == Host && w.Faults[0].For > w.RepairAfter,
+			"repair_after_s needs exactly one fault, of a host, that lasts longer; change the faults, or leave it out")
+	}
 	w.validateLimits(p)
 	return errors.Join(*p...)
 }

@@ -70,6 +70,9 @@ type Workload struct {
 	RebindFraction float64 `json:"rebind_fraction"`
 	RebindWindow   Millis  `json:"rebind_window_ms"`
 
+	// RepairAfter gives the cluster a spare host, which takes the replicas of one that is silent for that long.
+	RepairAfter Seconds `json:"repair_after_s,omitempty"`
+
 	ArchiveAfter   Seconds  `json:"archive_after_s,omitempty"`
 	ArchiveOutages []Outage `json:"archive_outages,omitempty"`
 
