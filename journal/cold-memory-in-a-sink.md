@@ -22,7 +22,7 @@ So each comparison followed two pointers to cold memory. `BenchmarkStorm` had hi
 ## Each change
 
 Three pairs of runs of a cut with 12,000 roots at 15,000 effects a second. The two of a pair ran at the same time, each on 8 cores of a shared machine.
-All six were late and failed 136 to 329 of 374,259 effects, so they say nothing of latency. None broke a promise.
+All six were late and failed 136 to 329 of 374,259 effects, mostly because none of the 1,000 callers had a free connection. So they say nothing of latency. None broke a promise.
 The changes ran together. Each row is the time that the sinks' profiles of 18 s have in the functions which that change touches, in ms.
 
 | change | before | after |
@@ -37,7 +37,21 @@ The changes ran together. Each row is the time that the sinks' profiles of 18 s 
 
 The rows add up to 3%, and the totals do not show that outside their noise. The shared write lost one of its three pairs.
 By itself, the first change took `BenchmarkStorm` from 1531, 1470 and 1612 ns a row to 1421, 1167 and 1486. A root with a very short id now takes 64 bytes more.
-The runs after the changes also had a threefold allowance of unsaved entries for a shared log, which does nothing at this rate.
+The runs after the changes also had the rarer checkpoints of the next section, which show no gain at this rate.
+
+## Rarer checkpoints
+
+Twelve services share the 32 MiB after which a log checkpoints. [A patch](../experiments/rarer-checkpoints/shared-logs.patch) gives a shared log 96 MiB.
+These are all the runs of a cut of `all-external`, with 20,000 roots at 70,000 effects a second, again on 8 shared cores. All were late, and none failed an effect.
+
+| | the sinks' time, s | in checkpoints | in scans of the store | the cluster's memory, GiB | live p99, ms |
+|---|--:|--:|--:|--:|--:|
+| before | 73.2, 75.5 | 4.4, 4.3 | 1.8, 2.0 | 4.9, 4.7 | 483, 259 |
+| **with the changes above** | 72.1 | 3.5 | 1.5 | 4.4 | 122 |
+| and the patch | 69.7, 55.6 | 2.3, 2.4 | 1.1, 0.9 | 6.0, 5.8 | 421, 336 |
+
+By the two columns that it touches, the patch saves about 2% for over 1 GiB of memory. It does not explain the total of 55.6, which is probably the machine's drift.
+It also lengthens each flush and a restart, so it was left out.
 
 ## What was not built
 
@@ -46,7 +60,7 @@ The runs after the changes also had a threefold allowance of unsaved entries for
 
 ## What to try next
 
-1. Twelve services share the 32 MiB after which a log checkpoints. [Rarer checkpoints cost less](ledger-memory.md), and leave fewer tables to seek in. They also lengthen a restart and each flush, so they need a quiet machine's latencies.
+1. Measure the rarer checkpoints over a long run on a quiet machine, with compactions and latencies.
 2. The embedded guard sends one request for each service, partition and kind of call, each on a new goroutine. One request for each log would share those costs.
 3. The door's map of roots takes 1%, and could be a flat table too.
 4. The search for old rows reads every root's head, which takes 1% with an archive after 15 s.
