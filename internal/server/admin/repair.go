@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/repair"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -55,10 +56,10 @@ func (s *Server) repair(
 }
 
 func (s *Server) viewOf(m *topology.Map, c *cluster) repair.View {
-	return c.forRepair(m, s.config.Cache.State().Fingerprints)
+	return c.forRepair(m, s.config.Cache.State().Fingerprints, s.config.Peers)
 }
 
-func (c *cluster) forRepair(m *topology.Map, keys *apiv1.KeyFingerprints) repair.View {
+func (c *cluster) forRepair(m *topology.Map, keys *apiv1.KeyFingerprints, peers access.Peers) repair.View {
 	ids := map[string]topology.NodeID{}
 	for _, n := range m.Proto.Nodes {
 		ids[n.Name] = topology.NodeID(n.Id)
@@ -76,7 +77,8 @@ func (c *cluster) forRepair(m *topology.Map, keys *apiv1.KeyFingerprints) repair
 		},
 		Accepts: func(id topology.NodeID, g *topology.Group) bool {
 			n := c.nodes[m.NodeName(id)]
-			return fit[id] && canHold(n, g.Kind, g.Service) && !slices.Contains(n.UnusableServices, g.Service)
+			return fit[id] && mayStandBy(peers, id, g) && canHold(n, g.Kind, g.Service) &&
+				!slices.Contains(n.UnusableServices, g.Service)
 		},
 		SavedMap: func(id topology.NodeID) uint64 { return c.nodes[m.NodeName(id)].GetSavedMapVersion() },
 		Groups:   map[topology.GroupID]repair.Standing{},
@@ -92,6 +94,15 @@ func (c *cluster) forRepair(m *topology.Map, keys *apiv1.KeyFingerprints) repair
 		}
 	}
 	return view
+}
+
+// mayStandBy goes by the node's certificate and not by its own word, because a group believes its standbys.
+// A shared service may be newer than every certificate.
+func mayStandBy(peers access.Peers, id topology.NodeID, g *topology.Group) bool {
+	if g.Kind != topology.KindSink {
+		return peers.IsAuthority(id)
+	}
+	return g.SharesLog() || peers.Hosts(id, g.Service)
 }
 
 // fitForRepair says which nodes have room for more replicas, and have the keys and the archive that any other has.

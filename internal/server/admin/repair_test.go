@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica/replicatest"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -33,8 +34,35 @@ func TestRepairUsesOnlyANodeThatHasAllThatAReplicaNeeds(t *testing.T) {
 		}
 		edit(statuses[1])
 		partition := &topology.Group{Kind: topology.KindSink, Service: "mail"}
-		if accepts := assemble(m, statuses).forRepair(m, nil).Accepts(2, partition); accepts != (lack == "nothing") {
+		accepts := assemble(m, statuses).forRepair(m, nil, certifiedFor(m, "mail")).Accepts(2, partition)
+		if accepts != (lack == "nothing") {
 			t.Errorf("a node that lacks %s accepts a replica: %t", lack, accepts)
+		}
+	}
+}
+
+func certifiedFor(m *topology.Map, owner string) access.Peers {
+	return access.Peers{
+		Map: func() *topology.Map { return m }, Certified: func(topology.NodeID) []string { return []string{owner} },
+	}
+}
+
+func TestANodeCannotMakeItselfAStandby(t *testing.T) {
+	m := replicatest.Map(1, 2, 1)
+	m.Node(1).Name, m.Node(2).Name = "member", "spare"
+	claimsAll := assemble(m, []*apiv1.NodeStatus{{
+		Id: 2, Name: "spare", Authority: true, Services: []string{"mail"},
+		KeysCurrent: true, OpenFilesLimit: minOpenFiles,
+	}})
+	groups := map[string]*topology.Group{
+		topology.KindAuthority: {Kind: topology.KindControl}, "mail": {Kind: topology.KindSink, Service: "mail"},
+	}
+	for certified := range groups {
+		view := claimsAll.forRepair(m, nil, certifiedFor(m, certified))
+		for owner, g := range groups {
+			if accepts := view.Accepts(2, g); accepts != (owner == certified) {
+				t.Errorf("a node of %s accepts a replica of %s: %t", certified, owner, accepts)
+			}
 		}
 	}
 }
