@@ -34,3 +34,18 @@ This needs no control group, so it covers that group too. The list is for each g
 **Moves by hand** need no standby. They are refused unless every member answers, or the operator calls one dead, so the node that leaves gets the new map. If it dies in that very moment, it is covered only if the new node was a standby.
 
 **Tests.** `TestAReplacedMemberReturnsToDisksThatForgotTheMove`, with empty disks and with old ones, and model/standby.pml.
+
+**A second reading** found two faults beside the rule, both now fixed.
+
+- A restore copied the old map's standbys. On real processes, a cluster that had had a spare was not ready 25 s after its restore, since its groups waited for a node that no longer existed. The test is `TestARestoredClusterHasNoneOfTheOldStandbys`.
+- A node became a standby on its own word that it was set up for the group, so a sink's node that lied would have been believed by the authority. Its certificate now has to agree, except for a shared log, whose services may be newer than any certificate. The test is `TestANodeCannotMakeItselfAStandby`.
+
+These trials on real processes found nothing. Each had three authority nodes and a spare that was added later, and each kept an earlier revoke.
+
+| trial | result |
+|---|---|
+| C is killed, or only paused, and replaced. A and B start empty beside C, without the heir | They wait for the heir, and serve 1.1 s after it starts |
+| With no move, A and B start empty, while C runs or restarts | They serve within 1.5 s, also if the spare is empty too |
+| All are killed, and the spare stays away | `status` names it, and two vouches end the wait |
+
+The simulator still catches the 30 mutants of internal/replica that were run. Five members were not tried with lost disks.
