@@ -54,3 +54,8 @@ We ended attested permits in six ways, by the service and by a person, and the c
 The command's example gave a Pod's UID for a container's exit code. A Pod keeps its UID when that container restarts, and the cluster also marks a holder that still checks, so the manual now asks for the end of the whole Pod.
 
 **Tests.** `TestAnAttestedExitStartsTheDeclaredTime`, and the case `killed and restarted` of both clients' suite.
+
+## A host name that moves
+
+A StatefulSet's Pod keeps its host name on another machine, and its volume may get the same device number there, while the old process still runs. This was reasoned, and not reproduced.
+`ROOTFENCE_MACHINE` adds the machine to the lock's name in Go, Python and TypeScript. That alone would leave the default unsafe, so a Pod without it uses the kernel's boot id.

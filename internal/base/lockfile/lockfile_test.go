@@ -57,3 +57,24 @@ func TestALockOfTheLastReleaseKeepsItsNameOverAChown(t *testing.T) {
 		t.Errorf("after a chown it has the name %q, want %q", name, want)
 	}
 }
+
+func TestALockOnAnotherMachineIsAnotherLock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	t.Setenv("ROOTFENCE_MACHINE", "a")
+	original := must.Get(Take(path))
+	t.Setenv("ROOTFENCE_MACHINE", "b")
+	if must.Get(Name(path)) == original {
+		t.Errorf("the lock is %q on both machines", original)
+	}
+}
+
+func TestAPodsHostNameIsNotEnough(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	t.Setenv("ROOTFENCE_MACHINE", "")
+	t.Setenv("KUBERNETES_SERVICE_HOST", "")
+	outside := must.Get(Take(path))
+	t.Setenv("KUBERNETES_SERVICE_HOST", "unused.invalid")
+	if must.Get(Name(path)) == outside {
+		t.Error("a Pod's lock would have the same name on another machine")
+	}
+}

@@ -18,6 +18,19 @@ interface Permit {
   holderState?: string;
 }
 
+/** A Pod keeps its host name when it moves with its volume, and its process on the old machine may still run. */
+function host(): string {
+  let machine = process.env.ROOTFENCE_MACHINE;
+  if (!machine && process.env.KUBERNETES_SERVICE_HOST) {
+    try {
+      machine = readFileSync("/proc/sys/kernel/random/boot_id", "utf8").trim();
+    } catch {
+      machine = randomBytes(16).toString("hex"); // The lock then proves nothing.
+    }
+  }
+  return machine ? `${hostname()}@${machine}` : hostname();
+}
+
 /** It is held until the process ends. */
 export class Lock {
   readonly #name: string;
@@ -33,7 +46,7 @@ export class Lock {
     const file = fstatSync(fd, { bigint: true });
     // A copy must prove nothing, since the original's holder may be alive. On Linux it cannot keep either time.
     const when = (process.platform === "linux" && file.birthtimeNs) || file.ctimeNs;
-    const digest = createHash("sha256").update(`${hostname()} ${file.dev} ${file.ino} ${when} ${text}`).digest();
+    const digest = createHash("sha256").update(`${host()} ${file.dev} ${file.ino} ${when} ${text}`).digest();
     this.#name = `${digest.toString("base64url", 0, 9)}.`;
     this.holderPrefix = `${this.#name}${randomBytes(9).toString("base64url")}.`;
   }

@@ -9,6 +9,7 @@ import socket
 import struct
 import threading
 from collections.abc import Iterator
+from pathlib import Path
 
 from ._background import log
 from ._errors import Error
@@ -29,7 +30,7 @@ class Lock:
         self._fd, self._file = fd, os.fstat(fd)
         # A copy must prove nothing, since the original's holder may be alive. It cannot keep either time.
         when = _birth_ns(fd) or self._file.st_ctime_ns
-        name = f"{socket.gethostname()} {self._file.st_dev} {self._file.st_ino} {when} ".encode() + os.pread(fd, 256, 0)
+        name = f"{_host()} {self._file.st_dev} {self._file.st_ino} {when} ".encode() + os.pread(fd, 256, 0)
         self._name = base64.urlsafe_b64encode(hashlib.sha256(name).digest()[:9]).decode() + "."
         self._process = f"{self._name}{secrets.token_urlsafe(9)}."
 
@@ -70,6 +71,17 @@ class Lock:
                 break
         if unreachable:
             raise Error("UNAVAILABLE", f"{unreachable[0]} did not answer")
+
+
+def _host() -> str:
+    """A Pod keeps its host name when it moves with its volume, and its process on the old machine may still run."""
+    machine = os.environ.get("ROOTFENCE_MACHINE")
+    if not machine and os.environ.get("KUBERNETES_SERVICE_HOST"):
+        try:
+            machine = Path("/proc/sys/kernel/random/boot_id").read_text(encoding="ascii").strip()
+        except OSError:
+            machine = secrets.token_hex(16)  # The lock then proves nothing.
+    return f"{socket.gethostname()}@{machine}" if machine else socket.gethostname()
 
 
 def _birth_ns(fd: int) -> int:
