@@ -2,7 +2,9 @@ package limits
 
 const (
 	// Trusts bounds a cluster's trusts, and TrustItems each of a trust's lists.
-	Trusts, TrustItems = 64, 16
+	Trusts = 64
+	// TrustItems bounds each list of one trust.
+	TrustItems = 16
 	// ClaimSize bounds a claim that becomes a name or a label. With its trust's name, it fits into a Label.
 	ClaimSize = 190
 	// TrustCAs bounds the bytes of a trust's certificate authorities.
