@@ -70,6 +70,11 @@ A token is told first and recorded second, so a sender that dies between the two
 The cost is one entry in the control group for each token, and two reads a second for each busy proxy of a service with OAuth. Such a service withholds answers if the control group is down for over 10 s. Other services pay nothing.
 In the script's case the proxy now refuses, and it still serves if the disk is left alone. `TestProxiesThatHaveAllLostATokenSendNothing` replaces the script.
 
+The record at first caused false refusals. It counts a token's life from the entry, so a late entry outlived the token, which the proxies had dropped by then.
+With tokens of 8 s and a pause of the control group for 4 s, three nodes refused 95 requests after the pause, and withheld one answer. Proxies now keep a token for a minute past its expiry, and the same run refused none there.
+Kills of each control node and each of the service's nodes showed no token and no such refusal, before or after.
+A proxy also kept the first expiry of a token that was issued again with a longer life, so a peer could stop masking it while it was in use. It now takes the later one.
+
 A second reading found three more gaps. Each has a test that failed first.
 
 | gap | fix |

@@ -96,8 +96,9 @@ func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}, token *oauth2.
 	if !token.Expiry.IsZero() {
 		life = time.Until(token.Expiry)
 	}
-	k.live.add(token.AccessToken, life)
-	if g.untold = nil; !k.announce() || !k.recordToken(token.AccessToken) {
+	expiry := time.Now().Add(life)
+	k.live.add(token.AccessToken, time.Until(expiry.Add(tokenGrace)))
+	if g.untold = nil; !k.announce() || !k.recordToken(token.AccessToken, expiry) {
 		g.untold = token
 		return
 	}

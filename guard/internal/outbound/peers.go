@@ -25,12 +25,15 @@ const (
 	inUseKey = "\nin use"
 	// maxLiveTokens bounds what is searched for in every answer.
 	maxLiveTokens = 32
+	// tokenGrace is how long proxies keep a token that has expired. The control group may still ask for it, since
+	// it recorded the token late, or its new leader's clock is behind.
+	tokenGrace = time.Minute
 )
 
 // Peers sends a secret note to the service's other proxies. It returns their answers, and whether all gave one.
 type Peers func(ctx context.Context, note []byte) (answers [][]byte, all bool)
 
-// liveTokens has the tokens of all the service's proxies, and when each expires.
+// liveTokens has the tokens of all the service's proxies, and until when each is kept.
 type liveTokens map[string]time.Time
 
 // note gives each token's remaining life, since clocks differ.
@@ -49,12 +52,13 @@ func (k *Keeper) note() []byte {
 	return text
 }
 
-// add reports whether it has kept a token that is new. Those that expire first make room.
+// add reports whether it has kept a token that is new, or has a new life. Those that expire first make room.
 func (l liveTokens) add(token string, life time.Duration) bool {
-	if _, known := l[token]; known || life <= 0 || len(token) > maxToken {
+	now := time.Now()
+	// A small gain may be only a note's time on its way, which must not keep a token going round for good.
+	if life <= 0 || len(token) > maxToken || now.Add(life).Before(l[token].Add(tokenGrace/2)) {
 		return false
 	}
-	now := time.Now()
 	l[token] = now.Add(life)
 	maps.DeleteFunc(l, func(_ string, expiry time.Time) bool { return expiry.Before(now) })
 	if len(l) > maxLiveTokens {

@@ -31,7 +31,7 @@ func (k *Keeper) recordsTokens() bool {
 
 // recordToken follows a token's announcement, so that no proxy is asked for a text that only this one has.
 // It reports whether the token may be sent, and gives up the lock meanwhile.
-func (k *Keeper) recordToken(token string) bool {
+func (k *Keeper) recordToken(token string, expiry time.Time) bool {
 	if !k.recordsTokens() {
 		return true
 	}
@@ -39,7 +39,7 @@ func (k *Keeper) recordToken(token string) bool {
 	k.save() // It must outlast this process too.
 	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 	defer cancel()
-	life := time.Until(k.live[token])
+	life := time.Until(expiry)
 	_, err := k.noteTokens(ctx, &apiv1.AccessTokens{Next: fingerprintOfToken(token), LifeMs: life.Milliseconds()})
 	if err != nil {
 		k.complaints.Do(func() { k.log.Warn("the cluster did not record a new OAuth token", "err", err) })
