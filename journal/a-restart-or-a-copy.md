@@ -26,6 +26,14 @@ An attempt now also commits only in the run that it was admitted for. Otherwise 
 
 The host name counts even where the server's address is not loopback, because private networks repeat addresses: two machines' first containers have the same one.
 
+## A host name that moves
+
+The first route took the host name for the machine. A StatefulSet's Pod keeps its name on another machine, and a database beside it is at 127.0.0.1 on both.
+If the Pod's volume is restored there while the old Pod still runs, the copy would void the original's attempts. Lock files had the same flaw, and reading their fix showed this one.
+Both now take the machine's name from one function, which adds `ROOTFENCE_MACHINE`, or in a Pod the kernel's boot id.
+The boot id for every process was rejected: a reboot of a machine that has both the service and its database, the commonest crash, would then always need a person.
+The cost is that a Pod which moves or reboots together with its database cannot void its earlier attempts.
+
 ## What is left
 
 If the server restarts, and no process that saw its earlier run survives, a process on the holder's machine or a person must end the attempt. Before, any process at the holder's address could.

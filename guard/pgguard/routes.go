@@ -3,7 +3,6 @@ package pgguard
 import (
 	"context"
 	"net/url"
-	"os"
 	"sync"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/base/thismachine"
 )
 
 // A server that has restarted, and a copy of its files that has been started beside it, have the same data.
@@ -28,7 +28,7 @@ const readRun = `SELECT ` + currentTimeline + ` || ` + runSuffix + `, ` + sessio
 
 // routeOf names this machine and the other end of the connection, which may be a pooler. It has no spaces.
 func routeOf(conn *pgconn.PgConn) string {
-	machine, _ := os.Hostname()
+	machine, _ := thismachine.Name()
 	peer := ""
 	if address := conn.Conn().RemoteAddr(); address != nil {
 		peer = address.String()

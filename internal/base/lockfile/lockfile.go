@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rootfence/rootfence/internal/base/thismachine"
 )
 
 // noteMark begins the file's second line, which has its time of birth and its first time of change.
@@ -66,10 +68,7 @@ func Name(path string) (string, error) {
 // A chown alters the time of change, so the name takes that from the note if the note is about this very file.
 // A file of release 0.5.0 thus keeps the name that its permits have.
 func lockName(fd int, text []byte) (string, error) {
-	machine, err := os.Hostname()
-	if name := machineUnderHost(); name != "" {
-		machine += "@" + name
-	}
+	machine, err := thismachine.Name()
 	var file unix.Stat_t
 	err = errors.Join(err, unix.Fstat(fd, &file))
 	random, note, _ := strings.Cut(string(text), noteMark)
@@ -78,14 +77,4 @@ func lockName(fd int, text []byte) (string, error) {
 		when = changed
 	}
 	return fmt.Sprintf("%s %d %d %s %s", machine, file.Dev, file.Ino, when, random), err
-}
-
-// machineUnderHost is "" where the host name is enough. A Pod keeps its host name when it moves with its volume,
-// and its process on the old machine may still run.
-func machineUnderHost() string {
-	if name := os.Getenv("ROOTFENCE_MACHINE"); name != "" || os.Getenv("KUBERNETES_SERVICE_HOST") == "" {
-		return name
-	}
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, the lock proves nothing.
-	return cmp.Or(string(bytes.TrimSpace(boot)), rand.Text())
 }

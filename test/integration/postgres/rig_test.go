@@ -28,6 +28,11 @@ type rig struct {
 
 func start(t *testing.T, settings ...string) *rig {
 	t.Parallel()
+	return startAlone(t, settings...)
+}
+
+// startAlone is for a test that changes the environment.
+func startAlone(t *testing.T, settings ...string) *rig {
 	r := &rig{
 		fleet.Start(t, local.Spec{Services: fleet.StandIns(service, "other"), Colocate: true}),
 		pgtest.Start(t, settings...),

@@ -6,7 +6,6 @@ import (
 	"context"
 	"net"
 	"net/url"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/pgguard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/thismachine"
 	"github.com/rootfence/rootfence/test/pgtest"
 )
 
@@ -65,13 +65,27 @@ func TestAfterARestartANewProcessVoidsOnlyOnTheHoldersMachine(t *testing.T) {
 	scope := scopeOf(r.open(r.pg.Pool))
 	r.Must(r.pg.Crash(r.Ctx))
 	db := r.open(r.pg.Connect(nil))
-	machine, err := os.Hostname()
+	machine, err := thismachine.Name()
 	r.Must(err)
 	elsewhere := strings.Replace(scope, " "+url.PathEscape(machine)+"@", " elsewhere@", 1)
 	if found, err := db.Resolve(r.Ctx, guard.Attempt{ID: "a", VoidScope: elsewhere}); err == nil {
 		t.Errorf("another machine's loopback was taken for this one's, and the attempt is %s", found.Outcome)
 	}
 	r.awaitVoid(db, guard.Attempt{ID: "a", VoidScope: scope})
+}
+
+func TestAHostNameThatHasMovedToAnotherMachineVoidsNothingAfterARestart(t *testing.T) {
+	t.Setenv("ROOTFENCE_MACHINE", "the first")
+	r := startAlone(t)
+	attempt := guard.Attempt{ID: "a", VoidScope: scopeOf(r.open(r.pg.Pool))}
+	r.Must(r.pg.Crash(r.Ctx))
+	t.Setenv("ROOTFENCE_MACHINE", "the second")
+	db := r.open(r.pg.Connect(nil))
+	if found, err := db.Resolve(r.Ctx, attempt); err == nil {
+		t.Errorf("the second machine's loopback was taken for the first's, and the attempt is %s", found.Outcome)
+	}
+	t.Setenv("ROOTFENCE_MACHINE", "the first")
+	r.awaitVoid(db, attempt)
 }
 
 func TestAnIdleProcessAtAnotherAddressVoidsAfterEachRestart(t *testing.T) {
