@@ -1,7 +1,7 @@
 package limits
 
 const (
-	// Trusts bounds a cluster's trusts, and TrustItems each of a trust's lists.
+	// Trusts bounds a cluster's trusts.
 	Trusts = 64
 	// TrustItems bounds each list of one trust.
 	TrustItems = 16
