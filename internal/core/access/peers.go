@@ -48,6 +48,10 @@ func (p Peers) CheckRequest(from topology.NodeID, to topology.GroupID, request p
 	if g := p.Map().Group(to); g != nil && p.mayAsk(from, g, request) {
 		return nil
 	}
+	if change, _ := request.(*pb.ChangeControl); change.GetOperator() != nil {
+		return reason.Unavailable.Errorf("node %d is not one of the authority's, and only those take a change "+
+			"from an identity; call one of them, or use an operator's API key", from)
+	}
 	return reason.Unavailable.Errorf("neither its certificate nor the cluster map lets node %d send a %s to group %d; "+
 		"use another node, or renew this one's keys with `rootfence rotate tls`",
 		from, proto.MessageName(request).Name(), to)

@@ -2,6 +2,7 @@ package access_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -141,5 +142,12 @@ func TestAPartitionAnswersOnlyWithItsOwnLeaves(t *testing.T) {
 	}
 	if peers().CheckReply(mail, leavesOf(mail, pay)) == nil {
 		t.Error("mail answered with a leaf of pay")
+	}
+}
+
+func TestAnIdentitysChangeAtASinkIsNotBlamedOnItsCertificate(t *testing.T) {
+	err := peers().CheckRequest(mailNode, control, &pb.ChangeControl{Operator: &pb.VerifiedOperator{Name: "staff/ann"}})
+	if err == nil || strings.Contains(err.Error(), "rotate tls") || !strings.Contains(err.Error(), "API key") {
+		t.Errorf("got %v", err)
 	}
 }
