@@ -10,9 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
-	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -80,21 +78,6 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 		}
 	}
 	return nil
-}
-
-// checkVersion keeps back a request that a node of an earlier release would take, and could not read again.
-func (u *unary) checkVersion(ctx context.Context, request any) error {
-	// The map's own number counts, since this client may be talking to a cluster that is older than LowestVersion.
-	knownAt := func(v topology.Version) bool { return declared.CheckVersion(v, request) == nil }
-	if knownAt(topology.FirstVersion) || knownAt(topology.Version(u.group.client.routes.Load().Proto.ClusterVersion)) {
-		return nil
-	}
-	// The version may have risen since the client last read the map.
-	answer, err := apiv1.NewClusterClient(u).GetMap(ctx, &apiv1.GetMapRequest{})
-	if err != nil {
-		return err
-	}
-	return declared.CheckVersion(topology.Version(answer.GetMap().GetClusterVersion()), request)
 }
 
 func (u *unary) newCall(ctx context.Context, method string, body []byte) *call {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -55,4 +56,26 @@ func TestASettingIsNotSentBeforeTheClusterKnowsIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The fake nodes lack these calls, as those of earlier releases do.
+func TestTheCallsOfIdentitiesNameTheVersionThatTheyNeed(t *testing.T) {
+	f, c := newFakeCluster(t, nil)
+	m := proto.CloneOf(f.current.Load())
+	m.Version, m.ClusterVersion = m.Version+1, 5
+	f.current.Store(m)
+	refused := func(_ any, err error) {
+		t.Helper()
+		if reason.Of(err) != reason.Invalid || !strings.Contains(err.Error(), "needs cluster version 6") {
+			t.Errorf("got %v", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster := c.Cluster(Options{})
+	refused(cluster.SetTrust(ctx, &apiv1.SetTrustRequest{}))
+	refused(cluster.RemoveTrust(ctx, &apiv1.RemoveTrustRequest{}))
+	refused(cluster.ListTrusts(ctx, &apiv1.ListTrustsRequest{}))
+	refused(cluster.ListSignIns(ctx, &apiv1.ListSignInsRequest{}))
+	refused(cluster.GetCaller(ctx, &apiv1.GetCallerRequest{}))
 }
