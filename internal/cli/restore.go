@@ -20,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/internal/wire/stopreport"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -141,6 +142,9 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	for _, provider := range s.KeptProviders() {
 		say(w, "The identity provider %s is set as it was.", provider.Name)
 	}
+	if len(s.Trusts) > 0 {
+		say(w, "No identity's token works until you add its trust again. Keep the order, which decides its name.")
+	}
 	if s.Number == 0 {
 		say(w, "This archive has no restore point, so its map is not signed, and it lacks what `service set` changed,")
 		say(w, "the webhooks and the providers. Set those up again.")
@@ -216,7 +220,24 @@ func setupCommands(p *pb.RestorePoint) (commands [][]string) {
 	for _, provider := range p.Providers {
 		add(flagsOf(provider.ProtoReflect()), "provider", "set", provider.Name)
 	}
+	for _, trust := range p.Trusts {
+		add(flagsOf(quotedForFlags(trust).ProtoReflect()), "identity", "trust", trust.Name)
+	}
 	return commands
+}
+
+// quotedForFlags keeps a text with a comma from being read as two. Each part of a subject would be trusted.
+func quotedForFlags(t *apiv1.Trust) *apiv1.Trust {
+	t = proto.CloneOf(t)
+	for _, text := range []*string{&t.Issuer, &t.Audience, &t.NameClaim} {
+		*text = selector.SpellList([]string{*text})
+	}
+	for _, list := range [][]string{t.Subjects, t.Scopes} {
+		for i := range list {
+			list[i] = selector.SpellList(list[i : i+1])
+		}
+	}
+	return t
 }
 
 // settingsIn returns the settings that were in force for a service, and whether its declarations were about them.
@@ -243,7 +264,8 @@ func settingsIn(p *pb.RestorePoint, service string) (_ *apiv1.ProxySettings, isD
 var otherFlags = map[protoreflect.Name]string{
 	"name": "", "former": "", "final_statuses": "final-status", "not_processed_statuses": "not-processed-status",
 	"former_headers": "", "configured_headers": "", "audiences": "audience", "events": "event",
-	"not_sent_headers": "not-sent-header",
+	"not_sent_headers": "not-sent-header", "subjects": "subject", "claims": "claim", "roles": "role",
+	"labels": "label", "scopes": "scope", "ca_pem": "ca-file",
 }
 
 func flagOf(field protoreflect.FieldDescriptor) string {
@@ -271,6 +293,12 @@ func flagsOf(message protoreflect.Message) (words []string) {
 					words = append(words, flag+"="+item)
 				}
 			}
+		case field.IsMap():
+			pairs := map[string]string{}
+			for name, item := range value.Map().Range {
+				pairs[name.String()] = item.String()
+			}
+			words = append(words, flag+"="+selector.Spell(pairs))
 		case field.Message() != nil:
 			words = append(words, flagsOf(value.Message())...)
 		case field.Kind() == protoreflect.BoolKind:

@@ -36,6 +36,14 @@ func describeCluster(state *pb.ControlState) *pb.RestorePoint {
 		provider.KeysUrl, provider.PollUrl = secreturl.Hide(provider.KeysUrl), secreturl.Hide(provider.PollUrl)
 		p.Providers = append(p.Providers, provider)
 	}
+	for _, trust := range state.Trusts {
+		trust = proto.CloneOf(trust)
+		trust.KeysUrl = secreturl.Hide(trust.KeysUrl)
+		if trust.CaPem != "" {
+			trust.CaPem = secreturl.Hidden // They could add a megabyte to every point.
+		}
+		p.Trusts = append(p.Trusts, trust)
+	}
 	return p
 }
 
