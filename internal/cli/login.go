@@ -62,7 +62,7 @@ An operator must first have run "rootfence identity trust --sign-in".`,
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(os.MkdirAll(string(dir), 0o700), dir.save(config, grant)); err != nil {
+		if err := dir.replace(command.Context(), func() error { return dir.save(config, grant) }); err != nil {
 			return err
 		}
 		say(command.OutOrStdout(), "You are signed in as %s.", callerText(caller))
@@ -91,7 +91,7 @@ func newLogoutCommand() *cobra.Command {
 		if !dir.exists() {
 			return errors.New("you are not signed in there; give the --cluster that you gave to `rootfence login`")
 		}
-		if err := os.RemoveAll(string(dir)); err != nil {
+		if err := dir.replace(command.Context(), func() error { return os.RemoveAll(string(dir)) }); err != nil {
 			return err
 		}
 		say(command.OutOrStdout(), "You are signed out.")

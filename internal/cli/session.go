@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/oauth2"
@@ -23,7 +25,7 @@ import (
 )
 
 // A running command looks at its token every renewalTick, and renews one that has less than renewalMargin left.
-const renewalTick, renewalMargin = 15 * time.Second, time.Minute
+const renewalTick, renewalMargin = 5 * time.Second, time.Minute
 
 // sessionDir keeps one person's sign-in to one cluster: the ID token, and what renews it.
 type sessionDir string
@@ -54,11 +56,14 @@ func (f *clusterFlags) resumeSession(ctx context.Context) (string, error) {
 	if err != nil || !dir.exists() {
 		return "", nil //nolint:nilerr // a user with no home has not signed in
 	}
-	// An expired token is sent all the same. The node's refusal says what to do, and an agent's calls need no key.
-	_ = dir.renew(ctx)
+	// A renewal that has begun holds up the exit, so a short command with a good token begins none.
+	// A token that stays expired is sent all the same. The node's refusal says what to do, and an agent needs no key.
+	if dir.timeLeft() <= 0 {
+		dir.renew(ctx)
+	}
 	go func() {
 		for pause.For(ctx, renewalTick) {
-			_ = dir.renew(ctx)
+			dir.renew(ctx)
 		}
 	}()
 	return dir.tokenFile(), nil
@@ -69,29 +74,51 @@ func (d sessionDir) exists() bool {
 	return err == nil
 }
 
-func (d sessionDir) isFresh() bool {
+func (d sessionDir) timeLeft() time.Duration {
 	token, _ := os.ReadFile(d.tokenFile())
-	return time.Until(identity.Expiry(string(token))) > renewalMargin
+	return time.Until(identity.Expiry(string(token)))
 }
 
-// renew holds a lock, since an issuer may end a session whose refresh token is used twice.
-func (d sessionDir) renew(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, identity.FetchTimeout)
-	defer cancel()
-	for !d.isFresh() {
+// change waits for the session's lock. An issuer may end a session whose refresh token is used twice,
+// and a renewal must not undo a login or a logout.
+func (d sessionDir) change(ctx context.Context, write func() error) error {
+	for {
 		file, err := os.OpenFile(filepath.Join(string(d), "lock"), os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}
-		if lock, err := filelock.Take(file); err == nil {
-			return errors.Join(d.refresh(ctx), lock.Close())
-		}
-		file.Close()
-		if !pause.For(ctx, 50*time.Millisecond) {
+		switch lock, err := filelock.Take(file); {
+		case err == nil:
+			return errors.Join(write(), lock.Close())
+		case !errors.Is(err, syscall.EWOULDBLOCK):
+			return err
+		case !pause.For(ctx, 50*time.Millisecond):
 			return ctx.Err()
 		}
 	}
-	return nil
+}
+
+// replace is change for a login or a logout. It goes ahead without the lock if that is held for longer than
+// a renewal takes, as by a command that is suspended.
+func (d sessionDir) replace(ctx context.Context, write func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, identity.FetchTimeout+time.Second)
+	defer cancel()
+	write = sync.OnceValue(write)
+	_ = d.change(ctx, write)
+	return write()
+}
+
+// renew leaves the token as it is if it fails.
+func (d sessionDir) renew(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, identity.FetchTimeout)
+	defer cancel()
+	_ = d.change(ctx, func() (err error) {
+		if d.timeLeft() < renewalMargin {
+			// Once the issuer has the request, its answer may have the only refresh token that still works.
+			finishBeforeExit(ctx, func(ctx context.Context) { err = d.refresh(ctx) })
+		}
+		return err
+	})
 }
 
 func (d sessionDir) refresh(ctx context.Context) error {
@@ -123,13 +150,16 @@ func idTokenOf(grant *oauth2.Token) (string, error) {
 	return token, nil
 }
 
+// save keeps the refresh token even if no ID token came with it, since the last one may no longer work.
 func (d sessionDir) save(config *oauth2.Config, grant *oauth2.Token) error {
 	const private fs.FileMode = 0o600
-	token, missing := idTokenOf(grant)
-	text, err := json.Marshal(renewal{config.Endpoint.TokenURL, config.ClientID, grant.RefreshToken})
-	if err := errors.Join(missing, err); err != nil {
+	text, _ := json.Marshal(renewal{config.Endpoint.TokenURL, config.ClientID, grant.RefreshToken}) // It is all text.
+	if err := atomicfile.Write(d.renewalFile(), text, private); err != nil {
 		return err
 	}
-	return errors.Join(atomicfile.Write(d.renewalFile(), text, private),
-		atomicfile.Write(d.tokenFile(), []byte(token), private))
+	token, err := idTokenOf(grant)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(d.tokenFile(), []byte(token), private)
 }

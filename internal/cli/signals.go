@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -25,8 +26,25 @@ func untilStopped(command *cobra.Command) (_ context.Context, release func()) {
 	releaseHangup := hangup.Survive()
 	ctx, stop := signal.NotifyContext(context.Background(), stops...)
 	context.AfterFunc(ctx, stop)
-	return ctx, func() {
+	var exit sync.RWMutex
+	return context.WithValue(ctx, exitKey{}, &exit), func() {
 		stop()
+		exit.Lock()
 		releaseHangup()
 	}
+}
+
+// exitKey has a lock in a command's context. The process takes it for good before it exits.
+type exitKey struct{}
+
+// finishBeforeExit runs work that must not be cut off by the end of the command, and so needs a timeout of its own.
+// It does nothing if the process is already about to exit.
+func finishBeforeExit(ctx context.Context, work func(context.Context)) {
+	if exit, ok := ctx.Value(exitKey{}).(*sync.RWMutex); ok {
+		if !exit.TryRLock() {
+			return
+		}
+		defer exit.RUnlock()
+	}
+	work(context.WithoutCancel(ctx))
 }

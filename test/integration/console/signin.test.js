@@ -87,7 +87,7 @@ scenario("a person signs in to the console, and returns to the page that was ask
 });
 
 scenario("the command line signs in and renews its token, and the audit log names the person", async (tab) => {
-  lifetime = 59;
+  lifetime = 1;
   const login = rootfence("login");
   for await (const line of createInterface({ input: login.child.stderr ?? assert.fail() })) {
     if (!line.includes("code_challenge")) continue;
@@ -95,6 +95,7 @@ scenario("the command line signs in and renews its token, and the audit log name
     await tab.page.goto(line.trim());
   }
   assert.match((await login).stdout, /signed in as staff\/ann@example.com/);
+  await sleep(1000); // A short command renews only a token that has expired.
   await rootfence("revoke nightly --reason done --yes");
   assert.equal(renewals, 1);
   assert.match((await rootfence("audit --actor staff/ann@example.com", cluster.operatorKey)).stdout, /nightly/);
