@@ -10,6 +10,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [REVOKED and replays are answered without a quorum](refusing-without-a-quorum.md)
 - [A repeated rebind gets the first answer](repeated-rebind.md)
 - ["Rebound" names a live root](rebound-to-a-live-root.md)
+- [Each cut of a root gets its own answer to a release](an-answer-for-each-cut.md)
 - [A revoked parent gets no live token](revoked-parents.md)
 - [A root belongs to its issuer](roots-and-issuers.md)
 - [Permits and the guard](permits-and-the-guard.md)

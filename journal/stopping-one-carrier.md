@@ -11,12 +11,13 @@ An operator could not stop one sub-agent without ending its whole root. And a ca
 A *stop* withdraws one root's authority from a carrier and its descendants. The shard lists them as it applies the entry, and sends the list in the fence. The partitions refuse those carriers, drain their permits and sign a leaf.
 A root's revoke is the stop whose set is everyone.
 
-**Verdict: safe under these rules.** [model/stop.pml](../model/stop.pml) has no violation in 7,015,049 states, and each of its 14 mutants has one.
+**Verdict: safe under these rules.** [model/stop.pml](../model/stop.pml) has no violation in 6,880,145 states, and each of its 15 mutants has one.
 
 - A racing spawn is in the list, or is refused. A stopped parent that spawns an old name does not get a rebound child's token.
 - The fence goes to the partitions of the whole set, in the feed's order. It holds for that set under that root only, and erases no grant.
 - A wider stop still waits for the carriers that an earlier stop has.
 - A stopped carrier that no other root holds cannot be rebound. A shared one is released only once it has drained, and is never called rebound to a root that has stopped it.
+  A later stop, or the root's revoke, [asks anew who holds it](an-answer-for-each-cut.md). That rule was missing at first.
 
 ## Finished carriers are sealed by one stop
 

@@ -141,7 +141,7 @@ func (j *judgement) bucketFits(e *epoch, entry entry, sum counts) bool {
 	case bucketRebound:
 		c, to := j.carrier(entry.ID), j.epoch(entry.ReboundTo, entry.ReboundToEpoch)
 		return !doubtful && c != nil && to != nil && to != e && to != e.stop.under &&
-			c.mayBeUnder(to) && j.endsSomewhere(entry)
+			c.mayBeUnder(to) && j.endFor(c, to) >= e.cutSent && j.endsSomewhere(entry)
 	case bucketIndeterminate:
 		return doubtful || j.everAbandoned(entry.ID)
 	}

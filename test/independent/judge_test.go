@@ -217,6 +217,9 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			worker := &s.second.certificates[0].Carriers[0]
 			worker.Bucket, worker.ReboundTo, worker.ReboundToEpoch = bucketRebound, "a", 1
 		}},
+		"rebound to a root that had ended": {bucketsAreTrue, func(s *sample) {
+			s.first.cutSent, s.first.sightings = at(215), []sighting{{at(215), at(216), stageAcknowledged}}
+		}},
 		"an acknowledgement past a permit": {acknowledgementWaits, func(s *sample) { s.holder.closing = at(111) }},
 		"an acknowledgement past a partition": {acknowledgementWaits, func(s *sample) {
 			s.outages = []outage{{vault, at(99), at(111)}}

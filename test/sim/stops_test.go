@@ -29,3 +29,27 @@ func TestSeedsWithStopsAndSuspensions(t *testing.T) {
 		})
 	}
 }
+
+func TestStopScriptsWithAnArchive(t *testing.T) {
+	t.Parallel()
+	plan := func(s script) plan {
+		p := s.plan()
+		p.stops, p.archive.after = true, 100*ms
+		return p
+	}
+	runScriptsOn(t, plan, []script{
+		{"the holder that a stop named has left", three, func(w *world) {
+			second := w.rootIn(1)
+			first, _, _ := w.letAChildGo(second)
+			w.archive(second)
+			w.archive(first)
+		}},
+		{"a stop named the birth root of a step, which has left", three, func(w *world) {
+			first, top := w.agent()
+			second, _ := w.stepBornElsewhere(first, top)
+			w.stopToTheEnd(first, top)
+			w.archive(second)
+			w.archive(first)
+		}},
+	})
+}

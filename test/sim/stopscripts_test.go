@@ -28,6 +28,9 @@ func TestStopScripts(t *testing.T) {
 		{"a family that two roots share is stopped", three, sharedFamilyIsStopped},
 		{"only a shared carrier's home is asked to stop it", three, onlyHomeIsAsked},
 		{"a shared carrier finishes", three, sharedCarrierFinishes},
+		{"a root is revoked after the holder that its stop named", three, holderEndsAfterAStop},
+		{"a wider stop follows the end of the holder that the first named", three, widerStopAfterAHolderEnds},
+		{"a root is revoked while the holder that its stop named drains", three, holderDrainsAfterAStop},
 	})
 }
 
@@ -116,6 +119,45 @@ func sharedCarrierFinishes(w *world) {
 	w.revoke(second)
 }
 
+// letAChildGo stops the middle one of three generations, whose child has been rebound.
+func (w *world) letAChildGo(to *history.Root) (root *history.Root, top, child *history.Carrier) {
+	root, top = w.agent()
+	parent := w.child(top, "parent")
+	child = w.child(parent, "worker")
+	w.rebind(to, child)
+	w.stopToTheEnd(root, parent)
+	return root, top, child
+}
+
+func holderEndsAfterAStop(w *world) {
+	second := w.rootIn(1)
+	first, _, _ := w.letAChildGo(second)
+	w.revoke(second)
+	w.sleep(ms)
+	w.revoke(first)
+}
+
+func widerStopAfterAHolderEnds(w *world) {
+	second := w.rootIn(1)
+	first, top, child := w.letAChildGo(second)
+	w.rebind(w.rootIn(0), child)
+	w.revoke(second)
+	w.sleep(ms)
+	w.stopToTheEnd(first, top)
+}
+
+// The provisional certificate commits evidence while the home shard has only the stop's answer.
+func holderDrainsAfterAStop(w *world) {
+	second := w.rootIn(1)
+	first, _, child := w.letAChildGo(second)
+	w.send(7, child, mail, habits{dawdle: 3 * time.Second})
+	w.sleep(50 * ms)
+	w.cut(second, 20)
+	w.sleep(ms)
+	w.cut(first, 200)
+	w.certify(first)
+}
+
 func stoppedParentNamesAReboundChild(w *world) {
 	first, parent := w.agent()
 	second := w.rootIn(1)
@@ -130,14 +172,20 @@ func stoppedParentNamesAReboundChild(w *world) {
 	w.mustWithhold(parent, "worker")
 }
 
-// The step is born under its parent's second root, since the first is suspended, and the first adopts it.
-func holderHasStoppedAStep(w *world) {
-	first, top := w.agent()
+// stepBornElsewhere makes a step below top. It is born under its parent's second root, since the first is suspended,
+// and the first adopts it.
+func (w *world) stepBornElsewhere(first *history.Root, top *history.Carrier) (*history.Root, *history.Carrier) {
 	second, workflow := w.rootIn(1), w.child(top, "workflow")
 	w.rebind(second, workflow)
 	number := w.mustPause(first)
 	step := w.child(workflow, "step2")
 	w.unpause(first, number)
+	return second, step
+}
+
+func holderHasStoppedAStep(w *world) {
+	first, top := w.agent()
+	second, step := w.stepBornElsewhere(first, top)
 	w.dawdleUnderOtherRoot(step, second)
 	w.stopUnder(first, top)
 	w.revokeSome(second)

@@ -220,7 +220,7 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) {
 // releases and the evidence that needs them can share one entry.
 func (e evidence) addAnsweredReleases(root ident.Root, record *pb.RootRecord) {
 	for _, h := range record.Holdings {
-		if answer := releaseBy(h, root).GetRelease(); answer != nil && h.Grants > 0 {
+		if answer := answerFor(h, root, ownRevoke); answer != nil && h.Grants > 0 {
 			e.addRelease(answer)
 		}
 	}
@@ -243,7 +243,8 @@ func (m *machine) releaseBorn(root ident.Root, record *pb.RootRecord, e evidence
 	for _, ordinal := range sharedOrdinals(record) {
 		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
 		if drained, abandoned := e.drained(carrier, m.bornPartitions(carrier, record)); drained {
-			e.addRelease(m.release(carrier, root, abandoned, liveRoots{}))
+			asked := &pb.Release{Carrier: carrier.Key(), Abandoned: abandoned}
+			e.addRelease(m.release(&pb.RootRelease{Root: []byte(root), Release: asked}, liveRoots{}))
 		}
 	}
 }

@@ -8,8 +8,8 @@
 //   - Grants, fences and ends enter a partition's feed in the order in which
 //     they were decided, and stay until the partition has applied them.
 //   - A root releases a carrier only once it has drained in all of the carrier's
-//     partitions. The answer names a live holder, or waits until every holder has
-//     drained. It never changes.
+//     partitions. The answer names a holder that was live after the cut that asks, or
+//     waits until every holder has drained. In a cut's evidence it never changes.
 //   - A stop is a cut for some of a root's carriers. Whatever is said here of a root's cut holds for them.
 //   - A parent that no live root holds gets no token that may still act.
 //   - A request that is refused, or that changes nothing, writes nothing.

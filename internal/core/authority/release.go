@@ -17,6 +17,9 @@ import (
 // when every other root has let go too. Until then the carrier may still act under a root that is cut,
 // and neither "rebound" nor "stopped" would be true. Letting go waits for no other root, so two revokes
 // never wait for each other.
+//
+// A root may cut a carrier several times: by the stops of its ancestors, and last by its revoke. It lets go only
+// once, but each of those cuts needs a holder that was live after it. See journal/an-answer-for-each-cut.md.
 
 // releaseBy returns the record that the root has let go of the carrier, or nil.
 func releaseBy(h *pb.Holding, root ident.Root) *pb.RootRelease {
@@ -26,6 +29,21 @@ func releaseBy(h *pb.Holding, root ident.Root) *pb.RootRelease {
 		}
 	}
 	return nil
+}
+
+// ownRevoke stands in place of a stop's index for the revoke of the root itself, which comes after all of its stops.
+const ownRevoke = 0
+
+// answerFor returns the answer for one cut of the root, or nil. That a carrier has ended stays true, but a holder
+// that was named for a stop may have ended before a later cut.
+func answerFor(h *pb.Holding, root ident.Root, stopIndex uint64) *pb.Release {
+	record := releaseBy(h, root)
+	answered := record.GetStopIndex()
+	isLater := answered != ownRevoke && (stopIndex == ownRevoke || stopIndex > answered)
+	if isLater && len(record.Release.HeldBy) > 0 {
+		return nil
+	}
+	return record.GetRelease()
 }
 
 func (m *machine) holding(carrier ident.Carrier) *pb.Holding {
@@ -62,26 +80,29 @@ func (m *machine) liveHolder(carrier ident.Carrier, live liveRoots) (holder []by
 func (m *machine) releases(command *pb.Releases) {
 	live := liveRoots{command.Live, command.Stopped}
 	for _, r := range command.Releases {
-		m.release(ident.CarrierFromKey(r.Release.Carrier), ident.Root(r.Root), r.Release.Abandoned, live)
+		m.release(r, live)
 	}
 }
 
 // release takes a drained root from a carrier whose home is here. It returns the answer, or nil if there is none yet.
-func (m *machine) release(carrier ident.Carrier, root ident.Root, abandoned bool, live liveRoots) *pb.Release {
-	if answer := cmp.Or(m.releaseOfEnded(carrier), releaseBy(m.holding(carrier), root).GetRelease()); answer != nil {
+func (m *machine) release(asked *pb.RootRelease, live liveRoots) *pb.Release {
+	carrier, root := ident.CarrierFromKey(asked.Release.Carrier), ident.Root(asked.Root)
+	recorded := answerFor(m.holding(carrier), root, asked.StopIndex)
+	if answer := cmp.Or(m.releaseOfEnded(carrier), recorded); answer != nil {
 		return answer
 	}
 	h := m.editHolding(carrier, m.root(carrier.Birth))
 	if releaseBy(h, root) == nil {
-		m.letGo(carrier, h, root, abandoned)
+		m.letGo(carrier, h, root, asked.Release.Abandoned)
 	}
 	record := releaseBy(h, root)
 	if h.Named != nil && root == carrier.Birth {
 		record.Release, h.Named = h.Named, nil
 	} else if holder, decided := m.liveHolder(carrier, live); decided {
 		record.Release = &pb.Release{Carrier: carrier.Key(), HeldBy: holder, Abandoned: h.Abandoned}
+		record.StopIndex = asked.StopIndex
 	}
-	return record.Release
+	return answerFor(h, root, asked.StopIndex)
 }
 
 // letGo records that the root has released the carrier. The record also refuses a delayed rebind to that root.
@@ -202,6 +223,9 @@ func (r *releaser) planReleases(request *pb.Releases, live liveRoots) *pb.Releas
 		if r.releaseOfEnded(carrier) != nil {
 			continue
 		}
+		if asked.StopIndex != ownRevoke && r.checkVersion(topology.SixthVersion) != nil {
+			continue // This log cannot say yet that a stop asks.
+		}
 		// A birth root releases only carriers that had a grant. One that another root only listed is released for it.
 		birth := r.revokes[r.cutOf(carrier.Birth, carrier)]
 		if birth != nil && h.GetGrants() == 0 && releaseBy(h, carrier.Birth) == nil {
@@ -210,22 +234,24 @@ func (r *releaser) planReleases(request *pb.Releases, live liveRoots) *pb.Releas
 				command.Releases = append(command.Releases, release)
 			}
 		}
-		record := releaseBy(h, ident.Root(asked.Root))
-		if _, decided := r.liveHolder(carrier, live); record == nil || record.Release == nil && decided {
+		root := ident.Root(asked.Root)
+		_, decided := r.liveHolder(carrier, live)
+		if releaseBy(h, root) == nil || decided && answerFor(h, root, asked.StopIndex) == nil {
 			command.Releases = append(command.Releases, asked)
 		}
 	}
 	return command
 }
 
-// answeredReleases needs no confirmed leadership, since an answer never changes.
+// answeredReleases needs no confirmed leadership, since an answer for a cut stays true of that cut.
 func (r *releaser) answeredReleases(request *pb.Releases) *pb.Releases {
 	out := &pb.Releases{}
 	for _, asked := range request.Releases {
 		carrier := ident.CarrierFromKey(asked.Release.Carrier)
-		recorded := releaseBy(r.holding(carrier), ident.Root(asked.Root)).GetRelease()
+		recorded := answerFor(r.holding(carrier), ident.Root(asked.Root), asked.StopIndex)
 		if answer := cmp.Or(recorded, r.releaseOfEnded(carrier)); answer != nil {
-			out.Releases = append(out.Releases, &pb.RootRelease{Root: asked.Root, Release: answer})
+			answered := &pb.RootRelease{Root: asked.Root, StopIndex: asked.StopIndex, Release: answer}
+			out.Releases = append(out.Releases, answered)
 		}
 	}
 	return out

@@ -63,7 +63,9 @@ type revoker struct {
 type revoke struct {
 	// root is the id of the root or the stop, and behind the root whose authority it withdraws.
 	root, behind ident.Root
-	state        revokeState
+	// stopIndex is the index of a stop's entry, or ownRevoke.
+	stopIndex uint64
+	state     revokeState
 	// patience is the state's timer, if it has one.
 	patience *timer
 	evidence
@@ -124,6 +126,9 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 	v := &revoke{
 		root: root, evidence: r.evidenceOf(root), partitions: record.Partitions, shared: r.sharedCarriers(root, record),
 		behind: rootBehind(root, record.Stop),
+	}
+	if record.Stop != nil {
+		v.stopIndex = record.Cut.Index
 	}
 	if record.Version >= uint32(topology.SecondVersion) {
 		v.confirmed = make([]bool, len(v.partitions))

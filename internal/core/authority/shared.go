@@ -58,11 +58,21 @@ type releaseQueue struct {
 }
 
 type dueRelease struct {
-	// of is the revoke that asks. A root and its stops may each ask for the same release.
+	// of is the revoke that asks. A root and its stops may each ask about the same carrier.
 	of      *revoke
 	request *pb.RootRelease
 	// pause is how long to wait before asking again, if there is no answer yet.
 	pause time.Duration
+}
+
+// releaseKey matches an answer with its request.
+type releaseKey struct {
+	root, carrier string
+	stopIndex     uint64
+}
+
+func keyOfRelease(r *pb.RootRelease) releaseKey {
+	return releaseKey{string(r.Root), string(r.Release.Carrier), r.StopIndex}
 }
 
 func (m *machine) sharedCarriers(root ident.Root, record *pb.RootRecord) []sharedCarrier {
@@ -112,7 +122,8 @@ func (v *revoke) drainedRelease(carrier ident.Carrier, partitions []uint32) *pb.
 		}
 		abandoned = abandoned || abandonedHere
 	}
-	return &pb.RootRelease{Root: []byte(v.behind), Release: &pb.Release{Carrier: carrier.Key(), Abandoned: abandoned}}
+	release := &pb.Release{Carrier: carrier.Key(), Abandoned: abandoned}
+	return &pb.RootRelease{Root: []byte(v.behind), StopIndex: v.stopIndex, Release: release}
 }
 
 // releaseDrained starts the releases that have become due, and reports whether every release
@@ -164,7 +175,7 @@ func (r *revoker) submitOwnReleases(v *revoke, requests []*pb.RootRelease, carri
 	command := &pb.Releases{Releases: requests, Live: v.holders.roots, Stopped: v.holders.stopped}
 	submitReleases(r, command, func(result) {
 		for i, c := range carriers {
-			if answer := releaseBy(r.holding(c.Carrier), v.root).GetRelease(); answer != nil {
+			if answer := answerFor(r.holding(c.Carrier), v.root, ownRevoke); answer != nil {
 				v.addRelease(answer)
 			} else {
 				r.askHome(v, c, requests[i])
@@ -209,13 +220,13 @@ func (r *revoker) sendReleases(shard topology.GroupID, n *releaseQueue, now repl
 			return
 		}
 		n.releases = n.releases[len(sent):]
-		answers := make(map[string]*pb.Release, len(reply.Releases))
+		answers := make(map[releaseKey]*pb.Release, len(reply.Releases))
 		for _, answer := range reply.Releases {
-			answers[string(answer.Root)+string(answer.Release.Carrier)] = answer.Release
+			answers[keyOfRelease(answer)] = answer.Release
 		}
 		for _, due := range sent {
 			v, carrier := due.of, due.request.Release.Carrier
-			switch answer := answers[string(due.request.Root)+string(carrier)]; {
+			switch answer := answers[keyOfRelease(due.request)]; {
 			case v.state == final:
 			case answer != nil:
 				v.addRelease(answer)

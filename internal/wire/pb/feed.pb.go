@@ -758,9 +758,12 @@ func (x *Releases) GetStopped() []*Subset {
 }
 
 type RootRelease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Release       *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Root    []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Release *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	// Set if a stop under the root asks, and not the root's own revoke: the index of the stop's entry in its shard's log.
+	// In a Holding it says whose answer this is. Since version 6.
+	StopIndex     uint64 `protobuf:"varint,400,opt,name=stop_index,json=stopIndex,proto3" json:"stop_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +810,13 @@ func (x *RootRelease) GetRelease() *Release {
 		return x.Release
 	}
 	return nil
+}
+
+func (x *RootRelease) GetStopIndex() uint64 {
+	if x != nil {
+		return x.StopIndex
+	}
+	return 0
 }
 
 var File_rootfence_internal_v1_feed_proto protoreflect.FileDescriptor
@@ -867,10 +877,12 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\bReleases\x12>\n" +
 	"\breleases\x18\x01 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x12\n" +
 	"\x04live\x18\x02 \x03(\fR\x04live\x128\n" +
-	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\"[\n" +
+	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\"{\n" +
 	"\vRootRelease\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x128\n" +
-	"\arelease\x18\x02 \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\areleaseB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\arelease\x18\x02 \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\arelease\x12\x1e\n" +
+	"\n" +
+	"stop_index\x18\x90\x03 \x01(\x04R\tstopIndexB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_feed_proto_rawDescOnce sync.Once

@@ -1794,7 +1794,7 @@ type Holding struct {
 	Holders [][]byte `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
 	// How many grants it has had. With any, it is shared.
 	Grants uint32 `protobuf:"varint,3,opt,name=grants,proto3" json:"grants,omitempty"`
-	// The roots that have drained and let it go. One without a release still waits for its answer.
+	// The roots that have drained and let it go, each with the answer of its latest cut that has got one.
 	Released  []*RootRelease `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
 	Abandoned bool           `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The roots that a rebind gave it to, and that are not among the holders: those that have

@@ -2169,7 +2169,7 @@ func (x *PartitionLeaf) GetInterim() bool {
 	return false
 }
 
-// A home shard's answer, given once and for good, when a root lets a shared carrier go.
+// A home shard's answer to a revoke or a stop that lets a shared carrier go.
 type Release struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Carrier []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`

@@ -134,24 +134,21 @@ func (h *History) checkEnding(cut *Root, entry certificate.Carrier) {
 	}
 }
 
-// checkHolder requires that a carrier is not called rebound to a root that was known to have cut it.
+// checkHolder requires that a carrier is not called rebound to a root that was known to have cut it before this cut
+// was asked for. An earlier stop of the carrier is no excuse.
 func (h *History) checkHolder(cut *Root, entry certificate.Carrier) {
-	to, root := h.roots[ident.NewRoot(entry.ReboundTo, entry.ReboundToEpoch)], cut.Behind()
+	to := h.roots[ident.NewRoot(entry.ReboundTo, entry.ReboundToEpoch)]
 	if to == nil {
 		return
 	}
-	// A carrier whose token no client has got may have been released by any stop.
-	wasCut, asked := to.cut, root.asked
-	for _, other := range h.Carriers {
-		asked = earlier(asked, other.stopAsked)
-	}
+	wasCut := to.cut
 	if c := h.carriers[entry.ID]; c != nil {
-		wasCut, asked = c.cutUnder(to), c.askedUnder(root)
+		wasCut = c.cutUnder(to)
 		if c == cut.named {
 			Violate(P4, "the certificate of %s calls %s rebound, which it was to stop", cut, c)
 		}
 	}
-	if wasCut.before(asked.at) {
+	if wasCut.before(cut.asked.at) {
 		Violate(P4, "the certificate of %s calls %s rebound to %s, which was cut before it", cut, entry.ID, to)
 	}
 }

@@ -41,6 +41,11 @@ var stopMutants = []mutant{
 	{"name-stopped-holder-elsewhere", []edit{
 		{shard + "liveness.go", " && !hasStopped(l.stopped, root, carrier)", ""},
 	}},
+	{"revoke-reuses-a-stops-answer", []edit{{shard + "release.go", "stopIndex == ownRevoke || ", ""}}},
+	{"stop-reuses-a-stops-answer", []edit{{shard + "release.go", " || stopIndex > answered", ""}}},
+	{"evidence-takes-a-stops-answer", []edit{
+		{shard + "evidence.go", "answerFor(h, root, ownRevoke)", "releaseBy(h, root).GetRelease()"},
+	}},
 	{"named-carrier-is-rebound", []edit{
 		{shard + "release.go", "if m.holding(carrier).GetStopOrder() != nil {", "if false {"},
 	}},
