@@ -37,6 +37,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Whole bundles](whole-bundles.md)
 - [Stopping and finishing one carrier](stopping-one-carrier.md)
 - [Sealing finished carriers](sealing-finished-carriers.md)
+- [A retried job's sealed agent gets no new carrier](a-retry-meets-a-sealed-agent.md)
 
 ## Replication and storage
 

@@ -39,6 +39,12 @@ The root's own revoke comes last and sends no index, so a root without stops wri
 A pending stop may so get a newer answer after a change of leader. Nobody can tell, since a certificate has only releases that are in committed evidence, and those never change.
 [Holders that were named](../internal/core/authority/holders.go) for an early acknowledgement count as the revoke's answer, even if a pending stop takes them first.
 
+## On real processes
+
+A throwaway test rebound a child to two roots, stopped its parent, and then stopped two more ancestors and revoked the three roots in random order.
+It ran once for each build, for a minute, with three shards, an archive, and 13 kills and pauses of the authority's nodes.
+With the old code, 65 of 144 such families got a certificate that named a revoked holder. With the new, none of 124 did, and every cut was acknowledged.
+
 ## The price
 
 A cut after a stop now pays what a first cut pays: an entry at the home shard, a question to the holder's shard, and a wait for a holder that is cut and has not drained. This was not timed.
