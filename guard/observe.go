@@ -38,7 +38,9 @@ func (g *Guard) askUnfenced(ctx context.Context, r *apiv1.PassUnfencedRequest) (
 		return &apiv1.PassUnfencedResponse{}, nil
 	}
 	answer, err := sink.PassUnfenced(ctx, r)
-	if r := reason.Of(err); r.Temporary() || r.Uncertain() {
+	if r := reason.Of(err); r == reason.Suspended {
+		return nil, err
+	} else if r.Temporary() || r.Uncertain() {
 		return nil, reason.Unavailable.Errorf("the request has no token, and the sink did not say whether such " +
 			"requests pass; send the carrier's token, or try again")
 	}

@@ -147,6 +147,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Reading a list of roots without guessing](lists-without-guesses.md)
 - [Showing what a revoke has not stopped](survivors.md)
 - [One report for every stop, and one parser for labels](one-report-and-one-parser.md)
+- [Suspending a whole service](suspending-a-whole-service.md)
 - [Suspending, expiring and blocking](suspending-expiring-and-blocking.md)
 - [Nothing stands between `rootfence revoke` and the cut](cut-first.md)
 - [Seeing a root at work, and finding a revoke again](activity-and-incidents.md)

@@ -35,6 +35,8 @@ const (
 	Authority_Unblock_FullMethodName                = "/rootfence.v1.Authority/Unblock"
 	Authority_Suspend_FullMethodName                = "/rootfence.v1.Authority/Suspend"
 	Authority_Resume_FullMethodName                 = "/rootfence.v1.Authority/Resume"
+	Authority_SuspendServices_FullMethodName        = "/rootfence.v1.Authority/SuspendServices"
+	Authority_ResumeServices_FullMethodName         = "/rootfence.v1.Authority/ResumeServices"
 	Authority_AbandonPermits_FullMethodName         = "/rootfence.v1.Authority/AbandonPermits"
 	Authority_SettlePermit_FullMethodName           = "/rootfence.v1.Authority/SettlePermit"
 	Authority_AttestExit_FullMethodName             = "/rootfence.v1.Authority/AttestExit"
@@ -49,6 +51,7 @@ const (
 	Authority_GetRoot_FullMethodName                = "/rootfence.v1.Authority/GetRoot"
 	Authority_ListRoots_FullMethodName              = "/rootfence.v1.Authority/ListRoots"
 	Authority_ListBlocks_FullMethodName             = "/rootfence.v1.Authority/ListBlocks"
+	Authority_ListServiceSuspensions_FullMethodName = "/rootfence.v1.Authority/ListServiceSuspensions"
 	Authority_ListCarriers_FullMethodName           = "/rootfence.v1.Authority/ListCarriers"
 	Authority_ListPermits_FullMethodName            = "/rootfence.v1.Authority/ListPermits"
 	Authority_GetActivity_FullMethodName            = "/rootfence.v1.Authority/GetActivity"
@@ -96,6 +99,11 @@ type AuthorityClient interface {
 	Suspend(ctx context.Context, in *SuspendRequest, opts ...grpc.CallOption) (*SuspendResponse, error)
 	// Succeeds once the same tokens work again. It never undoes a revoke. Needs the revoker role.
 	Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error)
+	// Succeeds once nothing can commit at the services, under any root, until they are resumed. It returns the
+	// suspensions that it has made. Needs the revoker role, without a limit to some issuers.
+	SuspendServices(ctx context.Context, in *SuspendServicesRequest, opts ...grpc.CallOption) (*ServiceSuspensions, error)
+	// Succeeds once the services take effects again, and returns the suspensions of other services. Needs the same role.
+	ResumeServices(ctx context.Context, in *ResumeServicesRequest, opts ...grpc.CallOption) (*ServiceSuspensions, error)
 	// Needs the revoker role.
 	AbandonPermits(ctx context.Context, in *AbandonPermitsRequest, opts ...grpc.CallOption) (*AbandonPermitsResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
@@ -119,6 +127,7 @@ type AuthorityClient interface {
 	GetRoot(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*Root, error)
 	ListRoots(ctx context.Context, in *ListRootsRequest, opts ...grpc.CallOption) (*ListRootsResponse, error)
 	ListBlocks(ctx context.Context, in *ListBlocksRequest, opts ...grpc.CallOption) (*ListBlocksResponse, error)
+	ListServiceSuspensions(ctx context.Context, in *ListServiceSuspensionsRequest, opts ...grpc.CallOption) (*ServiceSuspensions, error)
 	ListCarriers(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error)
 	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
@@ -304,6 +313,26 @@ func (c *authorityClient) Resume(ctx context.Context, in *ResumeRequest, opts ..
 	return out, nil
 }
 
+func (c *authorityClient) SuspendServices(ctx context.Context, in *SuspendServicesRequest, opts ...grpc.CallOption) (*ServiceSuspensions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ServiceSuspensions)
+	err := c.cc.Invoke(ctx, Authority_SuspendServices_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) ResumeServices(ctx context.Context, in *ResumeServicesRequest, opts ...grpc.CallOption) (*ServiceSuspensions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ServiceSuspensions)
+	err := c.cc.Invoke(ctx, Authority_ResumeServices_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) AbandonPermits(ctx context.Context, in *AbandonPermitsRequest, opts ...grpc.CallOption) (*AbandonPermitsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AbandonPermitsResponse)
@@ -453,6 +482,16 @@ func (c *authorityClient) ListBlocks(ctx context.Context, in *ListBlocksRequest,
 	return out, nil
 }
 
+func (c *authorityClient) ListServiceSuspensions(ctx context.Context, in *ListServiceSuspensionsRequest, opts ...grpc.CallOption) (*ServiceSuspensions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ServiceSuspensions)
+	err := c.cc.Invoke(ctx, Authority_ListServiceSuspensions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) ListCarriers(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*ListCarriersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListCarriersResponse)
@@ -570,6 +609,11 @@ type AuthorityServer interface {
 	Suspend(context.Context, *SuspendRequest) (*SuspendResponse, error)
 	// Succeeds once the same tokens work again. It never undoes a revoke. Needs the revoker role.
 	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
+	// Succeeds once nothing can commit at the services, under any root, until they are resumed. It returns the
+	// suspensions that it has made. Needs the revoker role, without a limit to some issuers.
+	SuspendServices(context.Context, *SuspendServicesRequest) (*ServiceSuspensions, error)
+	// Succeeds once the services take effects again, and returns the suspensions of other services. Needs the same role.
+	ResumeServices(context.Context, *ResumeServicesRequest) (*ServiceSuspensions, error)
 	// Needs the revoker role.
 	AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
@@ -593,6 +637,7 @@ type AuthorityServer interface {
 	GetRoot(context.Context, *commonv1.RootEpoch) (*Root, error)
 	ListRoots(context.Context, *ListRootsRequest) (*ListRootsResponse, error)
 	ListBlocks(context.Context, *ListBlocksRequest) (*ListBlocksResponse, error)
+	ListServiceSuspensions(context.Context, *ListServiceSuspensionsRequest) (*ServiceSuspensions, error)
 	ListCarriers(context.Context, *commonv1.RootEpoch) (*ListCarriersResponse, error)
 	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
@@ -661,6 +706,12 @@ func (UnimplementedAuthorityServer) Suspend(context.Context, *SuspendRequest) (*
 func (UnimplementedAuthorityServer) Resume(context.Context, *ResumeRequest) (*ResumeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Resume not implemented")
 }
+func (UnimplementedAuthorityServer) SuspendServices(context.Context, *SuspendServicesRequest) (*ServiceSuspensions, error) {
+	return nil, status.Error(codes.Unimplemented, "method SuspendServices not implemented")
+}
+func (UnimplementedAuthorityServer) ResumeServices(context.Context, *ResumeServicesRequest) (*ServiceSuspensions, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResumeServices not implemented")
+}
 func (UnimplementedAuthorityServer) AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonPermits not implemented")
 }
@@ -702,6 +753,9 @@ func (UnimplementedAuthorityServer) ListRoots(context.Context, *ListRootsRequest
 }
 func (UnimplementedAuthorityServer) ListBlocks(context.Context, *ListBlocksRequest) (*ListBlocksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListBlocks not implemented")
+}
+func (UnimplementedAuthorityServer) ListServiceSuspensions(context.Context, *ListServiceSuspensionsRequest) (*ServiceSuspensions, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListServiceSuspensions not implemented")
 }
 func (UnimplementedAuthorityServer) ListCarriers(context.Context, *commonv1.RootEpoch) (*ListCarriersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCarriers not implemented")
@@ -1000,6 +1054,42 @@ func _Authority_Resume_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_SuspendServices_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuspendServicesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).SuspendServices(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_SuspendServices_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).SuspendServices(ctx, req.(*SuspendServicesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_ResumeServices_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResumeServicesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).ResumeServices(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_ResumeServices_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).ResumeServices(ctx, req.(*ResumeServicesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_AbandonPermits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AbandonPermitsRequest)
 	if err := dec(in); err != nil {
@@ -1245,6 +1335,24 @@ func _Authority_ListBlocks_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_ListServiceSuspensions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListServiceSuspensionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).ListServiceSuspensions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_ListServiceSuspensions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).ListServiceSuspensions(ctx, req.(*ListServiceSuspensionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_ListCarriers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(commonv1.RootEpoch)
 	if err := dec(in); err != nil {
@@ -1449,6 +1557,14 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Authority_Resume_Handler,
 		},
 		{
+			MethodName: "SuspendServices",
+			Handler:    _Authority_SuspendServices_Handler,
+		},
+		{
+			MethodName: "ResumeServices",
+			Handler:    _Authority_ResumeServices_Handler,
+		},
+		{
 			MethodName: "AbandonPermits",
 			Handler:    _Authority_AbandonPermits_Handler,
 		},
@@ -1499,6 +1615,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListBlocks",
 			Handler:    _Authority_ListBlocks_Handler,
+		},
+		{
+			MethodName: "ListServiceSuspensions",
+			Handler:    _Authority_ListServiceSuspensions_Handler,
 		},
 		{
 			MethodName: "ListCarriers",

@@ -252,7 +252,9 @@ type ClusterMap struct {
 	// The generations that this one was restored from, oldest first.
 	Restored []*Restored `protobuf:"bytes,200,rep,name=restored,proto3" json:"restored,omitempty"`
 	// From cluster version 6. Unset means the defaults.
-	Repair        *RepairSettings `protobuf:"bytes,300,opt,name=repair,proto3" json:"repair,omitempty"`
+	Repair *RepairSettings `protobuf:"bytes,300,opt,name=repair,proto3" json:"repair,omitempty"`
+	// From cluster version 6.
+	Suspended     *SuspendedServices `protobuf:"bytes,500,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *ClusterMap) GetRestored() []*Restored {
 func (x *ClusterMap) GetRepair() *RepairSettings {
 	if x != nil {
 		return x.Repair
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetSuspended() *SuspendedServices {
+	if x != nil {
+		return x.Suspended
 	}
 	return nil
 }
@@ -1839,7 +1848,9 @@ type Health struct {
 	// What RegisterKeys last recorded, if anything.
 	Fingerprints *KeyFingerprints `protobuf:"bytes,211,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// What automatic repair will do about each silent node, or why it cannot, in words.
-	Repairs       []string `protobuf:"bytes,300,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	Repairs []string `protobuf:"bytes,300,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	// The suspensions of whole services. ListServiceSuspensions says how far each has come.
+	Suspensions   []*ServiceSuspension `protobuf:"bytes,500,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1947,6 +1958,13 @@ func (x *Health) GetFingerprints() *KeyFingerprints {
 func (x *Health) GetRepairs() []string {
 	if x != nil {
 		return x.Repairs
+	}
+	return nil
+}
+
+func (x *Health) GetSuspensions() []*ServiceSuspension {
+	if x != nil {
+		return x.Suspensions
 	}
 	return nil
 }
@@ -3998,7 +4016,7 @@ var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"-\n" +
+	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x18rootfence/v1/fleet.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"-\n" +
 	"\x11EndSecretsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\"\x14\n" +
 	"\x12EndSecretsResponse\"4\n" +
@@ -4012,7 +4030,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x10added_partitions\x18F \x03(\v2\x13.rootfence.v1.GroupR\x0faddedPartitions\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe1\x04\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -4030,7 +4048,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\aretired\x18\x14 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\aretired\x12!\n" +
 	"\fleader_zones\x18( \x03(\tR\vleaderZones\x123\n" +
 	"\brestored\x18\xc8\x01 \x03(\v2\x16.rootfence.v1.RestoredR\brestored\x125\n" +
-	"\x06repair\x18\xac\x02 \x01(\v2\x1c.rootfence.v1.RepairSettingsR\x06repair\"=\n" +
+	"\x06repair\x18\xac\x02 \x01(\v2\x1c.rootfence.v1.RepairSettingsR\x06repair\x12>\n" +
+	"\tsuspended\x18\xf4\x03 \x01(\v2\x1f.rootfence.v1.SuspendedServicesR\tsuspended\"=\n" +
 	"\x0eRepairSettings\x12\x10\n" +
 	"\x03off\x18\x01 \x01(\bR\x03off\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"H\n" +
@@ -4157,7 +4176,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x12\n" +
-	"\x10GetHealthRequest\"\xe5\x03\n" +
+	"\x10GetHealthRequest\"\xa9\x04\n" +
 	"\x06Health\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -4171,7 +4190,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\rrestore_point\x18\xc8\x01 \x01(\v2 .rootfence.v1.RestorePointHealthR\frestorePoint\x120\n" +
 	"\x05scrub\x18\xd2\x01 \x01(\v2\x19.rootfence.v1.ScrubHealthR\x05scrub\x12B\n" +
 	"\ffingerprints\x18\xd3\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x12\x19\n" +
-	"\arepairs\x18\xac\x02 \x03(\tR\arepairs\"\\\n" +
+	"\arepairs\x18\xac\x02 \x03(\tR\arepairs\x12B\n" +
+	"\vsuspensions\x18\xf4\x03 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\"\\\n" +
 	"\vScrubHealth\x12\x16\n" +
 	"\x06passes\x18\x01 \x01(\x04R\x06passes\x12\x19\n" +
 	"\bended_ms\x18\x02 \x01(\x03R\aendedMs\x12\x1a\n" +
@@ -4449,28 +4469,30 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	nil,                             // 56: rootfence.v1.NodeStatus.UnfencedRequestsEntry
 	nil,                             // 57: rootfence.v1.KeyFingerprints.ListsEntry
 	nil,                             // 58: rootfence.v1.KeyListFingerprints.KeysEntry
-	(*commonv1.Declarations)(nil),   // 59: rootfence.v1.Declarations
-	(*SetServiceRequest)(nil),       // 60: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 61: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 62: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 63: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 64: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 65: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 66: rootfence.v1.ListProvidersRequest
-	(*SetTrustRequest)(nil),         // 67: rootfence.v1.SetTrustRequest
-	(*RemoveTrustRequest)(nil),      // 68: rootfence.v1.RemoveTrustRequest
-	(*ListTrustsRequest)(nil),       // 69: rootfence.v1.ListTrustsRequest
-	(*GetCallerRequest)(nil),        // 70: rootfence.v1.GetCallerRequest
-	(*ListSignInsRequest)(nil),      // 71: rootfence.v1.ListSignInsRequest
-	(*SetServiceResponse)(nil),      // 72: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 73: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 74: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 75: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 76: rootfence.v1.ListProvidersResponse
-	(*TrustChange)(nil),             // 77: rootfence.v1.TrustChange
-	(*ListTrustsResponse)(nil),      // 78: rootfence.v1.ListTrustsResponse
-	(*Caller)(nil),                  // 79: rootfence.v1.Caller
-	(*ListSignInsResponse)(nil),     // 80: rootfence.v1.ListSignInsResponse
+	(*SuspendedServices)(nil),       // 59: rootfence.v1.SuspendedServices
+	(*commonv1.Declarations)(nil),   // 60: rootfence.v1.Declarations
+	(*ServiceSuspension)(nil),       // 61: rootfence.v1.ServiceSuspension
+	(*SetServiceRequest)(nil),       // 62: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 63: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 64: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 65: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 66: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 67: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 68: rootfence.v1.ListProvidersRequest
+	(*SetTrustRequest)(nil),         // 69: rootfence.v1.SetTrustRequest
+	(*RemoveTrustRequest)(nil),      // 70: rootfence.v1.RemoveTrustRequest
+	(*ListTrustsRequest)(nil),       // 71: rootfence.v1.ListTrustsRequest
+	(*GetCallerRequest)(nil),        // 72: rootfence.v1.GetCallerRequest
+	(*ListSignInsRequest)(nil),      // 73: rootfence.v1.ListSignInsRequest
+	(*SetServiceResponse)(nil),      // 74: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 75: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 76: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 77: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 78: rootfence.v1.ListProvidersResponse
+	(*TrustChange)(nil),             // 79: rootfence.v1.TrustChange
+	(*ListTrustsResponse)(nil),      // 80: rootfence.v1.ListTrustsResponse
+	(*Caller)(nil),                  // 81: rootfence.v1.Caller
+	(*ListSignInsResponse)(nil),     // 82: rootfence.v1.ListSignInsResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
@@ -4482,115 +4504,117 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	9,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
 	7,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
 	5,  // 8: rootfence.v1.ClusterMap.repair:type_name -> rootfence.v1.RepairSettings
-	5,  // 9: rootfence.v1.SetRepairRequest.repair:type_name -> rootfence.v1.RepairSettings
-	8,  // 10: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	59, // 11: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
-	13, // 12: rootfence.v1.Group.standbys:type_name -> rootfence.v1.Standby
-	14, // 13: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
-	19, // 14: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	56, // 15: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	24, // 16: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	20, // 17: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
-	20, // 18: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
-	28, // 19: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	30, // 20: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	27, // 21: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	23, // 22: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
-	24, // 23: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	57, // 24: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	58, // 25: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
-	24, // 26: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
-	24, // 27: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
-	10, // 28: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	18, // 29: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	19, // 30: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	29, // 31: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	10, // 32: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	10, // 33: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	9,  // 34: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	11, // 35: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	59, // 36: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	4,  // 37: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	49, // 38: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	49, // 39: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	25, // 40: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
-	2,  // 41: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	17, // 42: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	21, // 43: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	31, // 44: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	52, // 45: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	15, // 46: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	33, // 47: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	35, // 48: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	36, // 49: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	37, // 50: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	41, // 51: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	39, // 52: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	6,  // 53: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
-	38, // 54: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
-	40, // 55: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	26, // 56: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
-	42, // 57: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	44, // 58: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	43, // 59: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
-	45, // 60: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	60, // 61: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	50, // 62: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	54, // 63: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	61, // 64: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	62, // 65: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	63, // 66: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	64, // 67: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	65, // 68: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	66, // 69: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	46, // 70: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	0,  // 71: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	67, // 72: rootfence.v1.Cluster.SetTrust:input_type -> rootfence.v1.SetTrustRequest
-	68, // 73: rootfence.v1.Cluster.RemoveTrust:input_type -> rootfence.v1.RemoveTrustRequest
-	69, // 74: rootfence.v1.Cluster.ListTrusts:input_type -> rootfence.v1.ListTrustsRequest
-	70, // 75: rootfence.v1.Cluster.GetCaller:input_type -> rootfence.v1.GetCallerRequest
-	71, // 76: rootfence.v1.Cluster.ListSignIns:input_type -> rootfence.v1.ListSignInsRequest
-	3,  // 77: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	18, // 78: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	22, // 79: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	32, // 80: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	53, // 81: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	16, // 82: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	34, // 83: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	48, // 84: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	48, // 85: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	48, // 86: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	48, // 87: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	48, // 88: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	48, // 89: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
-	48, // 90: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
-	48, // 91: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	48, // 92: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	48, // 93: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	48, // 94: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	48, // 95: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
-	48, // 96: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	72, // 97: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	51, // 98: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	51, // 99: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	73, // 100: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	73, // 101: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	74, // 102: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	75, // 103: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	75, // 104: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	76, // 105: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	47, // 106: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 107: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	77, // 108: rootfence.v1.Cluster.SetTrust:output_type -> rootfence.v1.TrustChange
-	77, // 109: rootfence.v1.Cluster.RemoveTrust:output_type -> rootfence.v1.TrustChange
-	78, // 110: rootfence.v1.Cluster.ListTrusts:output_type -> rootfence.v1.ListTrustsResponse
-	79, // 111: rootfence.v1.Cluster.GetCaller:output_type -> rootfence.v1.Caller
-	80, // 112: rootfence.v1.Cluster.ListSignIns:output_type -> rootfence.v1.ListSignInsResponse
-	77, // [77:113] is the sub-list for method output_type
-	41, // [41:77] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	59, // 9: rootfence.v1.ClusterMap.suspended:type_name -> rootfence.v1.SuspendedServices
+	5,  // 10: rootfence.v1.SetRepairRequest.repair:type_name -> rootfence.v1.RepairSettings
+	8,  // 11: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
+	60, // 12: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	13, // 13: rootfence.v1.Group.standbys:type_name -> rootfence.v1.Standby
+	14, // 14: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
+	19, // 15: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
+	56, // 16: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	24, // 17: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	20, // 18: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
+	20, // 19: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
+	28, // 20: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	30, // 21: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	27, // 22: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	23, // 23: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
+	24, // 24: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	61, // 25: rootfence.v1.Health.suspensions:type_name -> rootfence.v1.ServiceSuspension
+	57, // 26: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	58, // 27: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	24, // 28: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
+	24, // 29: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
+	10, // 30: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	18, // 31: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	19, // 32: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	29, // 33: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	10, // 34: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	10, // 35: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	9,  // 36: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	11, // 37: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	60, // 38: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	4,  // 39: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	49, // 40: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	49, // 41: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	25, // 42: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
+	2,  // 43: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	17, // 44: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	21, // 45: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	31, // 46: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	52, // 47: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	15, // 48: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	33, // 49: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	35, // 50: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	36, // 51: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	37, // 52: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	41, // 53: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	39, // 54: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	6,  // 55: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
+	38, // 56: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
+	40, // 57: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	26, // 58: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	42, // 59: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	44, // 60: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	43, // 61: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
+	45, // 62: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	62, // 63: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	50, // 64: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	54, // 65: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	63, // 66: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	64, // 67: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	65, // 68: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	66, // 69: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	67, // 70: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	68, // 71: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	46, // 72: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 73: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	69, // 74: rootfence.v1.Cluster.SetTrust:input_type -> rootfence.v1.SetTrustRequest
+	70, // 75: rootfence.v1.Cluster.RemoveTrust:input_type -> rootfence.v1.RemoveTrustRequest
+	71, // 76: rootfence.v1.Cluster.ListTrusts:input_type -> rootfence.v1.ListTrustsRequest
+	72, // 77: rootfence.v1.Cluster.GetCaller:input_type -> rootfence.v1.GetCallerRequest
+	73, // 78: rootfence.v1.Cluster.ListSignIns:input_type -> rootfence.v1.ListSignInsRequest
+	3,  // 79: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	18, // 80: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	22, // 81: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	32, // 82: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	53, // 83: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	16, // 84: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	34, // 85: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	48, // 86: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	48, // 87: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	48, // 88: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	48, // 89: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	48, // 90: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	48, // 91: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
+	48, // 92: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
+	48, // 93: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	48, // 94: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	48, // 95: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	48, // 96: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	48, // 97: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
+	48, // 98: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	74, // 99: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	51, // 100: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	51, // 101: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	75, // 102: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	75, // 103: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	76, // 104: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	77, // 105: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	77, // 106: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	78, // 107: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	47, // 108: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 109: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	79, // 110: rootfence.v1.Cluster.SetTrust:output_type -> rootfence.v1.TrustChange
+	79, // 111: rootfence.v1.Cluster.RemoveTrust:output_type -> rootfence.v1.TrustChange
+	80, // 112: rootfence.v1.Cluster.ListTrusts:output_type -> rootfence.v1.ListTrustsResponse
+	81, // 113: rootfence.v1.Cluster.GetCaller:output_type -> rootfence.v1.Caller
+	82, // 114: rootfence.v1.Cluster.ListSignIns:output_type -> rootfence.v1.ListSignInsResponse
+	79, // [79:115] is the sub-list for method output_type
+	43, // [43:79] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -4598,6 +4622,7 @@ func file_rootfence_v1_cluster_proto_init() {
 	if File_rootfence_v1_cluster_proto != nil {
 		return
 	}
+	file_rootfence_v1_fleet_proto_init()
 	file_rootfence_v1_identities_proto_init()
 	file_rootfence_v1_providers_proto_init()
 	file_rootfence_v1_settings_proto_init()

@@ -84,6 +84,7 @@ func TestADeployedClusterGetsAnArchiveAndIsRestored(t *testing.T) {
 	d.run("1 of 1 acknowledged", "revoke", "ended", "--reason", "done", "--yes", "--cluster", "old/cluster.json")
 	d.run("user=ada", "revoke", "--label", "user=ada", "--block", "--reason", "left", "--yes",
 		"--cluster", "old/cluster.json")
+	d.run("Suspended all services", "suspend", "--all", "--reason", "incident", "--cluster", "old/cluster.json")
 	d.run("There is no archive", "status", "--cluster", "old/cluster.json")
 	first := must.Get(operator.GetCertificate(t.Context(), &apiv1.RootEpoch{Root: "ended", Epoch: 1})).Envelope
 	stop()
@@ -108,6 +109,10 @@ func TestADeployedClusterGetsAnArchiveAndIsRestored(t *testing.T) {
 	d.run("key-of-ended", "ledger", "export", "ended", "--cluster", "new/cluster.json")
 	d.run("its cluster was lost, so", "revoke", "live", "--reason", "late", "--yes", "--cluster", "new/cluster.json")
 	d.run("user=ada", "blocks", "--cluster", "new/cluster.json")
+	d.run("A suspension stands for all services", "status", "--cluster", "new/cluster.json")
+	d.await("is suspended", "commit", "tickets", "k", "--cluster", "new/cluster.json",
+		"--token", localtest.Carrier(t, operator, "early", "tickets"))
+	d.run("Resumed", "resume", "--all", "--cluster", "new/cluster.json")
 	work(operator, "next")
 	d.run("The archive is sound", "archive", "check", "archive", "--trust", "new/trust.json")
 }

@@ -135,6 +135,7 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	}
 	say(w, "")
 	say(w, "Services have the description's settings, and the lost cluster's --allow lists. None is in observe mode.")
+	saySuspended(w, s.Suspensions)
 	say(w, "No declaration was applied, not even the description's, nor a resolver that the lost cluster had replaced.")
 	for _, hook := range s.KeptWebhooks() {
 		say(w, "The events of the webhook %s wait until you set its URL, or remove it.", hook.Name)

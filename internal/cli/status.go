@@ -83,6 +83,7 @@ func writeHealth(w io.Writer, health *apiv1.Health, edges []edgeHealth) error {
 	}
 	fmt.Fprintln(w)
 	writeStorage(w, health)
+	saySuspended(w, health.Suspensions)
 	if len(health.Observed) > 0 {
 		say(w, "In observe mode, and so not fully fenced: %s.", strings.Join(health.Observed, ", "))
 	}

@@ -22,11 +22,16 @@ type pauseFlags struct {
 	output    *outputFlags
 	selection *selectionFlags
 	waitMs    *uint32
+	services  []string
+	all       bool
 }
 
 func addPauseFlags(command *cobra.Command) *pauseFlags {
 	f := &pauseFlags{cluster: addClusterFlags(command), output: addOutputFlags(command), waitMs: addWaitFlag(command)}
 	f.selection = addSelectionFlags(command, f.cluster)
+	command.Flags().StringArrayVar(&f.services, "service", nil,
+		"the whole service with this `name`, for every root; repeat it for several")
+	command.Flags().BoolVar(&f.all, "all", false, "every service, for every root")
 	return f
 }
 
@@ -52,20 +57,27 @@ func (f *pauseFlags) connect(command *cobra.Command, ids []string) (*client.Clie
 func newSuspendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "suspend [ROOT...] --reason TEXT",
-		Short: "Pause roots, and wait until nothing can commit under them",
+		Short: "Pause roots or whole services, and wait until nothing can commit",
 		Long: `Pause roots, and wait until nothing can commit under them. Their agents get SUSPENDED until
 "rootfence resume", or until a revoke. A root that is created later is not suspended. The report names
 what still acts: a carrier that another live root holds, and a service in observe mode.
 
+With --service or --all it pauses whole services, for every root, also those that are created later.
+
 Exit status: 0 if all have stopped; 3 if effects may still land; 1 otherwise.`,
 		Example: `  rootfence suspend run-42 --reason "looking at its refunds"
-  rootfence suspend --label team=billing --reason "bad deploy"`,
+  rootfence suspend --label team=billing --reason "bad deploy"
+  rootfence suspend --service payments --reason "double charges"
+  rootfence suspend --all --reason "incident 17"`,
 	}
 	flags := addPauseFlags(command)
 	why := command.Flags().String("reason", "", "why; it goes into the audit log (required)")
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		if err := limits.Text("--reason", *why, limits.Reason); err != nil {
 			return err
+		}
+		if flags.namesServices() {
+			return flags.suspendServices(command, ids, *why)
 		}
 		return flags.suspend(command, ids, *why)
 	}
@@ -142,15 +154,18 @@ func (r suspendReport) conclude(failure error) error {
 func newResumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resume [ROOT...]",
-		Short: "Let suspended roots go on, with the same tokens",
+		Short: "Let suspended roots or services go on, with the same tokens",
 		Long: `Let suspended roots go on, with the same tokens. It never undoes a revoke.
 
 It ends only your own key's suspensions. A root that another key has suspended stays so,
 unless you name that suspension or that key.
 
+--all ends only "suspend --all". A service or a root that was suspended by name stays so.
+
 Exit status: 0 if every service takes the tokens again; 3 if some have yet to hear; 1 otherwise.`,
 		Example: `  rootfence resume run-42 --suspension 1
-  rootfence resume --label team=billing`,
+  rootfence resume --label team=billing
+  rootfence resume --service payments`,
 	}
 	flags := addPauseFlags(command)
 	number := command.Flags().Uint32("suspension", 0,
@@ -161,6 +176,9 @@ Exit status: 0 if every service takes the tokens again; 3 if some have yet to he
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		if *number == 0 && command.Flags().Changed("suspension") {
 			return errors.New("--suspension counts from 1; give a suspension's number, or leave it out")
+		}
+		if flags.namesServices() {
+			return flags.resumeServices(command, ids, owner)
 		}
 		c, epochs, err := flags.connect(command, ids)
 		if err != nil {

@@ -25,7 +25,8 @@ var errControlSuspect = reason.Unavailable.Errorf("most members of the control g
 func needsCurrentKeys(request proto.Message) bool {
 	change, ok := request.(*pb.ChangeControl)
 	_, repairs := request.(*pb.Repair) // On old disks, it would give one version of the map a second meaning.
-	return ok && change.GetRevokeKey() == nil || repairs
+	_, suspends := request.(*pb.ChangeServiceSuspensions)
+	return ok && change.GetRevokeKey() == nil || repairs || suspends
 }
 
 // markingSuspicion tells a node that renews its lease to refuse every key.

@@ -13,7 +13,7 @@ import (
 // describeCluster returns a restore point's share of the control state, without the secrets of its URLs.
 func describeCluster(state *pb.ControlState) *pb.RestorePoint {
 	p := &pb.RestorePoint{Map: proto.CloneOf(state.Map), ControlVersion: state.Version}
-	p.UpstreamSecrets = state.UpstreamSecrets
+	p.UpstreamSecrets, p.Suspensions = state.UpstreamSecrets, state.Suspensions.GetStanding()
 	if namesRevokedKeys(p) {
 		p.RevokedKeys = revokedKeys(state)
 	}

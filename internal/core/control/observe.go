@@ -6,6 +6,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -32,6 +33,9 @@ func (c *Cache) Observes(service string) (bool, error) {
 	if on && !current {
 		return false, reason.StaleView.Errorf("this node has not heard from the control group lately, " +
 			"so it cannot tell whether requests without a token still pass; try again, or try another node")
+	}
+	if on && topology.Covers(c.State().Map.Suspended, service) {
+		return false, reason.Suspended.Errorf("this service is suspended, and nothing was sent; try again later")
 	}
 	return on, nil
 }

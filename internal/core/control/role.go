@@ -44,6 +44,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.leader.Read(func() { reply(r.edgesBehind(request.Version), nil) })
 	case *pb.ChangeControl:
 		r.change(request, replica.AnswerTo(request, reply))
+	case *pb.ChangeServiceSuspensions:
+		r.changeSuspensions(request, replica.AnswerTo(request, reply))
 	case *pb.RaiseVersion:
 		r.raiseVersion(request, replica.AnswerTo(request, reply))
 	case *pb.Repair:

@@ -50,6 +50,7 @@ type role struct {
 	drained []ident.Root
 	// stepWaiters wait for suspensions to take hold, or to end.
 	stepWaiters []*stepWaiter
+	service     serviceSteps
 	// refused has the effects that have met a suspension or an open permit since the last step, and refusals which.
 	refused  []waitingOp
 	refusals []Status
@@ -67,6 +68,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.scheduler.Share(&r.neighbors.effects)
 	r.searcher = schedule.New(r.startSearches, r.shedOps, schedule.AtOnce)
 	r.archivist = newArchivist(r)
+	r.beginServiceSteps()
 	return r
 }
 
@@ -101,6 +103,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.takeList(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitSteps:
 		r.takeAwaitSteps(request, replica.AnswerTo(request, reply))
+	case *pb.AwaitServiceStep:
+		r.takeAwaitServiceStep(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFence:
 		r.takeAwaitFence(request, replica.AnswerTo(request, reply))
 	case *pb.GetAmendments:
@@ -129,11 +133,13 @@ func (r *role) Step() replica.Instant {
 	if r.leader.Suspect() {
 		return min(r.archivist.Worker.Step(now), r.scheduler.Step(now))
 	}
+	r.proposeServiceStep()
 	r.reportDrained()
 	defer r.answerRefused()
 	wake := r.archivist.Worker.Step(now)
 	r.archivist.resumeFetched()
 	return min(wake, r.view.step(now), r.endDeclared(now),
 		r.scheduler.Step(now), r.searcher.Step(now), r.answerDeliveries(now),
-		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now), r.archivist.nextResume(now))
+		r.serveLists(now), r.wakeResolvers(now), r.answerSteps(now), r.archivist.nextResume(now),
+		r.answerServiceSteps(now))
 }

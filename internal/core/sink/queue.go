@@ -149,7 +149,7 @@ func (r *role) enqueue(op *Op, w *waitingOp) bool {
 	}
 	if r.permits.fencedBytes > 0 && r.permits.find(op.Carrier, op.Key).isFenced() {
 		r.scheduler.Hurry() // A revoke is waiting for this.
-	} else if len(r.stepWaiters) > 0 && r.permits.find(op.Carrier, op.Key).isSuspended() {
+	} else if len(r.stepWaiters)+len(r.service.waiters) > 0 && r.permits.find(op.Carrier, op.Key).isSuspended() {
 		r.scheduler.Hurry()
 	}
 	return r.scheduler.AddUrgent(cost, *w)

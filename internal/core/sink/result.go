@@ -115,8 +115,8 @@ var refusals = map[Status]error{
 		"was used; try again, or have an operator run `rootfence archive check`"),
 	revoked: reason.Revoked.Errorf(
 		"every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
-	suspended: reason.Suspended.Errorf(
-		"this carrier's root is suspended, and this attempt did nothing; try again later with the same key"),
+	suspended: reason.Suspended.Errorf("this service or this carrier's root is suspended, " +
+		"and this attempt did nothing; try again later with the same key"),
 	forbidden: reason.Forbidden.Errorf("the service's owner does not let this call through; " +
 		"`rootfence service set` shows which calls may pass, and --allow adds one"),
 	staleView: reason.StaleView.Errorf("this sink cannot confirm that its view of the authority is current; try again"),

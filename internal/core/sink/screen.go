@@ -90,6 +90,8 @@ func (r *role) admit(op *Op, w *waitingOp, s carrierRoots, at conditions) (refus
 	switch {
 	case refusal != 0:
 		return refusal
+	case r.service.known.GetSuspended():
+		return suspended
 	case at.lowOnDisk:
 		return lowOnDisk
 	}

@@ -45,6 +45,9 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 		}
 		row.ExternalRef = slices.Concat([]byte("abandoned by "), person, []byte(": "), note)
 		m.auditAttempt("abandon", row, person, string(note))
+		if at.version >= topology.SixthVersion {
+			m.record.AbandonedPermits++
+		}
 	case len(op.SettledBy) > 0:
 		m.auditAttempt("settle", row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
 	}

@@ -273,6 +273,18 @@ func TestServicesGrowUnderLoad(t *testing.T) {
 	}
 }
 
+func TestServicesAreSuspendedUnderLoad(t *testing.T) {
+	w := parse(t, `"duration_s": 4, "external_services": [1], "limits": {"duplicate_commits": 0},
+		"suspensions": [{"at_s": 1, "for_s": 0.2, "services": [1]}, {"at_s": 2, "for_s": 0.2}]`)
+	report, err := drill.Run(t.Context(), w, drill.Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Colocate: true, Log: logTo(t),
+	})
+	requireClean(t, report, err, map[string]int64{"ledger_rows": 100})
+	if !report.Passed || len(report.Suspensions) != 2 {
+		t.Errorf("it missed %v, with the suspensions %v", report.Missed, report.Suspensions)
+	}
+}
+
 func TestManyClientsAndProxiesThroughAFault(t *testing.T) {
 	w := parse(t,
 		`"duration_s": 6, "clients": 7, "history_effects": 100, "one_shot_fraction": 0.2,

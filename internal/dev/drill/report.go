@@ -42,6 +42,8 @@ type Report struct {
 	Repair  *FaultInfo                 `json:"repair,omitempty"`
 	Growths []FaultInfo                `json:"growths,omitempty"`
 	Archive *ArchiveInfo               `json:"archive,omitempty"`
+	// Suspensions has those of whole services.
+	Suspensions []SuspensionInfo `json:"suspensions,omitempty"`
 	// Groups has each group's busy share, the busiest first. Refusals says why live effects were refused.
 	Groups   []measure.Group   `json:"groups"`
 	Refusals []measure.Refusal `json:"refusals"`
@@ -86,7 +88,7 @@ func (r *run) report(samples *measure.Samples) *Report {
 		Workload: r.w.Name, Violations: r.rec.Complaints.List(), Limits: r.w.Limits,
 		Runs: []RunInfo{info}, Notes: r.generator.Shortfalls(), Upgrade: r.upgraded, Growths: r.grown,
 		Repair:  r.repaired,
-		Archive: r.archive,
+		Archive: r.archive, Suspensions: r.suspended,
 	}
 	if r.Cluster != "" && (r.w.Machines > 1 || r.w.RoundTrip > 0 || r.w.SinksPerService > 3) {
 		report.Notes = append(report.Notes,

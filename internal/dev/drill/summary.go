@@ -110,6 +110,9 @@ func (s *summary) writeEvents() {
 	if r := s.Repair; r != nil {
 		s.line("repaired", "%s, between %.1f and %.1f s", r.What, r.Start, r.End)
 	}
+	for _, held := range s.Suspensions {
+		s.line("suspended", "%s in %.1f ms, and resumed in %.1f ms", held.What, held.SuspendMs, held.ResumeMs)
+	}
 	for _, g := range s.Growths {
 		s.line("grown", "%s, between %.1f and %.1f s", g.What, g.Start, g.End)
 	}

@@ -48,6 +48,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	health := &apiv1.Health{
 		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.RecordedVersion()),
 		Groups: c.groups, Observed: observedServices(s.config.Cache.State()),
+		Suspensions:  s.config.Cache.State().Suspensions.GetStanding(),
 		Fingerprints: s.config.Cache.State().Fingerprints, Repairs: repair.Outlook(m, s.viewOf(m, c)),
 	}
 	for _, n := range m.Proto.Nodes {

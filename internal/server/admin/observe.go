@@ -82,8 +82,16 @@ func (s *Server) advanceObservations(ctx context.Context) {
 // awaitLastPasses reports that every node has the state, and that what they let pass before it has expired.
 // So nothing waits for an edge or a gateway that has stalled with a node's yes.
 func (s *Server) awaitLastPasses(ctx context.Context, state *pb.ControlState) bool {
-	const wait = limits.UnfencedPass + limits.UnfencedPass/4 // A clock may run slower, and a request is on its way.
-	return len(s.withJustRemoved(behind(state, s.survey(ctx, state)))) == 0 && pause.For(ctx, wait)
+	return len(s.withJustRemoved(behind(state, s.survey(ctx, state)))) == 0 && pause.For(ctx, passWait)
+}
+
+// passWait is longer than a pass, since a clock may run slower, and a request is on its way.
+const passWait = limits.UnfencedPass + limits.UnfencedPass/4
+
+// OutlastPasses is awaitLastPasses for a suspension, which waits out the lease of a silent node.
+func (s *Server) OutlastPasses(ctx context.Context, state *pb.ControlState) bool {
+	return s.config.Cache.Adopt(state) == nil && s.outlastLeases(ctx, behind(state, s.survey(ctx, state))) == nil &&
+		pause.For(ctx, passWait)
 }
 
 // advance ends the shards' marks only once no request can pass, or a

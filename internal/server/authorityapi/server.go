@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/server/spawnapi"
 	"github.com/rootfence/rootfence/internal/wire/intake"
+	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -45,6 +46,8 @@ type Config struct {
 	ActiveSigner string
 	// BeforeRoot must succeed before a shard is asked for a new root or epoch. It may be nil.
 	BeforeRoot func(ctx context.Context, shard *topology.Group) error
+	// OutlastPasses reports that no request without a token passes any more by a state before this one.
+	OutlastPasses func(context.Context, *pb.ControlState) bool
 	// Leased is as in spawnapi.Config.
 	Leased func() (*topology.Map, bool)
 	// Sinks lists and settles permits at the services' partitions.

@@ -135,6 +135,8 @@ type Predecessor struct {
 	Providers []*apiv1.Provider
 	// UpstreamSecrets has the fingerprints of what upstreams may still quote. No new node has a note of those.
 	UpstreamSecrets []*pb.UpstreamSecrets
+	// Suspensions has those of whole services that stood.
+	Suspensions []*apiv1.ServiceSuspension
 }
 
 // withoutWithdrawn leaves out what ends permits, and may have proved untrue since the service was described.
@@ -179,6 +181,10 @@ func (old *Predecessor) passOn(p *Plan) {
 	}
 	p.inherited = &pb.ControlState{Webhooks: old.Webhooks, Providers: old.Providers, Settings: old.listsOfHeaders()}
 	p.inherited.UpstreamSecrets = old.UpstreamSecrets
+	if len(old.Suspensions) > 0 {
+		p.inherited.Suspensions = &pb.ServiceSuspensionsRecord{Standing: old.Suspensions}
+		p.Map.Suspended = topology.Suspended(1, old.Suspensions)
+	}
 	for _, hook := range old.Webhooks {
 		p.inherited.WebhooksRevision = max(p.inherited.WebhooksRevision, hook.Id)
 	}

@@ -330,7 +330,8 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		plan, err = config.Succeed(d, config.Predecessor{
 			Map: source.Layout, Trust: source.Keys, NextGeneration: source.nextGeneration, Gaps: source.Gaps,
 			Changes: source.Changes, Webhooks: source.KeptWebhooks(), Providers: source.KeptProviders(),
-			Setups: source.Services, Origin: store.Encode(origin), UpstreamSecrets: source.UpstreamSecrets,
+			Suspensions: source.Suspensions,
+			Setups:      source.Services, Origin: store.Encode(origin), UpstreamSecrets: source.UpstreamSecrets,
 		})
 		if err != nil {
 			return nil, nil, err

@@ -108,7 +108,9 @@ type ControlState struct {
 	// From version 6. Every edge that may have a lease on the settings.
 	Edges []*EdgeHolder `protobuf:"bytes,170,rep,name=edges,proto3" json:"edges,omitempty"`
 	// From version 6, oldest first.
-	Trusts        []*apiv1.Trust `protobuf:"bytes,600,rep,name=trusts,proto3" json:"trusts,omitempty"`
+	Trusts []*apiv1.Trust `protobuf:"bytes,600,rep,name=trusts,proto3" json:"trusts,omitempty"`
+	// From version 6.
+	Suspensions   *ServiceSuspensionsRecord `protobuf:"bytes,500,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *ControlState) GetEdges() []*EdgeHolder {
 func (x *ControlState) GetTrusts() []*apiv1.Trust {
 	if x != nil {
 		return x.Trusts
+	}
+	return nil
+}
+
+func (x *ControlState) GetSuspensions() *ServiceSuspensionsRecord {
+	if x != nil {
+		return x.Suspensions
 	}
 	return nil
 }
@@ -2515,7 +2524,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x1brootfence/v1/webhooks.proto\"\xb2\a\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/fleet.proto\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x1brootfence/v1/webhooks.proto\"\x86\b\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -2533,7 +2542,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\ftool_servers\x18\xa0\x01 \x03(\v2\".rootfence.internal.v1.ToolServersR\vtoolServers\x129\n" +
 	"\x05holds\x18\x98\x01 \x03(\v2\".rootfence.internal.v1.ServiceHoldR\x05holds\x128\n" +
 	"\x05edges\x18\xaa\x01 \x03(\v2!.rootfence.internal.v1.EdgeHolderR\x05edges\x12,\n" +
-	"\x06trusts\x18\xd8\x04 \x03(\v2\x13.rootfence.v1.TrustR\x06trusts\"8\n" +
+	"\x06trusts\x18\xd8\x04 \x03(\v2\x13.rootfence.v1.TrustR\x06trusts\x12R\n" +
+	"\vsuspensions\x18\xf4\x03 \x01(\v2/.rootfence.internal.v1.ServiceSuspensionsRecordR\vsuspensions\"8\n" +
 	"\n" +
 	"EdgeHolder\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
@@ -2755,37 +2765,38 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*apiv1.Provider)(nil),              // 36: rootfence.v1.Provider
 	(*Observation)(nil),                 // 37: rootfence.internal.v1.Observation
 	(*apiv1.Trust)(nil),                 // 38: rootfence.v1.Trust
-	(*apiv1.NoteSecretsRequest)(nil),    // 39: rootfence.v1.NoteSecretsRequest
-	(*apiv1.ProxySettings)(nil),         // 40: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 41: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 42: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 43: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 44: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 45: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 46: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 47: rootfence.v1.SetAddressRequest
-	(*apiv1.SetRepairRequest)(nil),      // 48: rootfence.v1.SetRepairRequest
-	(*apiv1.SetLeaderZonesRequest)(nil), // 49: rootfence.v1.SetLeaderZonesRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 50: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 51: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 52: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 53: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 54: rootfence.v1.GrowServiceRequest
-	(*apiv1.RemoveServiceRequest)(nil),  // 55: rootfence.v1.RemoveServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 56: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 57: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 58: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 59: rootfence.v1.RemoveProviderRequest
-	(*apiv1.SetTrustRequest)(nil),       // 60: rootfence.v1.SetTrustRequest
-	(*apiv1.RemoveTrustRequest)(nil),    // 61: rootfence.v1.RemoveTrustRequest
-	(*apiv1.ObserveRequest)(nil),        // 62: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 63: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 64: rootfence.v1.SetServiceRequest
-	(*apiv1.Standby)(nil),               // 65: rootfence.v1.Standby
-	(*apiv1.AuditEvent)(nil),            // 66: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 67: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 68: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 69: rootfence.internal.v1.UncheckedEvent
+	(*ServiceSuspensionsRecord)(nil),    // 39: rootfence.internal.v1.ServiceSuspensionsRecord
+	(*apiv1.NoteSecretsRequest)(nil),    // 40: rootfence.v1.NoteSecretsRequest
+	(*apiv1.ProxySettings)(nil),         // 41: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 42: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 43: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 44: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 45: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 46: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 47: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 48: rootfence.v1.SetAddressRequest
+	(*apiv1.SetRepairRequest)(nil),      // 49: rootfence.v1.SetRepairRequest
+	(*apiv1.SetLeaderZonesRequest)(nil), // 50: rootfence.v1.SetLeaderZonesRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 51: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 52: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 53: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 54: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 55: rootfence.v1.GrowServiceRequest
+	(*apiv1.RemoveServiceRequest)(nil),  // 56: rootfence.v1.RemoveServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 57: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 58: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 59: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 60: rootfence.v1.RemoveProviderRequest
+	(*apiv1.SetTrustRequest)(nil),       // 61: rootfence.v1.SetTrustRequest
+	(*apiv1.RemoveTrustRequest)(nil),    // 62: rootfence.v1.RemoveTrustRequest
+	(*apiv1.ObserveRequest)(nil),        // 63: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 64: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 65: rootfence.v1.SetServiceRequest
+	(*apiv1.Standby)(nil),               // 66: rootfence.v1.Standby
+	(*apiv1.AuditEvent)(nil),            // 67: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 68: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 69: rootfence.v1.NodeStatus
+	(*UncheckedEvent)(nil),              // 70: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	33, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
@@ -2801,64 +2812,65 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	5,  // 10: rootfence.internal.v1.ControlState.holds:type_name -> rootfence.internal.v1.ServiceHold
 	2,  // 11: rootfence.internal.v1.ControlState.edges:type_name -> rootfence.internal.v1.EdgeHolder
 	38, // 12: rootfence.internal.v1.ControlState.trusts:type_name -> rootfence.v1.Trust
-	8,  // 13: rootfence.internal.v1.UpstreamSecrets.access_tokens:type_name -> rootfence.internal.v1.AccessToken
-	39, // 14: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
-	11, // 15: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	12, // 16: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	40, // 17: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	41, // 18: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	2,  // 19: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
-	42, // 20: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	43, // 21: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	44, // 22: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	45, // 23: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	46, // 24: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	47, // 25: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	48, // 26: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
-	49, // 27: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
-	50, // 28: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	51, // 29: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
-	15, // 30: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	52, // 31: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	53, // 32: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	54, // 33: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	55, // 34: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
-	56, // 35: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	57, // 36: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	58, // 37: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	59, // 38: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	60, // 39: rootfence.internal.v1.ChangeControl.set_trust:type_name -> rootfence.v1.SetTrustRequest
-	61, // 40: rootfence.internal.v1.ChangeControl.remove_trust:type_name -> rootfence.v1.RemoveTrustRequest
-	62, // 41: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	63, // 42: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	64, // 43: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	5,  // 44: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	18, // 45: rootfence.internal.v1.ChangeControl.operator:type_name -> rootfence.internal.v1.VerifiedOperator
-	38, // 46: rootfence.internal.v1.VerifiedOperator.trust:type_name -> rootfence.v1.Trust
-	22, // 47: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
-	21, // 48: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
-	65, // 49: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
-	0,  // 50: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
-	66, // 51: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	1,  // 52: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	66, // 53: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	67, // 54: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	66, // 55: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
-	1,  // 56: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	68, // 57: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	14, // 58: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	30, // 59: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	13, // 60: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	29, // 61: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	28, // 62: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	27, // 63: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	69, // 64: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	32, // 65: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	39, // 13: rootfence.internal.v1.ControlState.suspensions:type_name -> rootfence.internal.v1.ServiceSuspensionsRecord
+	8,  // 14: rootfence.internal.v1.UpstreamSecrets.access_tokens:type_name -> rootfence.internal.v1.AccessToken
+	40, // 15: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
+	11, // 16: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	12, // 17: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	41, // 18: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	42, // 19: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	2,  // 20: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
+	43, // 21: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	44, // 22: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	45, // 23: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	46, // 24: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	47, // 25: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	48, // 26: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	49, // 27: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
+	50, // 28: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
+	51, // 29: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	52, // 30: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	15, // 31: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	53, // 32: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	54, // 33: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	55, // 34: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	56, // 35: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
+	57, // 36: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	58, // 37: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	59, // 38: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	60, // 39: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	61, // 40: rootfence.internal.v1.ChangeControl.set_trust:type_name -> rootfence.v1.SetTrustRequest
+	62, // 41: rootfence.internal.v1.ChangeControl.remove_trust:type_name -> rootfence.v1.RemoveTrustRequest
+	63, // 42: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	64, // 43: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	65, // 44: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	5,  // 45: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	18, // 46: rootfence.internal.v1.ChangeControl.operator:type_name -> rootfence.internal.v1.VerifiedOperator
+	38, // 47: rootfence.internal.v1.VerifiedOperator.trust:type_name -> rootfence.v1.Trust
+	22, // 48: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
+	21, // 49: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
+	66, // 50: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
+	0,  // 51: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
+	67, // 52: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	1,  // 53: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	67, // 54: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	68, // 55: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	67, // 56: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
+	1,  // 57: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	69, // 58: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	14, // 59: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	30, // 60: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	13, // 61: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	29, // 62: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	28, // 63: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	27, // 64: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	70, // 65: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	32, // 66: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2866,6 +2878,7 @@ func file_rootfence_internal_v1_control_proto_init() {
 	if File_rootfence_internal_v1_control_proto != nil {
 		return
 	}
+	file_rootfence_internal_v1_fleet_proto_init()
 	file_rootfence_internal_v1_observe_proto_init()
 	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_scrub_proto_init()

@@ -112,7 +112,9 @@ type RestorePoint struct {
 	// From version 6.
 	UpstreamSecrets []*UpstreamSecrets `protobuf:"bytes,165,rep,name=upstream_secrets,json=upstreamSecrets,proto3" json:"upstream_secrets,omitempty"`
 	// From version 6, the oldest first. Of their certificate authorities, it says only whether they have any.
-	Trusts        []*apiv1.Trust `protobuf:"bytes,175,rep,name=trusts,proto3" json:"trusts,omitempty"`
+	Trusts []*apiv1.Trust `protobuf:"bytes,175,rep,name=trusts,proto3" json:"trusts,omitempty"`
+	// From version 6.
+	Suspensions   []*apiv1.ServiceSuspension `protobuf:"bytes,500,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *RestorePoint) GetUpstreamSecrets() []*UpstreamSecrets {
 func (x *RestorePoint) GetTrusts() []*apiv1.Trust {
 	if x != nil {
 		return x.Trusts
+	}
+	return nil
+}
+
+func (x *RestorePoint) GetSuspensions() []*apiv1.ServiceSuspension {
+	if x != nil {
+		return x.Suspensions
 	}
 	return nil
 }
@@ -705,11 +714,11 @@ var File_rootfence_internal_v1_points_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\n" +
-	"\"rootfence/internal/v1/points.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"X\n" +
+	"\"rootfence/internal/v1/points.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x18rootfence/v1/fleet.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"X\n" +
 	"\vSignedPoint\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x87\x06\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcb\x06\n" +
 	"\fRestorePoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12*\n" +
@@ -727,7 +736,8 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\frevoked_keys\x18( \x03(\tR\vrevokedKeys\x12F\n" +
 	"\x0econtrol_events\x18) \x03(\v2\x1f.rootfence.internal.v1.LocationR\rcontrolEvents\x12R\n" +
 	"\x10upstream_secrets\x18\xa5\x01 \x03(\v2&.rootfence.internal.v1.UpstreamSecretsR\x0fupstreamSecrets\x12,\n" +
-	"\x06trusts\x18\xaf\x01 \x03(\v2\x13.rootfence.v1.TrustR\x06trusts\"|\n" +
+	"\x06trusts\x18\xaf\x01 \x03(\v2\x13.rootfence.v1.TrustR\x06trusts\x12B\n" +
+	"\vsuspensions\x18\xf4\x03 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\"|\n" +
 	"\tKeyChange\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +
@@ -780,24 +790,25 @@ func file_rootfence_internal_v1_points_proto_rawDescGZIP() []byte {
 
 var file_rootfence_internal_v1_points_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rootfence_internal_v1_points_proto_goTypes = []any{
-	(*SignedPoint)(nil),         // 0: rootfence.internal.v1.SignedPoint
-	(*RestorePoint)(nil),        // 1: rootfence.internal.v1.RestorePoint
-	(*KeyChange)(nil),           // 2: rootfence.internal.v1.KeyChange
-	(*GroupPosition)(nil),       // 3: rootfence.internal.v1.GroupPosition
-	(*ServiceSetup)(nil),        // 4: rootfence.internal.v1.ServiceSetup
-	(*GetPosition)(nil),         // 5: rootfence.internal.v1.GetPosition
-	(*Position)(nil),            // 6: rootfence.internal.v1.Position
-	(*FindRows)(nil),            // 7: rootfence.internal.v1.FindRows
-	(*Origin)(nil),              // 8: rootfence.internal.v1.Origin
-	nil,                         // 9: rootfence.internal.v1.Position.KeysEntry
-	(*apiv1.ClusterMap)(nil),    // 10: rootfence.v1.ClusterMap
-	(*apiv1.Webhook)(nil),       // 11: rootfence.v1.Webhook
-	(*apiv1.Provider)(nil),      // 12: rootfence.v1.Provider
-	(*Location)(nil),            // 13: rootfence.internal.v1.Location
-	(*UpstreamSecrets)(nil),     // 14: rootfence.internal.v1.UpstreamSecrets
-	(*apiv1.Trust)(nil),         // 15: rootfence.v1.Trust
-	(*BatchInfo)(nil),           // 16: rootfence.internal.v1.BatchInfo
-	(*apiv1.ProxySettings)(nil), // 17: rootfence.v1.ProxySettings
+	(*SignedPoint)(nil),             // 0: rootfence.internal.v1.SignedPoint
+	(*RestorePoint)(nil),            // 1: rootfence.internal.v1.RestorePoint
+	(*KeyChange)(nil),               // 2: rootfence.internal.v1.KeyChange
+	(*GroupPosition)(nil),           // 3: rootfence.internal.v1.GroupPosition
+	(*ServiceSetup)(nil),            // 4: rootfence.internal.v1.ServiceSetup
+	(*GetPosition)(nil),             // 5: rootfence.internal.v1.GetPosition
+	(*Position)(nil),                // 6: rootfence.internal.v1.Position
+	(*FindRows)(nil),                // 7: rootfence.internal.v1.FindRows
+	(*Origin)(nil),                  // 8: rootfence.internal.v1.Origin
+	nil,                             // 9: rootfence.internal.v1.Position.KeysEntry
+	(*apiv1.ClusterMap)(nil),        // 10: rootfence.v1.ClusterMap
+	(*apiv1.Webhook)(nil),           // 11: rootfence.v1.Webhook
+	(*apiv1.Provider)(nil),          // 12: rootfence.v1.Provider
+	(*Location)(nil),                // 13: rootfence.internal.v1.Location
+	(*UpstreamSecrets)(nil),         // 14: rootfence.internal.v1.UpstreamSecrets
+	(*apiv1.Trust)(nil),             // 15: rootfence.v1.Trust
+	(*apiv1.ServiceSuspension)(nil), // 16: rootfence.v1.ServiceSuspension
+	(*BatchInfo)(nil),               // 17: rootfence.internal.v1.BatchInfo
+	(*apiv1.ProxySettings)(nil),     // 18: rootfence.v1.ProxySettings
 }
 var file_rootfence_internal_v1_points_proto_depIdxs = []int32{
 	10, // 0: rootfence.internal.v1.RestorePoint.map:type_name -> rootfence.v1.ClusterMap
@@ -810,16 +821,17 @@ var file_rootfence_internal_v1_points_proto_depIdxs = []int32{
 	13, // 7: rootfence.internal.v1.RestorePoint.control_events:type_name -> rootfence.internal.v1.Location
 	14, // 8: rootfence.internal.v1.RestorePoint.upstream_secrets:type_name -> rootfence.internal.v1.UpstreamSecrets
 	15, // 9: rootfence.internal.v1.RestorePoint.trusts:type_name -> rootfence.v1.Trust
-	16, // 10: rootfence.internal.v1.GroupPosition.last:type_name -> rootfence.internal.v1.BatchInfo
-	17, // 11: rootfence.internal.v1.ServiceSetup.settings:type_name -> rootfence.v1.ProxySettings
-	9,  // 12: rootfence.internal.v1.Position.keys:type_name -> rootfence.internal.v1.Position.KeysEntry
-	4,  // 13: rootfence.internal.v1.Position.setup:type_name -> rootfence.internal.v1.ServiceSetup
-	1,  // 14: rootfence.internal.v1.Origin.point:type_name -> rootfence.internal.v1.RestorePoint
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 10: rootfence.internal.v1.RestorePoint.suspensions:type_name -> rootfence.v1.ServiceSuspension
+	17, // 11: rootfence.internal.v1.GroupPosition.last:type_name -> rootfence.internal.v1.BatchInfo
+	18, // 12: rootfence.internal.v1.ServiceSetup.settings:type_name -> rootfence.v1.ProxySettings
+	9,  // 13: rootfence.internal.v1.Position.keys:type_name -> rootfence.internal.v1.Position.KeysEntry
+	4,  // 14: rootfence.internal.v1.Position.setup:type_name -> rootfence.internal.v1.ServiceSetup
+	1,  // 15: rootfence.internal.v1.Origin.point:type_name -> rootfence.internal.v1.RestorePoint
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_points_proto_init() }

@@ -2455,8 +2455,11 @@ type PartitionRecord struct {
 	ReserveBytes map[uint32]uint64 `protobuf:"bytes,20,rep,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The archive's stream has a note of each open permit up to this attempt.
 	NotedAttempts uint64 `protobuf:"varint,55,opt,name=noted_attempts,json=notedAttempts,proto3" json:"noted_attempts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These two are from version 6, and the count begins with it.
+	ServiceStep      *ServiceStep `protobuf:"bytes,500,opt,name=service_step,json=serviceStep,proto3" json:"service_step,omitempty"`
+	AbandonedPermits uint32       `protobuf:"varint,501,opt,name=abandoned_permits,json=abandonedPermits,proto3" json:"abandoned_permits,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -2527,6 +2530,20 @@ func (x *PartitionRecord) GetReserveBytes() map[uint32]uint64 {
 func (x *PartitionRecord) GetNotedAttempts() uint64 {
 	if x != nil {
 		return x.NotedAttempts
+	}
+	return 0
+}
+
+func (x *PartitionRecord) GetServiceStep() *ServiceStep {
+	if x != nil {
+		return x.ServiceStep
+	}
+	return nil
+}
+
+func (x *PartitionRecord) GetAbandonedPermits() uint32 {
+	if x != nil {
+		return x.AbandonedPermits
 	}
 	return 0
 }
@@ -2613,7 +2630,7 @@ var File_rootfence_internal_v1_records_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a rootfence/internal/v1/feed.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xa7\x10\n" +
+	"#rootfence/internal/v1/records.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a rootfence/internal/v1/feed.proto\x1a!rootfence/internal/v1/fleet.proto\x1a%rootfence/internal/v1/lifecycle.proto\x1a#rootfence/internal/v1/observe.proto\x1a\"rootfence/internal/v1/outbox.proto\x1a!rootfence/internal/v1/shard.proto\x1a#rootfence/internal/v1/signals.proto\x1a&rootfence/internal/v1/signatures.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/v1/authority.proto\x1a\x19rootfence/v1/common.proto\"\xa7\x10\n" +
 	"\n" +
 	"ShardEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
@@ -2831,14 +2848,16 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xe7\x03\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xdd\x04\n" +
 	"\x0fPartitionRecord\x12M\n" +
 	"\aapplied\x18\x01 \x03(\v23.rootfence.internal.v1.PartitionRecord.AppliedEntryR\aapplied\x12'\n" +
 	"\x0fgranting_shards\x18\x02 \x03(\rR\x0egrantingShards\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\x04R\battempts\x12=\n" +
 	"\apermits\x18\x04 \x03(\v2#.rootfence.internal.v1.PermitRecordR\apermits\x12]\n" +
 	"\rreserve_bytes\x18\x14 \x03(\v28.rootfence.internal.v1.PartitionRecord.ReserveBytesEntryR\freserveBytes\x12%\n" +
-	"\x0enoted_attempts\x187 \x01(\x04R\rnotedAttempts\x1a:\n" +
+	"\x0enoted_attempts\x187 \x01(\x04R\rnotedAttempts\x12F\n" +
+	"\fservice_step\x18\xf4\x03 \x01(\v2\".rootfence.internal.v1.ServiceStepR\vserviceStep\x12,\n" +
+	"\x11abandoned_permits\x18\xf5\x03 \x01(\rR\x10abandonedPermits\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
@@ -2951,6 +2970,7 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*Extent)(nil),            // 77: rootfence.internal.v1.Extent
 	(*RowIndex)(nil),          // 78: rootfence.internal.v1.RowIndex
 	(*Moved)(nil),             // 79: rootfence.internal.v1.Moved
+	(*ServiceStep)(nil),       // 80: rootfence.internal.v1.ServiceStep
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	3,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -3032,12 +3052,13 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	32, // 76: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
 	25, // 77: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
 	33, // 78: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	23, // 79: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	80, // 79: rootfence.internal.v1.PartitionRecord.service_step:type_name -> rootfence.internal.v1.ServiceStep
+	23, // 80: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }
@@ -3048,6 +3069,7 @@ func file_rootfence_internal_v1_records_proto_init() {
 	file_rootfence_internal_v1_archive_proto_init()
 	file_rootfence_internal_v1_control_proto_init()
 	file_rootfence_internal_v1_feed_proto_init()
+	file_rootfence_internal_v1_fleet_proto_init()
 	file_rootfence_internal_v1_lifecycle_proto_init()
 	file_rootfence_internal_v1_observe_proto_init()
 	file_rootfence_internal_v1_outbox_proto_init()

@@ -58,6 +58,9 @@ func (*Suspend) ReplyType() *SuspensionStates      { return nil }
 func (*Resume) ReplyType() *SuspensionStates       { return nil }
 func (*AwaitSteps) ReplyType() *StepsReached       { return nil }
 
+func (*ChangeServiceSuspensions) ReplyType() *ControlState { return nil }
+func (*AwaitServiceStep) ReplyType() *ServiceStepReached   { return nil }
+
 // Requests to an authority shard, from another group.
 
 func (*Enroll) ReplyType() *SpawnReplies       { return nil }

@@ -31,6 +31,8 @@ const (
 	HoldAcknowledged = "acknowledged"
 	HoldPending      = "pending"
 	HoldForced       = "forced"
+	// HoldDraining is only of a service: it admits nothing new, and has permits open.
+	HoldDraining = "draining"
 )
 
 // IsLive reports that the epoch is not known to be cut.

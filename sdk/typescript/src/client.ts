@@ -5,6 +5,8 @@ import type { SecureContextOptions } from "node:tls";
 import { Cluster } from "./cluster.js";
 import { credential } from "./credential.js";
 import { kindOf, messageOf, RootfenceError, reasonOf, retry } from "./errors.js";
+import type { ResumeServicesRequest, ServiceSuspension, SuspendServicesRequest } from "./fleet.js";
+import { readServiceSuspensions } from "./fleet.js";
 import { Guard } from "./guard.js";
 import type { Block, NewRoot, ResumeRequest, SuspendRequest, Suspension } from "./lifecycle.js";
 import {
@@ -216,6 +218,24 @@ export class Client {
   /** Lets suspended roots go on, and returns those that can act now. It never undoes a revoke. */
   async resume(request: ResumeRequest, options: CallOptions = {}): Promise<RootEpoch[]> {
     return this.#acknowledged("Resume", selectionRequest(request, "\nresume"), readResumed, options);
+  }
+
+  /**
+   * Pauses some services, or all. It resolves once nothing can commit there, under any root, until the resume.
+   * NotAcknowledged means that effects may still land.
+   */
+  async suspendServices(request: SuspendServicesRequest, options: CallOptions = {}): Promise<ServiceSuspension[]> {
+    return this.#acknowledged("SuspendServices", selectionRequest(request), readServiceSuspensions, options);
+  }
+
+  /** Ends what `suspendServices` began with the same services, and returns the suspensions of other services. */
+  async resumeServices(request: ResumeServicesRequest, options: CallOptions = {}): Promise<ServiceSuspension[]> {
+    return this.#acknowledged("ResumeServices", selectionRequest(request), readServiceSuspensions, options);
+  }
+
+  /** Says which services are suspended, and how far. The client's key needs the auditor or the revoker role. */
+  async listServiceSuspensions(options: CallOptions = {}): Promise<ServiceSuspension[]> {
+    return this.#read("ListServiceSuspensions", {}, readServiceSuspensions, options);
   }
 
   /** Lists the blocks that stand, newest first. The client's key needs the auditor or the revoker role. */

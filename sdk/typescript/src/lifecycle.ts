@@ -132,7 +132,7 @@ export const readBlocks = (blocks: unknown): Block[] =>
 const readEpoch = ({ root, epoch }: Json): RootEpoch => ({ root: text(root), epoch: count(epoch) });
 
 /** A node sends an empty list too, so an answer without one is not a node's. */
-function listed(value: unknown): Json[] {
+export function listed(value: unknown): Json[] {
   if (!Array.isArray(value)) throw unreadable("list");
   return value;
 }

@@ -66,6 +66,10 @@ func TestSuspending(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "suspend.test.js")
 }
 
+func TestTheWholeFleet(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "fleet.test.js")
+}
+
 func TestStoppingOneCarrier(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "stop.test.js")
 }

@@ -106,6 +106,11 @@ def perform_in_lifecycle(op: str, root: RootEpoch, request: Any) -> dict[str, ob
         "stop": lambda: [describe_stop(r) for r in client.revoke_carrier(root.root, reason="a test")],
         "suspend": lambda: [f"{s.root} {s.number} {s.reason}" for s in client.suspend(root, reason="a test")],
         "resume": lambda: [each.root for each in client.resume(root.root)],
+        "suspendAll": lambda: [s.state for s in client.suspend_services(all_services=True, reason="a test")],
+        "suspendService": lambda: [s.service for s in client.suspend_services(root.root, reason="one")],
+        "suspendedServices": lambda: [s.reason for s in client.list_service_suspensions()],
+        "resumeAll": lambda: [s.service for s in client.resume_services(all_services=True)],
+        "resumeService": lambda: [s.service for s in client.resume_services(root.root)],
         "block": lambda: [r.root for r in client.revoke(labels=labels, block=True, reason="a test")],
         "blocks": lambda: [f"{b.labels['user']} {b.reason}" for b in client.list_blocks()],
         "unblock": lambda: [b.reason for b in client.unblock(labels)],
@@ -129,6 +134,8 @@ def perform(request: Any) -> dict[str, object]:
         case "mortal":
             return vars(client.create_root(root.root, [request["service"]], labels={"user": root.root}, ttl=3600))
         case "renew" | "finish" | "finishCarrier" | "stop" | "suspend" | "resume" | "block" | "blocks" | "unblock":
+            return perform_in_lifecycle(request["op"], root, request)
+        case "suspendAll" | "suspendService" | "suspendedServices" | "resumeAll" | "resumeService":
             return perform_in_lifecycle(request["op"], root, request)
         case "reauthorize":
             return vars(client.reauthorize(root))

@@ -22,6 +22,14 @@ func lifecycle(w *world) {
 	do("resume", "run", "", "run")
 	w.expect(a.decide(w.answered("k", 200)), "committed")
 
+	do("suspendAll", "", "", "acknowledged")
+	w.expect(a.begin(w.answered("wide", 200))(), "SUSPENDED")
+	do("suspendService", externalService, "", externalService)
+	do("suspendedServices", "", "", "a test", "one")
+	do("resumeAll", "", "", externalService)
+	do("resumeService", externalService, "")
+	w.expect(a.decide(w.answered("wide", 200)), "committed")
+
 	do("block", "ada", "")
 	do("blocks", "", "", "ada a test")
 	do("mortal", "ada", "FORBIDDEN")

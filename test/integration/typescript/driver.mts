@@ -108,6 +108,12 @@ function lifecycle({ key: root, epoch, token, once }: Request): Record<string, (
     suspend: async () =>
       (await client.suspend({ roots: [{ root, epoch }], reason })).map((s) => `${s.root} ${s.number} ${s.reason}`),
     resume: async () => (await client.resume({ roots: [root] })).map((each) => each.root),
+    suspendAll: async () => (await client.suspendServices({ all: true, reason })).map((s) => s.state),
+    suspendService: async () =>
+      (await client.suspendServices({ services: [root], reason: "one" })).map((s) => s.service),
+    suspendedServices: async () => (await client.listServiceSuspensions()).map((s) => s.reason),
+    resumeAll: async () => (await client.resumeServices({ all: true })).map((s) => s.service),
+    resumeService: async () => (await client.resumeServices({ services: [root] })).map((s) => s.service),
     block: async () => (await client.revoke({ labels, block: true, reason })).map((r) => r.root),
     blocks: async () => (await client.listBlocks()).map((b) => `${b.labels.user} ${b.reason}`),
     unblock: async () => (await client.unblock(labels)).map((b) => b.reason),

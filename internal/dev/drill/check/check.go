@@ -84,6 +84,7 @@ func Run(ctx context.Context, r *record.Record, product Product) (Findings, erro
 	r.Rebinds.InParallel(workers, each(j.judgeRebind))
 	r.Respawns.InParallel(workers, each(j.judgeRespawn))
 	j.judgeIsolations()
+	j.judgeSuspensions()
 	j.judgeProgress()
 	return Findings{
 		LedgerRows: j.ledgerRows.Load(), DuplicateCommits: j.duplicates.Load(), Sealed: j.sealed.Load(),

@@ -80,6 +80,7 @@ type Record struct {
 	Reconnections []Request
 	Faults        []Fault
 	Isolations    []Isolation
+	Suspensions   []Suspension
 	// Complaints are answers that no correct product gives to the drill's requests.
 	Complaints Complaints
 	Refusals   Refusals

@@ -104,6 +104,7 @@ func (w *Workload) Validate() error {
 	for i, f := range w.Faults {
 		w.validateFault(p, fmt.Sprintf("faults[%d].", i), f)
 	}
+	w.validateSuspensions(p)
 	for i, g := range w.Growths {
 		key := fmt.Sprintf("growths[%d].", i)
 		within(p, key+"at_s", g.At, 0, w.Duration)

@@ -84,6 +84,7 @@ type Workload struct {
 	Overloads     []Overload         `json:"overloads,omitempty"`
 	Faults        []Fault            `json:"faults,omitempty"`
 	Growths       []Growth           `json:"growths,omitempty"`
+	Suspensions   []Suspension       `json:"suspensions,omitempty"`
 	Hostile       []Hostile          `json:"hostile,omitempty"`
 	Reconnections []Reconnection     `json:"reconnections,omitempty"`
 	Limits        map[string]float64 `json:"limits,omitempty"`
@@ -354,6 +355,9 @@ func (w *Workload) FirstEvent() time.Duration {
 	}
 	for _, f := range w.Faults {
 		first = min(first, f.At)
+	}
+	for _, s := range w.Suspensions {
+		first = min(first, s.At)
 	}
 	for _, g := range w.Growths {
 		first = min(first, g.At)

@@ -10,6 +10,7 @@ import { permitsPage } from "./permits.js";
 import { revokePage } from "./revoke.js";
 import { rootPage } from "./root.js";
 import { rootsPage, ticked } from "./roots.js";
+import { servicesPage, suspendedBanner } from "./services.js";
 import { signInPage } from "./signin.js";
 import { button, empty, failure, named } from "./widgets.js";
 
@@ -22,6 +23,7 @@ const PAGES = new Map([
   ["revoke", { tab: "Roots", open: revokePage }],
   ["incidents", { tab: "Incidents", open: incidentsPage }],
   ["incident", { tab: "Incidents", open: incidentPage }],
+  ["services", { tab: "Services", open: servicesPage }],
   ["blocks", { tab: "Blocks", open: blocksPage }],
   ["permits", { tab: "Permits", open: permitsPage }],
   ["cluster", { tab: "Cluster", open: clusterPage }],
@@ -31,7 +33,7 @@ let visit = new AbortController();
 
 /** @param {string | undefined} current */
 function navigation(current) {
-  const tabs = ["Roots", "Incidents", "Blocks", "Permits", "Cluster"].map((tab) =>
+  const tabs = ["Roots", "Incidents", "Services", "Blocks", "Permits", "Cluster"].map((tab) =>
     el("a", { href: address(tab.toLowerCase()), ariaCurrent: tab === current ? "page" : null }, tab),
   );
   const signOut = button(
@@ -61,6 +63,7 @@ async function route(refusal) {
     ticked.clear();
     return signInPage(page, signal, refusal);
   }
+  page.before(suspendedBanner(signal));
   if (!found) return fill(page, empty("There is no such page", "Choose one at the top."));
   try {
     await found.open(page, signal, new URLSearchParams(query));

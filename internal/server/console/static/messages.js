@@ -14,6 +14,11 @@
  *   stop?: (RootEpoch & {carrier: string, name: string}) | null}} Revocation
  * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string, state: string,
  *   others: Suspension[]}} Suspension
+ * @typedef {{service: string, suspendedBy: string, reason: string, suspendedAt: string, state: string,
+ *   openPermits: number, observed: string[]}} ServiceSuspension
+ * @typedef {{services?: string[], all?: boolean, requestId: string, waitMs?: number}} ServicesRequest
+ * @typedef {{clusterId: string, version: string, services: {name: string, removed: boolean}[],
+ *   suspended?: {all: boolean, services: string[]} | null}} ClusterMap
  * @typedef {RootEpoch & {state: string, suspending: boolean}} Holder
  * @typedef {{id: string, name: string, listedBy: RootEpoch[], holders: Holder[], keeper?: Holder | null,
  *   abandoned: boolean}} SharedCarrier
@@ -71,6 +76,10 @@
  *     {roots: Root[], nextPageToken: string, undecided: number, notRevocable: number}],
  *   "Authority/GetStopReport": [{roots: RootEpoch[]}, StopReport],
  *   "Authority/ParseLabels": [{text: string}, {labels: Record<string, string>}],
+ *   "Authority/SuspendServices": [ServicesRequest & {reason: string}, {}],
+ *   "Authority/ResumeServices": [ServicesRequest & {suspendedBy: string}, {}],
+ *   "Authority/ListServiceSuspensions": [{}, {suspensions: ServiceSuspension[]}],
+ *   "Cluster/GetMap": [{knownVersion?: string}, {map: ClusterMap}],
  *   "Authority/ListBlocks": [{labels?: Record<string, string>}, {blocks: Block[]}],
  *   "Authority/Unblock": [{labels: Record<string, string>, requestId: string}, {}],
  *   "Authority/GetRoot": [RootEpoch, Root],
@@ -92,7 +101,6 @@
  *   "Authority/GetIncident": [{id: string}, {incident: Incident, revocations: Revocation[]}],
  *   "Authority/GetBundle": [{roots: RootEpoch[], incident: string}, {bundle: string}],
  *   "Cluster/ListSignIns": [{}, {signIns: import("./oidc.js").SignIn[]}],
- *   "Cluster/GetMap": [{}, {map: {clusterId: string}}],
  *   "Cluster/GetHealth": [{}, Health],
  *   "Cluster/GetNodeStatus": [{}, {caller: string, callerMayRevoke: boolean}],
  * }} Calls

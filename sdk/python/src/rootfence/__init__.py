@@ -8,6 +8,7 @@ from ._async_client import AsyncClient
 from ._classify import is_read_method, kind_of_status
 from ._client import Carrier, CarrierSpec, Client
 from ._errors import Error, Kind, kind_of
+from ._fleet import ServiceSuspension
 from ._guard import Guard, NotDone, ResultLost
 from ._keys import stamped_key
 from ._lifecycle import Block, Suspension
@@ -61,6 +62,7 @@ __all__ = [
     "RootEpoch",
     "RootGrant",
     "Runs",
+    "ServiceSuspension",
     "Stop",
     "Survivor",
     "Suspension",

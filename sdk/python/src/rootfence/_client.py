@@ -11,6 +11,7 @@ from typing import Literal, Self, TypeVar
 from ._cluster import Cluster
 from ._credential import Credential
 from ._errors import Error, retry
+from ._fleet import ServiceSuspension, read_service_suspensions, services_request
 from ._guard import Guard
 from ._lifecycle import (
     LEFT_OUT,
@@ -273,6 +274,40 @@ class Client:
             raise Error("INVALID", f"suspension is {suspension!r:.60}; give it a whole number, or leave it out")
         request |= narrowing("suspension", suspension) | narrowing("suspendedBy", suspended_by)
         return self._acknowledged("Resume", request, read_resumed, retry_for)
+
+    def suspend_services(
+        self,
+        *services: str,
+        reason: str,
+        all_services: bool = False,
+        request_id: str = "",
+        retry_for: float = _RETRY_FOR,
+    ) -> list[ServiceSuspension]:
+        """Pause some services, or all. It returns once nothing can commit there, under any root, until the resume.
+
+        NotAcknowledged means that effects may still land.
+        """
+        request = {**services_request(services, all_services, request_id), "reason": reason}
+        return self._acknowledged("SuspendServices", request, read_service_suspensions, retry_for)
+
+    def resume_services(
+        self,
+        *services: str,
+        all_services: bool = False,
+        suspended_by: str | LeftOut = LEFT_OUT,
+        request_id: str = "",
+        retry_for: float = _RETRY_FOR,
+    ) -> list[ServiceSuspension]:
+        """End what `suspend_services` began with the same services, and return the suspensions of other services.
+
+        It ends your own key's suspensions, or those of the key that `suspended_by` names.
+        """
+        request = services_request(services, all_services, request_id) | narrowing("suspendedBy", suspended_by)
+        return self._acknowledged("ResumeServices", request, read_service_suspensions, retry_for)
+
+    def list_service_suspensions(self, *, retry_for: float = _RETRY_FOR) -> list[ServiceSuspension]:
+        """Say which services are suspended, and how far. The client's key needs the auditor or the revoker role."""
+        return retry(lambda: read_service_suspensions(self._authority("ListServiceSuspensions", {})), retry_for)
 
     def list_blocks(self, *, retry_for: float = _RETRY_FOR) -> list[Block]:
         """List the blocks that stand, newest first. The client's key needs the auditor or the revoker role."""

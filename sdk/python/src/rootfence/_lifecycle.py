@@ -100,25 +100,25 @@ def read_expiry(reply: Json) -> datetime:
 
 def read_any_revocations(reply: Json) -> list[Revocation]:
     """A block may match no root."""
-    return [read_revocation(each) for each in _listed(reply, "revocations")]
+    return [read_revocation(each) for each in listed(reply, "revocations")]
 
 
 def read_suspensions(reply: Json) -> list[Suspension]:
     return [
         Suspension(s["root"], s["epoch"], s["number"], s.get("suspendedBy", ""), s.get("reason", ""))
-        for s in _listed(reply, "suspensions")
+        for s in listed(reply, "suspensions")
     ]
 
 
 def read_resumed(reply: Json) -> list[RootEpoch]:
-    return [RootEpoch(each["root"], each["epoch"]) for each in _listed(reply, "resumed")]
+    return [RootEpoch(each["root"], each["epoch"]) for each in listed(reply, "resumed")]
 
 
 def read_blocks(reply: Json, name: str) -> list[Block]:
-    return [Block(b["labels"], b.get("blockedBy", ""), b.get("reason", "")) for b in _listed(reply, name)]
+    return [Block(b["labels"], b.get("blockedBy", ""), b.get("reason", "")) for b in listed(reply, name)]
 
 
-def _listed(reply: Json, name: str) -> list[Json]:
+def listed(reply: Json, name: str) -> list[Json]:
     """A node sends an empty list too, so an answer without one is not a node's."""
     if not isinstance(reply.get(name), list):
         raise unreadable(name)

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// firstWaitMs is how long a suspension of services may take before the command says how far it has come.
+const firstWaitMs = 500
+
+func (f *pauseFlags) namesServices() bool { return f.all || len(f.services) > 0 }
+
+func (f *pauseFlags) checkServices(command *cobra.Command, ids []string) error {
+	ofRoots := slices.ContainsFunc([]string{"epoch", "column", "suspension"}, command.Flags().Changed)
+	if ofRoots || f.selection.ways(ids) > 0 || f.all && len(f.services) > 0 {
+		return errors.New("nothing was changed; --service and --all hold for every root, " +
+			"so give one of them, and nothing that names roots")
+	}
+	return nil
+}
+
+func (f *pauseFlags) suspendServices(command *cobra.Command, ids []string, why string) error {
+	if err := f.checkServices(command, ids); err != nil {
+		return err
+	}
+	c, err := f.cluster.connect(command.Context())
+	if err != nil {
+		return err
+	}
+	request := &apiv1.SuspendServicesRequest{
+		Services: f.services, All: f.all, Reason: why, WaitMs: new(min(*f.waitMs, firstWaitMs)),
+	}
+	done, err := c.SuspendServices(command.Context(), request)
+	if errors.Is(err, reason.Pending) && *f.waitMs > firstWaitMs {
+		progress, _, _ := strings.Cut(reason.ToProto(err).Message, "; the suspension goes on")
+		say(command.ErrOrStderr(), "Still waiting: %s.", progress)
+		request.WaitMs = new(*f.waitMs - firstWaitMs)
+		if done, err = c.SuspendServices(command.Context(), request); reason.Of(err).Temporary() {
+			err = fmt.Errorf("%w\nthe suspension has been made, and `rootfence status` shows it", err)
+		}
+	}
+	if err != nil {
+		return notAcknowledged(err)
+	}
+	return f.output.print(command, done, func(w io.Writer) error {
+		for _, s := range done.Suspensions {
+			say(w, "Suspended %s. No root can commit there until the resume.", cmp.Or(s.Service, topology.AllServices))
+			if len(s.Observed) > 0 {
+				say(w, "In observe mode: %s. Requests without a token are refused too, "+
+					"but one that had passed may still land.", strings.Join(s.Observed, ", "))
+			}
+		}
+		return nil
+	})
+}
+
+func (f *pauseFlags) resumeServices(command *cobra.Command, ids []string, owner string) error {
+	if err := f.checkServices(command, ids); err != nil {
+		return err
+	}
+	c, err := f.cluster.connect(command.Context())
+	if err != nil {
+		return err
+	}
+	left, err := c.ResumeServices(command.Context(), &apiv1.ResumeServicesRequest{
+		Services: f.services, All: f.all, SuspendedBy: owner, WaitMs: f.waitMs,
+	})
+	if err != nil {
+		return notAcknowledged(err)
+	}
+	return f.output.print(command, left, func(w io.Writer) error {
+		say(w, "Resumed %s.", cmp.Or(strings.Join(f.services, ", "), "the fleet"))
+		saySuspended(w, left.Suspensions)
+		return nil
+	})
+}
+
+func saySuspended(w io.Writer, standing []*apiv1.ServiceSuspension) {
+	for _, s := range standing {
+		say(w, "A suspension stands for %s.", topology.SpellSuspension(s))
+	}
+}

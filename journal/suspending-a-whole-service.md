@@ -1,0 +1,29 @@
+# Suspending a whole service
+
+**The problem.** Stopping everything took a list of every root, an entry for each, and missed the roots that were created meanwhile.
+The only switch for a service was an `--allow` list that matches nothing. It covers no atomic service, and waits for no open call.
+
+**The decision.** The control group orders suspensions and resumptions, and writes the result into the map as a *step*: a number, and which services are suspended.
+A partition's leader puts each later step that it hears of into its log, and refuses effects from the moment that it knows of a suspension.
+The API sends the step straight to the partitions, and each answers once it has applied it and has no permit open. That is two commits, whatever the number of roots.
+
+| option | why not |
+|---|---|
+| Shards copy the step into their feeds, as they do for a root | A third commit, and an item from every shard for every partition. A shard without a leader would be in the way. The feed's lease would add little: a partition that is cut off from the authority loses its view anyway |
+| Only the API tells the partitions | If that node dies halfway, somebody must finish. A partition that is added later would never hear, so `service add` and `service grow` would have to be refused during an incident |
+| Only the map tells them | The acknowledgement would wait for each node's poll, and for an idle leader to wake |
+| **The API and the map both** | Chosen. The call is fast, and the map finishes what a dead caller began. Any map that has a new partition also has the steps before it, so nothing need be refused |
+
+Only the last was built, so the table has reasons and no numbers.
+
+**What the model showed.** [model/wide.pml](../model/wide.pml) has no violation in 31,865 states, and each of its seven mutants fails.
+One of them is a new leader that decides an effect before it has looked at its map, so the leader reads the map as it begins, and not only at its first step.
+
+**Smaller choices.**
+
+- A step's number is at least the wall time in milliseconds. If an operator vouches for old disks of the control group, partitions may know steps that it has forgotten. A plain counter would then be ignored until it had caught up.
+  No answer depends on the clock: a partition says whether it is suspended, and a mismatch is `OVERRULED`.
+- The control state keeps the digests of the last 1,024 changes, so that a late retry undoes nothing. The pins of roots' request ids live on shards, which this path should not need.
+- A leader reports `SUSPENDED` only after a quorum has confirmed it, as for a root. So a deposed leader cannot refuse after a resume has succeeded.
+- A root's suspension is `FORCED` if any of its permits was ever abandoned, and so is a service's. The partition counts them from cluster version 6 on. Counting earlier ones would mean reading the archive.
+- Spawns and new roots go on. They have no effect outside, and refusing them would put the shards on this path.

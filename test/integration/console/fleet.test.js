@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { fits, PHONE, scenario } from "./browser.js";
+import { admit, createRoot, openTicket, settle, spawn } from "./cluster.js";
+
+scenario("the fleet is suspended, drains and is resumed, and every page says so meanwhile", async (tab) => {
+  const worker = await spawn(await createRoot("any", ["tickets", "crm"]), "worker", "job", ["tickets", "crm"]);
+  const permit = await admit(worker, "k");
+  await tab.signIn();
+  await tab.open("services");
+  await tab.sees("No service is suspended");
+  await tab.page.getByRole("combobox").selectOption({ label: "all services" });
+  await tab.type("Why", "<b>bad</b> deploy");
+  await tab.press("Suspend…");
+  await tab.press("Suspend now");
+  await tab.sees("nothing new is admitted; calls still open: 1");
+  await tab.sees("<b>bad</b> deploy");
+  assert.equal((await openTicket(worker)).refused, "SUSPENDED");
+  await settle(permit, "committed");
+  await tab.sees("nothing can commit");
+  await tab.sees("Suspended for every root: all services.");
+  await fits(tab, "services");
+  await tab.openRoot("any");
+  await tab.sees("Suspended for every root: all services.");
+  await tab.open("services");
+  await tab.page.setViewportSize(PHONE);
+  await tab.press("Resume…");
+  await fits(tab, "phone-services");
+  const resumed = tab.page.waitForResponse((r) => r.url().endsWith("/ResumeServices") && r.ok());
+  await tab.press("End it");
+  await resumed;
+  await tab.sees("No service is suspended");
+  await tab.page.getByText("Suspended for every root:").waitFor({ state: "detached" });
+  assert.equal((await openTicket(worker)).refused, undefined);
+});
