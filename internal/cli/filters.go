@@ -30,7 +30,7 @@ var auditActions = []string{
 	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-service", "remove-webhook",
 	"repair-replica", "replace-node", "restore", "set-repair", "spread-leader", "spread-replica",
 	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-leader-zones",
-	"remove-trust", "set-provider", "set-service", "set-trust", "set-webhook",
+	"remove-trust", "resume-service", "set-provider", "set-service", "set-trust", "set-webhook", "suspend-service",
 	"settle", "signal-missed", "signal-revoked", "stop", "suspend", "tool-server", "unblock", "use-root", "vouch",
 }
 
