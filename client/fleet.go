@@ -36,3 +36,11 @@ func (c *Client) ListServiceSuspensions(
 ) (*apiv1.ServiceSuspensions, error) {
 	return c.reader("").ListServiceSuspensions(ctx, request)
 }
+
+// ConfirmEnded records a person's word that the calls of abandoned permits, or those of a lost cluster, can no longer
+// land. They then force no suspension of their service.
+func (c *Client) ConfirmEnded(
+	ctx context.Context, request *apiv1.ConfirmEndedRequest,
+) (*apiv1.ConfirmEndedResponse, error) {
+	return c.writer("").ConfirmEnded(ctx, request)
+}

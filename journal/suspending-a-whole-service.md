@@ -25,5 +25,29 @@ One of them is a new leader that decides an effect before it has looked at its m
   No answer depends on the clock: a partition says whether it is suspended, and a mismatch is `OVERRULED`.
 - The control state keeps the digests of the last 1,024 changes, so that a late retry undoes nothing. The pins of roots' request ids live on shards, which this path should not need.
 - A leader reports `SUSPENDED` only after a quorum has confirmed it, as for a root. So a deposed leader cannot refuse after a resume has succeeded.
-- A root's suspension is `FORCED` if any of its permits was ever abandoned, and so is a service's. The partition counts them from cluster version 6 on. Counting earlier ones would mean reading the archive.
 - Spawns and new roots go on. They have no effect outside, and refusing them would put the shards on this path.
+
+## Calls without an open permit
+
+The first design counted abandoned permits in the partition's record, from version 6 on. It was wrong in both directions.
+It said that nothing could commit on the data of an earlier release and after a restore, where the count was 0. And one abandoned permit forced every later suspension of its service for good.
+A root gets past that with a new epoch, but a service has no epochs.
+
+| how to find the calls | result |
+|---|---|
+| A counter from version 6 on | The false success above. The guess behind it was that older abandonments are only in the archive's rows |
+| Read the rows | A pass over the whole ledger and the archive |
+| Force every service that is older than version 6 | True, but every upgraded cluster would need a person's word for nothing |
+| **The partition's audit log** | Chosen. Every release has written `abandon` there in the same entry. It has an index by action, never leaves the nodes, and is restored. So a start reads only those events, and no new state is stored |
+
+Counting the permits that a restore abandons would not be enough: the archive lacks those of the lost cluster's last moments, and has none below version 5.
+So every restored partition of an external service is in doubt, which the map alone tells. That also covers a restore by an earlier release.
+
+| the way out | why not |
+|---|---|
+| Let `permit amend` take an abandoned row | It needs the outcome, and a permit is abandoned because nobody knows that. The row may be in the archive or from a lost cluster, where nothing can be amended |
+| Forget an abandonment after some time | The promise would rest on a time that nobody has declared |
+| One word for a whole service | A late retry would cover a permit that was abandoned meanwhile |
+| **A person's word for each attempt, and one for a lost cluster's calls** | Chosen. It is one more event in the same audit log, and repeating it changes nothing |
+
+`test/upgrade` holds this against the data of all five releases, and against restores of the last one's archive.

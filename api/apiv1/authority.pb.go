@@ -2738,7 +2738,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04stop\x18\x90\x03 \x01(\tR\x04stop\x12\x1b\n" +
 	"\bfinished\x18\x91\x03 \x01(\bR\bfinished\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\x8b\x19\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xe2\x19\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2758,7 +2758,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x06Resume\x12\x1b.rootfence.v1.ResumeRequest\x1a\x1c.rootfence.v1.ResumeResponse\x12Y\n" +
 	"\x0fSuspendServices\x12$.rootfence.v1.SuspendServicesRequest\x1a .rootfence.v1.ServiceSuspensions\x12W\n" +
 	"\x0eResumeServices\x12#.rootfence.v1.ResumeServicesRequest\x1a .rootfence.v1.ServiceSuspensions\x12[\n" +
-	"\x0eAbandonPermits\x12#.rootfence.v1.AbandonPermitsRequest\x1a$.rootfence.v1.AbandonPermitsResponse\x12H\n" +
+	"\x0eAbandonPermits\x12#.rootfence.v1.AbandonPermitsRequest\x1a$.rootfence.v1.AbandonPermitsResponse\x12U\n" +
+	"\fConfirmEnded\x12!.rootfence.v1.ConfirmEndedRequest\x1a\".rootfence.v1.ConfirmEndedResponse\x12H\n" +
 	"\fSettlePermit\x12!.rootfence.v1.SettlePermitRequest\x1a\x15.rootfence.v1.Receipt\x12O\n" +
 	"\n" +
 	"AttestExit\x12\x1f.rootfence.v1.AttestExitRequest\x1a .rootfence.v1.AttestExitResponse\x12H\n" +
@@ -2855,28 +2856,30 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*ResumeRequest)(nil),                 // 54: rootfence.v1.ResumeRequest
 	(*SuspendServicesRequest)(nil),        // 55: rootfence.v1.SuspendServicesRequest
 	(*ResumeServicesRequest)(nil),         // 56: rootfence.v1.ResumeServicesRequest
-	(*ListBlocksRequest)(nil),             // 57: rootfence.v1.ListBlocksRequest
-	(*ListServiceSuspensionsRequest)(nil), // 58: rootfence.v1.ListServiceSuspensionsRequest
-	(*commonv1.ListPermitsRequest)(nil),   // 59: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 60: rootfence.v1.GetActivityRequest
-	(*GetStopReportRequest)(nil),          // 61: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 62: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 63: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 64: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 65: rootfence.v1.RenewResponse
-	(*FinishCarrierResponse)(nil),         // 66: rootfence.v1.FinishCarrierResponse
-	(*UnblockResponse)(nil),               // 67: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 68: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 69: rootfence.v1.ResumeResponse
-	(*ServiceSuspensions)(nil),            // 70: rootfence.v1.ServiceSuspensions
-	(*ListBlocksResponse)(nil),            // 71: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 72: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 73: rootfence.v1.Activity
-	(*StopReport)(nil),                    // 74: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 75: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 76: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 77: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 78: rootfence.v1.GetBundleResponse
+	(*ConfirmEndedRequest)(nil),           // 57: rootfence.v1.ConfirmEndedRequest
+	(*ListBlocksRequest)(nil),             // 58: rootfence.v1.ListBlocksRequest
+	(*ListServiceSuspensionsRequest)(nil), // 59: rootfence.v1.ListServiceSuspensionsRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 60: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 61: rootfence.v1.GetActivityRequest
+	(*GetStopReportRequest)(nil),          // 62: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 63: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 64: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 65: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 66: rootfence.v1.RenewResponse
+	(*FinishCarrierResponse)(nil),         // 67: rootfence.v1.FinishCarrierResponse
+	(*UnblockResponse)(nil),               // 68: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 69: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 70: rootfence.v1.ResumeResponse
+	(*ServiceSuspensions)(nil),            // 71: rootfence.v1.ServiceSuspensions
+	(*ConfirmEndedResponse)(nil),          // 72: rootfence.v1.ConfirmEndedResponse
+	(*ListBlocksResponse)(nil),            // 73: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 74: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 75: rootfence.v1.Activity
+	(*StopReport)(nil),                    // 76: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 77: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 78: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 79: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 80: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	39, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2924,70 +2927,72 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	55, // 42: rootfence.v1.Authority.SuspendServices:input_type -> rootfence.v1.SuspendServicesRequest
 	56, // 43: rootfence.v1.Authority.ResumeServices:input_type -> rootfence.v1.ResumeServicesRequest
 	23, // 44: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	19, // 45: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	21, // 46: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
-	20, // 47: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	45, // 48: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	45, // 49: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	27, // 50: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	45, // 51: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
-	28, // 52: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	30, // 53: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	32, // 54: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	45, // 55: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	35, // 56: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	57, // 57: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	58, // 58: rootfence.v1.Authority.ListServiceSuspensions:input_type -> rootfence.v1.ListServiceSuspensionsRequest
-	45, // 59: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	59, // 60: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	60, // 61: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	61, // 62: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	62, // 63: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	63, // 64: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	64, // 65: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	30, // 66: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 67: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 68: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	65, // 69: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 70: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	66, // 71: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
-	6,  // 72: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 73: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 74: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 75: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 76: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	18, // 77: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
-	17, // 78: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
-	67, // 79: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	68, // 80: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	69, // 81: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	70, // 82: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
-	70, // 83: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
-	24, // 84: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	47, // 85: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	22, // 86: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
-	47, // 87: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	46, // 88: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	25, // 89: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 90: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	26, // 91: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
-	29, // 92: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	31, // 93: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	33, // 94: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	34, // 95: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	36, // 96: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	71, // 97: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	70, // 98: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
-	38, // 99: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	72, // 100: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	73, // 101: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	74, // 102: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	75, // 103: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	76, // 104: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	77, // 105: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	78, // 106: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	67, // [67:107] is the sub-list for method output_type
-	27, // [27:67] is the sub-list for method input_type
+	57, // 45: rootfence.v1.Authority.ConfirmEnded:input_type -> rootfence.v1.ConfirmEndedRequest
+	19, // 46: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	21, // 47: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
+	20, // 48: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	45, // 49: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	45, // 50: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	27, // 51: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	45, // 52: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
+	28, // 53: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	30, // 54: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	32, // 55: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	45, // 56: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	35, // 57: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	58, // 58: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	59, // 59: rootfence.v1.Authority.ListServiceSuspensions:input_type -> rootfence.v1.ListServiceSuspensionsRequest
+	45, // 60: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	60, // 61: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	61, // 62: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	62, // 63: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	63, // 64: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	64, // 65: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	65, // 66: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	30, // 67: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 68: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 69: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	66, // 70: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 71: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	67, // 72: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
+	6,  // 73: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 74: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 75: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 76: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 77: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	18, // 78: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
+	17, // 79: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
+	68, // 80: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	69, // 81: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	70, // 82: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	71, // 83: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
+	71, // 84: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
+	24, // 85: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	72, // 86: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
+	47, // 87: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	22, // 88: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
+	47, // 89: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	46, // 90: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	25, // 91: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 92: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	26, // 93: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	29, // 94: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	31, // 95: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	33, // 96: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	34, // 97: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	36, // 98: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	73, // 99: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	71, // 100: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
+	38, // 101: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	74, // 102: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	75, // 103: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	76, // 104: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	77, // 105: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	78, // 106: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	79, // 107: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	80, // 108: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	68, // [68:109] is the sub-list for method output_type
+	27, // [27:68] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name

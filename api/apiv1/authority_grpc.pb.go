@@ -38,6 +38,7 @@ const (
 	Authority_SuspendServices_FullMethodName        = "/rootfence.v1.Authority/SuspendServices"
 	Authority_ResumeServices_FullMethodName         = "/rootfence.v1.Authority/ResumeServices"
 	Authority_AbandonPermits_FullMethodName         = "/rootfence.v1.Authority/AbandonPermits"
+	Authority_ConfirmEnded_FullMethodName           = "/rootfence.v1.Authority/ConfirmEnded"
 	Authority_SettlePermit_FullMethodName           = "/rootfence.v1.Authority/SettlePermit"
 	Authority_AttestExit_FullMethodName             = "/rootfence.v1.Authority/AttestExit"
 	Authority_AmendOutcome_FullMethodName           = "/rootfence.v1.Authority/AmendOutcome"
@@ -106,6 +107,9 @@ type AuthorityClient interface {
 	ResumeServices(ctx context.Context, in *ResumeServicesRequest, opts ...grpc.CallOption) (*ServiceSuspensions, error)
 	// Needs the revoker role.
 	AbandonPermits(ctx context.Context, in *AbandonPermitsRequest, opts ...grpc.CallOption) (*AbandonPermitsResponse, error)
+	// Records a person's word that abandoned permits' calls, or a lost cluster's, can no longer land. They then force
+	// no suspension of their service. No ledger, revoke or certificate changes. Needs the role of SuspendServices.
+	ConfirmEnded(ctx context.Context, in *ConfirmEndedRequest, opts ...grpc.CallOption) (*ConfirmEndedResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
 	SettlePermit(ctx context.Context, in *SettlePermitRequest, opts ...grpc.CallOption) (*commonv1.Receipt, error)
 	// Says that containers have exited, so that the holders in them have stopped. It needs the attester role.
@@ -337,6 +341,16 @@ func (c *authorityClient) AbandonPermits(ctx context.Context, in *AbandonPermits
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AbandonPermitsResponse)
 	err := c.cc.Invoke(ctx, Authority_AbandonPermits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) ConfirmEnded(ctx context.Context, in *ConfirmEndedRequest, opts ...grpc.CallOption) (*ConfirmEndedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmEndedResponse)
+	err := c.cc.Invoke(ctx, Authority_ConfirmEnded_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -616,6 +630,9 @@ type AuthorityServer interface {
 	ResumeServices(context.Context, *ResumeServicesRequest) (*ServiceSuspensions, error)
 	// Needs the revoker role.
 	AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error)
+	// Records a person's word that abandoned permits' calls, or a lost cluster's, can no longer land. They then force
+	// no suspension of their service. No ledger, revoke or certificate changes. Needs the role of SuspendServices.
+	ConfirmEnded(context.Context, *ConfirmEndedRequest) (*ConfirmEndedResponse, error)
 	// Settles a permit on a person's word. Needs the revoker role.
 	SettlePermit(context.Context, *SettlePermitRequest) (*commonv1.Receipt, error)
 	// Says that containers have exited, so that the holders in them have stopped. It needs the attester role.
@@ -714,6 +731,9 @@ func (UnimplementedAuthorityServer) ResumeServices(context.Context, *ResumeServi
 }
 func (UnimplementedAuthorityServer) AbandonPermits(context.Context, *AbandonPermitsRequest) (*AbandonPermitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonPermits not implemented")
+}
+func (UnimplementedAuthorityServer) ConfirmEnded(context.Context, *ConfirmEndedRequest) (*ConfirmEndedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmEnded not implemented")
 }
 func (UnimplementedAuthorityServer) SettlePermit(context.Context, *SettlePermitRequest) (*commonv1.Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method SettlePermit not implemented")
@@ -1104,6 +1124,24 @@ func _Authority_AbandonPermits_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AuthorityServer).AbandonPermits(ctx, req.(*AbandonPermitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_ConfirmEnded_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmEndedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).ConfirmEnded(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_ConfirmEnded_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).ConfirmEnded(ctx, req.(*ConfirmEndedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1567,6 +1605,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbandonPermits",
 			Handler:    _Authority_AbandonPermits_Handler,
+		},
+		{
+			MethodName: "ConfirmEnded",
+			Handler:    _Authority_ConfirmEnded_Handler,
 		},
 		{
 			MethodName: "SettlePermit",

@@ -180,6 +180,114 @@ func (x *ResumeServicesRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+// It needs attempt_ids, lost_at or all_lost. Repeating it changes nothing.
+type ConfirmEndedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of abandoned permits. They are the targets of the audit log's "abandon" events.
+	AttemptIds []string `protobuf:"bytes,1,rep,name=attempt_ids,json=attemptIds,proto3" json:"attempt_ids,omitempty"`
+	// In a restored cluster: every call that a lost cluster had under way at these services, or at all.
+	LostAt  []string `protobuf:"bytes,2,rep,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	AllLost bool     `protobuf:"varint,3,opt,name=all_lost,json=allLost,proto3" json:"all_lost,omitempty"`
+	// Required. It says how you know, for the audit log.
+	Note          string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmEndedRequest) Reset() {
+	*x = ConfirmEndedRequest{}
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmEndedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmEndedRequest) ProtoMessage() {}
+
+func (x *ConfirmEndedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmEndedRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmEndedRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConfirmEndedRequest) GetAttemptIds() []string {
+	if x != nil {
+		return x.AttemptIds
+	}
+	return nil
+}
+
+func (x *ConfirmEndedRequest) GetLostAt() []string {
+	if x != nil {
+		return x.LostAt
+	}
+	return nil
+}
+
+func (x *ConfirmEndedRequest) GetAllLost() bool {
+	if x != nil {
+		return x.AllLost
+	}
+	return false
+}
+
+func (x *ConfirmEndedRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type ConfirmEndedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmEndedResponse) Reset() {
+	*x = ConfirmEndedResponse{}
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmEndedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmEndedResponse) ProtoMessage() {}
+
+func (x *ConfirmEndedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmEndedResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmEndedResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{3}
+}
+
 type ListServiceSuspensionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -188,7 +296,7 @@ type ListServiceSuspensionsRequest struct {
 
 func (x *ListServiceSuspensionsRequest) Reset() {
 	*x = ListServiceSuspensionsRequest{}
-	mi := &file_rootfence_v1_fleet_proto_msgTypes[2]
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +308,7 @@ func (x *ListServiceSuspensionsRequest) String() string {
 func (*ListServiceSuspensionsRequest) ProtoMessage() {}
 
 func (x *ListServiceSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_fleet_proto_msgTypes[2]
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +321,7 @@ func (x *ListServiceSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServiceSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*ListServiceSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 type ServiceSuspensions struct {
@@ -226,7 +334,7 @@ type ServiceSuspensions struct {
 
 func (x *ServiceSuspensions) Reset() {
 	*x = ServiceSuspensions{}
-	mi := &file_rootfence_v1_fleet_proto_msgTypes[3]
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +346,7 @@ func (x *ServiceSuspensions) String() string {
 func (*ServiceSuspensions) ProtoMessage() {}
 
 func (x *ServiceSuspensions) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_fleet_proto_msgTypes[3]
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +359,7 @@ func (x *ServiceSuspensions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSuspensions.ProtoReflect.Descriptor instead.
 func (*ServiceSuspensions) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServiceSuspensions) GetSuspensions() []*ServiceSuspension {
@@ -271,13 +379,14 @@ type ServiceSuspension struct {
 	SuspendedAt string                 `protobuf:"bytes,5,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
 	// "pending": some partition may still admit new effects.
 	// "draining": nothing new is admitted, but the effects of open permits may still land.
-	// "forced": no permit is open, but the effect of an abandoned one may still land.
+	// "forced": no permit is open, but an abandoned permit's call or a lost cluster's may still land. See ConfirmEnded.
 	// "acknowledged": nothing can commit.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
-	// The first few partitions that it waits for.
-	WaitingOn        []*commonv1.Wait `protobuf:"bytes,7,rep,name=waiting_on,json=waitingOn,proto3" json:"waiting_on,omitempty"`
-	OpenPermits      uint32           `protobuf:"varint,8,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
-	AbandonedPermits uint32           `protobuf:"varint,9,opt,name=abandoned_permits,json=abandonedPermits,proto3" json:"abandoned_permits,omitempty"`
+	// The first few partitions that it waits for. Their steps are "fence", "permit", "abandoned" and "lost".
+	WaitingOn   []*commonv1.Wait `protobuf:"bytes,7,rep,name=waiting_on,json=waitingOn,proto3" json:"waiting_on,omitempty"`
+	OpenPermits uint32           `protobuf:"varint,8,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
+	// Those whose calls nobody has confirmed to have ended.
+	AbandonedPermits uint32 `protobuf:"varint,9,opt,name=abandoned_permits,json=abandonedPermits,proto3" json:"abandoned_permits,omitempty"`
 	// Its services that are in observe mode. A request without a token that has passed there may still land.
 	Observed      []string `protobuf:"bytes,10,rep,name=observed,proto3" json:"observed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -286,7 +395,7 @@ type ServiceSuspension struct {
 
 func (x *ServiceSuspension) Reset() {
 	*x = ServiceSuspension{}
-	mi := &file_rootfence_v1_fleet_proto_msgTypes[4]
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +407,7 @@ func (x *ServiceSuspension) String() string {
 func (*ServiceSuspension) ProtoMessage() {}
 
 func (x *ServiceSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_fleet_proto_msgTypes[4]
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +420,7 @@ func (x *ServiceSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSuspension.ProtoReflect.Descriptor instead.
 func (*ServiceSuspension) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ServiceSuspension) GetService() string {
@@ -398,7 +507,7 @@ type SuspendedServices struct {
 
 func (x *SuspendedServices) Reset() {
 	*x = SuspendedServices{}
-	mi := &file_rootfence_v1_fleet_proto_msgTypes[5]
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +519,7 @@ func (x *SuspendedServices) String() string {
 func (*SuspendedServices) ProtoMessage() {}
 
 func (x *SuspendedServices) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_fleet_proto_msgTypes[5]
+	mi := &file_rootfence_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +532,7 @@ func (x *SuspendedServices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendedServices.ProtoReflect.Descriptor instead.
 func (*SuspendedServices) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SuspendedServices) GetStep() uint64 {
@@ -469,7 +578,14 @@ const file_rootfence_v1_fleet_proto_rawDesc = "" +
 	"\fsuspended_by\x18\x04 \x01(\tR\vsuspendedBy\x12\x1c\n" +
 	"\await_ms\x18\x05 \x01(\rH\x00R\x06waitMs\x88\x01\x01B\n" +
 	"\n" +
-	"\b_wait_ms\"\x1f\n" +
+	"\b_wait_ms\"~\n" +
+	"\x13ConfirmEndedRequest\x12\x1f\n" +
+	"\vattempt_ids\x18\x01 \x03(\tR\n" +
+	"attemptIds\x12\x17\n" +
+	"\alost_at\x18\x02 \x03(\tR\x06lostAt\x12\x19\n" +
+	"\ball_lost\x18\x03 \x01(\bR\aallLost\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\tR\x04note\"\x16\n" +
+	"\x14ConfirmEndedResponse\"\x1f\n" +
 	"\x1dListServiceSuspensionsRequest\"W\n" +
 	"\x12ServiceSuspensions\x12A\n" +
 	"\vsuspensions\x18\x01 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\"\xd2\x02\n" +
@@ -503,19 +619,21 @@ func file_rootfence_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_fleet_proto_rawDescData
 }
 
-var file_rootfence_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rootfence_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_rootfence_v1_fleet_proto_goTypes = []any{
 	(*SuspendServicesRequest)(nil),        // 0: rootfence.v1.SuspendServicesRequest
 	(*ResumeServicesRequest)(nil),         // 1: rootfence.v1.ResumeServicesRequest
-	(*ListServiceSuspensionsRequest)(nil), // 2: rootfence.v1.ListServiceSuspensionsRequest
-	(*ServiceSuspensions)(nil),            // 3: rootfence.v1.ServiceSuspensions
-	(*ServiceSuspension)(nil),             // 4: rootfence.v1.ServiceSuspension
-	(*SuspendedServices)(nil),             // 5: rootfence.v1.SuspendedServices
-	(*commonv1.Wait)(nil),                 // 6: rootfence.v1.Wait
+	(*ConfirmEndedRequest)(nil),           // 2: rootfence.v1.ConfirmEndedRequest
+	(*ConfirmEndedResponse)(nil),          // 3: rootfence.v1.ConfirmEndedResponse
+	(*ListServiceSuspensionsRequest)(nil), // 4: rootfence.v1.ListServiceSuspensionsRequest
+	(*ServiceSuspensions)(nil),            // 5: rootfence.v1.ServiceSuspensions
+	(*ServiceSuspension)(nil),             // 6: rootfence.v1.ServiceSuspension
+	(*SuspendedServices)(nil),             // 7: rootfence.v1.SuspendedServices
+	(*commonv1.Wait)(nil),                 // 8: rootfence.v1.Wait
 }
 var file_rootfence_v1_fleet_proto_depIdxs = []int32{
-	4, // 0: rootfence.v1.ServiceSuspensions.suspensions:type_name -> rootfence.v1.ServiceSuspension
-	6, // 1: rootfence.v1.ServiceSuspension.waiting_on:type_name -> rootfence.v1.Wait
+	6, // 0: rootfence.v1.ServiceSuspensions.suspensions:type_name -> rootfence.v1.ServiceSuspension
+	8, // 1: rootfence.v1.ServiceSuspension.waiting_on:type_name -> rootfence.v1.Wait
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -536,7 +654,7 @@ func file_rootfence_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_fleet_proto_rawDesc), len(file_rootfence_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,7 +25,7 @@ import (
 // auditActions has every action that an audit log records.
 var auditActions = []string{
 	"abandon", "add-node", "add-service", "amend", "attest-exit",
-	"block", "create-key", "create-root", "declare", "end-secrets",
+	"block", "confirm-ended", "create-key", "create-root", "declare", "end-secrets",
 	"grow-service", "hold-requests", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind",
 	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-service", "remove-webhook",
 	"repair-replica", "replace-node", "restore", "set-repair", "spread-leader", "spread-replica",

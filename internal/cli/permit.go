@@ -23,7 +23,8 @@ func newPermitCommand() *cobra.Command {
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.AddCommand(newAdmitCommand(cluster, output), newCheckPermitCommand(cluster, output),
 		newSettleCommand(cluster, output), newAttestCommand(cluster, output),
-		newPermitListCommand(cluster, output), newAbandonCommand(cluster, output), newAmendCommand(cluster, output))
+		newPermitListCommand(cluster, output), newAbandonCommand(cluster, output), newAmendCommand(cluster, output),
+		newConfirmEndedCommand(cluster, output))
 	return command
 }
 

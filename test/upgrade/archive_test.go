@@ -67,5 +67,8 @@ func TestAReleasesArchiveIsRestored(t *testing.T) {
 		if pages == 0 {
 			s.t.Error("the record has no rows")
 		}
+		restored.confirmOldAbandonments()
+		restored.confirmLostCalls()
+		restored.suspendAll("")
 	})
 }

@@ -87,7 +87,9 @@ func takeOver(t *testing.T, r release, end string) {
 		envelopes[root] = s.envelope(root, 1)
 		s.checkSurvivors(root)
 	}
+	s.confirmOldAbandonments()
 	s.destroySigningKeys()
+	s.suspendAll("")
 	s.repeatCertificates()
 	for root, envelope := range envelopes {
 		if s.envelope(root, 1) != envelope {

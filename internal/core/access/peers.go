@@ -89,7 +89,7 @@ func (p Peers) mayAsk(from topology.NodeID, to *topology.Group, request proto.Me
 		return p.Hosts(from, request.Service) || p.IsAuthority(from)
 	case *pb.NoteSecrets:
 		return p.Hosts(from, request.Service) || p.IsAuthority(from)
-	case *pb.Deliver, *pb.AwaitServiceStep:
+	case *pb.Deliver, *pb.AwaitServiceStep, *pb.ConfirmEnded:
 		return p.IsAuthority(from)
 	}
 	return to.Kind == topology.KindSink && p.Hosts(from, to.Service) || p.IsAuthority(from)

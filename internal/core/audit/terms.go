@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -153,4 +154,19 @@ func (l *Log) listMatches(request *pb.ListAudit) *pb.AuditPage {
 		page.After = end
 	}
 	return page
+}
+
+// WithAction returns the events of an action, oldest first. It is for a log whose blocks never leave for the archive.
+func (l *Log) WithAction(action string) iter.Seq[*apiv1.AuditEvent] {
+	return func(yield func(*apiv1.AuditEvent) bool) {
+		for after, more := uint64(0), true; more; {
+			page := l.listMatches(&pb.ListAudit{Action: action, After: after})
+			after, more = page.After, page.More
+			for i, event := range page.Events {
+				if after = page.Numbers[i]; !yield(event) {
+					return
+				}
+			}
+		}
+	}
 }

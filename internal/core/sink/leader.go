@@ -105,6 +105,8 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		r.takeAwaitSteps(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitServiceStep:
 		r.takeAwaitServiceStep(request, replica.AnswerTo(request, reply))
+	case *pb.ConfirmEnded:
+		r.takeConfirmEnded(request, replica.AnswerTo(request, reply))
 	case *pb.AwaitFence:
 		r.takeAwaitFence(request, replica.AnswerTo(request, reply))
 	case *pb.GetAmendments:

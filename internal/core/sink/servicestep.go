@@ -128,7 +128,10 @@ func (r *role) answerServiceSteps(now replica.Instant) replica.Instant {
 func (m *machine) serviceStepReached() *pb.ServiceStepReached {
 	out := &pb.ServiceStepReached{
 		Applied: m.record.ServiceStep, OpenPermits: uint32(m.permits.order.open),
-		AbandonedPermits: m.record.AbandonedPermits,
+		AbandonedPermits: uint32(len(m.strays.mayLand)), LostCallsEnded: m.strays.ended[m.names.lostCalls()],
+	}
+	if len(m.strays.mayLand) > 0 {
+		out.AbandonedAttemptId = m.strays.mayLand[0]
 	}
 	for oldest := range m.permits.order.all() {
 		out.AttemptId, out.Carrier = m.names.AttemptID(oldest.attempt), oldest.carrier.String()

@@ -1,6 +1,7 @@
 package sink_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,4 +77,35 @@ func TestAPartitionLearnsAServicesSuspensionFromTheMap(t *testing.T) {
 	w.Expect(abandon, sink.Recorded)
 	reached = takeServiceStep(w, mail, 1, true)
 	w.Check(reached.OpenPermits == 0 && reached.AbandonedPermits == 1, "it says %v", reached)
+}
+
+func TestAnAbandonedPermitCountsUntilItsEndIsConfirmed(t *testing.T) {
+	w := coretest.NewWorld(t)
+	carrier := w.Carrier(w.Root("run", 0, "mail"), "c", "mail")
+	mail := partitionFor(w, "mail", carrier)
+	const abandoned = 1100 // More than a block of the audit log.
+	var ids []string
+	for i := range abandoned {
+		op := w.Permit(carrier, fmt.Sprint("k", i), ident.Abandoned)
+		w.Expect(op, sink.Recorded)
+		ids = append(ids, sink.Names{Cluster: coretest.Cluster, Group: mail}.AttemptID(op.Attempt))
+	}
+	expect := func(count uint32, oldest string) {
+		t.Helper()
+		for range 2 {
+			got := takeServiceStep(w, mail, 1, true)
+			w.Check(got.AbandonedPermits == count && got.AbandonedAttemptId == oldest, "it says %v", got)
+			w.Restart()
+		}
+	}
+	_, err := w.Send(mail, &pb.ConfirmEnded{AttemptIds: []string{ids[0], ids[0] + "0000"}}).Wait()
+	w.Want(err, reason.NotFound)
+	w.Ask(mail, &pb.ConfirmEnded{AttemptIds: ids, DryRun: true})
+	expect(abandoned, ids[0])
+	w.Ask(mail, &pb.ConfirmEnded{AttemptIds: ids[:abandoned-1]})
+	expect(1, ids[abandoned-1])
+	w.Ask(mail, &pb.ConfirmEnded{AttemptIds: ids, Actor: "second"})
+	expect(0, "")
+	events := w.Ask(mail, &pb.ListAudit{Actor: "second"}).(*pb.AuditPage).Events
+	w.Check(len(events) == 1, "a repeated word has made %d events", len(events))
 }

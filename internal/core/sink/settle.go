@@ -44,10 +44,8 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 			person, note = op.Holder, op.ExternalRef
 		}
 		row.ExternalRef = slices.Concat([]byte("abandoned by "), person, []byte(": "), note)
-		m.auditAttempt("abandon", row, person, string(note))
-		if at.version >= topology.SixthVersion {
-			m.record.AbandonedPermits++
-		}
+		m.auditAttempt(actionAbandon, row, person, string(note))
+		m.strays.add(m.names.AttemptID(row.Attempt))
 	case len(op.SettledBy) > 0:
 		m.auditAttempt("settle", row, op.SettledBy, op.Outcome.String()+": "+string(op.Note))
 	}

@@ -28,6 +28,8 @@ type serviceAnswers struct {
 type partitionAnswer struct {
 	group *topology.Group
 	asked *pb.ServiceStep
+	// restored says that a lost cluster may have had permits open in it.
+	restored bool
 	// reached is nil if it gave no answer.
 	reached *pb.ServiceStepReached
 }
@@ -55,6 +57,8 @@ func (a *Server) followServiceStep(
 			partitions = append(partitions, partitionAnswer{
 				group: &topology.Group{ID: topology.GroupID(g.Id), Name: g.Name, Service: g.Service},
 				asked: &pb.ServiceStep{Step: s.GetStep(), Suspended: topology.Covers(s, g.Service)},
+
+				restored: mayHaveLostCalls(state.Map, g),
 			})
 		}
 	}
@@ -93,7 +97,7 @@ func (answers serviceAnswers) describeEach(standing []*apiv1.ServiceSuspension) 
 // describe returns a copy of the suspension that says how far it has come.
 func (answers serviceAnswers) describe(standing *apiv1.ServiceSuspension) *apiv1.ServiceSuspension {
 	s := proto.CloneOf(standing)
-	var admitting, draining []*apiv1.Wait
+	var admitting, draining, strays []*apiv1.Wait
 	for _, p := range answers.partitions {
 		service := p.group.Service
 		wait := &apiv1.Wait{Step: "fence", Service: service, Group: p.group.Name}
@@ -105,6 +109,12 @@ func (answers serviceAnswers) describe(standing *apiv1.ServiceSuspension) *apiv1
 		case p.isDraining():
 			wait.Step, wait.Carrier, wait.AttemptId = "permit", p.reached.Carrier, p.reached.AttemptId
 			draining = append(draining, wait)
+		case p.reached.GetAbandonedPermits() > 0:
+			wait.Step, wait.AttemptId = "abandoned", p.reached.AbandonedAttemptId
+			strays = append(strays, wait)
+		case p.restored && !p.reached.GetLostCallsEnded():
+			wait.Step = "lost"
+			strays = append(strays, wait)
 		}
 		s.OpenPermits += p.reached.GetOpenPermits()
 		s.AbandonedPermits += p.reached.GetAbandonedPermits()
@@ -118,12 +128,12 @@ func (answers serviceAnswers) describe(standing *apiv1.ServiceSuspension) *apiv1
 		s.State = revocation.HoldPending
 	case len(draining) > 0:
 		s.State = revocation.HoldDraining
-	case s.AbandonedPermits > 0:
+	case len(strays) > 0:
 		s.State = revocation.HoldForced
 	default:
 		s.State = revocation.HoldAcknowledged
 	}
-	waits := slices.Concat(admitting, draining)
+	waits := slices.Concat(admitting, draining, strays)
 	s.WaitingOn = waits[:min(len(waits), maxServiceWaits)]
 	return s
 }

@@ -3,6 +3,7 @@ package authorityapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,10 +81,22 @@ func concludeSuspendServices(answers serviceAnswers, nonePasses bool) error {
 		return reason.Pending.Errorf("nothing new is admitted, but effects may still land (open permits: %d; "+
 			"waiting for %s); the suspension goes on, so repeat this call", whole.OpenPermits, waits)
 	case whole.State == revocation.HoldForced:
-		return reason.Forced.Errorf("nothing new is admitted and no permit is open, but the effect of a permit that "+
-			"an operator abandoned may still land (abandoned permits: %d)", whole.AbandonedPermits)
+		return reason.Forced.Errorf("nothing new is admitted and no permit is open, but %s", spellStrays(whole))
 	}
 	return nil
+}
+
+// spellStrays says why a suspension is forced, and what ends that.
+func spellStrays(s *apiv1.ServiceSuspension) string {
+	first := s.WaitingOn[0]
+	if first.AttemptId == "" {
+		return fmt.Sprintf("this cluster was restored, and calls that the lost one had under way may still land, "+
+			"as at %s; once you know that they have ended, run `rootfence permit confirm-ended` with "+
+			"--lost-at SERVICE or --all-lost", first.Service)
+	}
+	return fmt.Sprintf("the effect of a permit that an operator abandoned may still land (abandoned permits: %d, such "+
+		"as %s; `rootfence audit --action abandon` lists them); once you know that a call has ended, "+
+		"run `rootfence permit confirm-ended ATTEMPT`", s.AbandonedPermits, first.AttemptId)
 }
 
 // ResumeServices implements apiv1.AuthorityServer.

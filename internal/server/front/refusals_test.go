@@ -216,6 +216,7 @@ func roles(u *user) {
 		{"issuer", emptyCall(u.authority.Rebind)}, {"issuer", emptyCall(u.authority.Renew)},
 		{"revoker", emptyCall(u.authority.Suspend)}, {"revoker", emptyCall(u.authority.Resume)},
 		{"revoker", emptyCall(u.authority.SuspendServices)}, {"revoker", emptyCall(u.authority.ResumeServices)},
+		{"revoker", emptyCall(u.authority.ConfirmEnded)}, {read, emptyCall(u.authority.ListServiceSuspensions)},
 		{"revoker", emptyCall(u.authority.Unblock)}, {read, emptyCall(u.authority.ListBlocks)},
 		{"revoker", emptyCall(u.authority.Revoke)}, {"revoker", emptyCall(u.authority.AbandonPermits)},
 		{read, emptyCall(u.authority.GetRevocation)}, {read, emptyCall(u.authority.GetCertificate)},

@@ -283,11 +283,15 @@ type ServiceStepReached struct {
 	Applied     *ServiceStep `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	OpenPermits uint32       `protobuf:"varint,2,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
 	// The oldest of those.
-	AttemptId        string `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	Carrier          string `protobuf:"bytes,4,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	AbandonedPermits uint32 `protobuf:"varint,5,opt,name=abandoned_permits,json=abandonedPermits,proto3" json:"abandoned_permits,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	AttemptId string `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	Carrier   string `protobuf:"bytes,4,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	// Those whose calls nobody has confirmed to have ended, and the attempt's id of the oldest.
+	AbandonedPermits   uint32 `protobuf:"varint,5,opt,name=abandoned_permits,json=abandonedPermits,proto3" json:"abandoned_permits,omitempty"`
+	AbandonedAttemptId string `protobuf:"bytes,6,opt,name=abandoned_attempt_id,json=abandonedAttemptId,proto3" json:"abandoned_attempt_id,omitempty"`
+	// A person has confirmed that the calls of the cluster from which this one was restored have ended.
+	LostCallsEnded bool `protobuf:"varint,7,opt,name=lost_calls_ended,json=lostCallsEnded,proto3" json:"lost_calls_ended,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServiceStepReached) Reset() {
@@ -355,6 +359,107 @@ func (x *ServiceStepReached) GetAbandonedPermits() uint32 {
 	return 0
 }
 
+func (x *ServiceStepReached) GetAbandonedAttemptId() string {
+	if x != nil {
+		return x.AbandonedAttemptId
+	}
+	return ""
+}
+
+func (x *ServiceStepReached) GetLostCallsEnded() bool {
+	if x != nil {
+		return x.LostCallsEnded
+	}
+	return false
+}
+
+// From an authority node, which has checked the key, to a partition. It is also an entry of its log. Reply: Empty.
+type ConfirmEnded struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AttemptIds []string               `protobuf:"bytes,1,rep,name=attempt_ids,json=attemptIds,proto3" json:"attempt_ids,omitempty"`
+	LostCalls  bool                   `protobuf:"varint,2,opt,name=lost_calls,json=lostCalls,proto3" json:"lost_calls,omitempty"`
+	Actor      string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Note       string                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	// Only say whether the partition would take it.
+	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The leader sets it.
+	TimeMs        int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmEnded) Reset() {
+	*x = ConfirmEnded{}
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmEnded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmEnded) ProtoMessage() {}
+
+func (x *ConfirmEnded) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmEnded.ProtoReflect.Descriptor instead.
+func (*ConfirmEnded) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ConfirmEnded) GetAttemptIds() []string {
+	if x != nil {
+		return x.AttemptIds
+	}
+	return nil
+}
+
+func (x *ConfirmEnded) GetLostCalls() bool {
+	if x != nil {
+		return x.LostCalls
+	}
+	return false
+}
+
+func (x *ConfirmEnded) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *ConfirmEnded) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *ConfirmEnded) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *ConfirmEnded) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 var File_rootfence_internal_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_fleet_proto_rawDesc = "" +
@@ -373,14 +478,25 @@ const file_rootfence_internal_v1_fleet_proto_rawDesc = "" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"c\n" +
 	"\x10AwaitServiceStep\x126\n" +
 	"\x04step\x18\x01 \x01(\v2\".rootfence.internal.v1.ServiceStepR\x04step\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xdb\x01\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb7\x02\n" +
 	"\x12ServiceStepReached\x12<\n" +
 	"\aapplied\x18\x01 \x01(\v2\".rootfence.internal.v1.ServiceStepR\aapplied\x12!\n" +
 	"\fopen_permits\x18\x02 \x01(\rR\vopenPermits\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x03 \x01(\tR\tattemptId\x12\x18\n" +
 	"\acarrier\x18\x04 \x01(\tR\acarrier\x12+\n" +
-	"\x11abandoned_permits\x18\x05 \x01(\rR\x10abandonedPermitsB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x11abandoned_permits\x18\x05 \x01(\rR\x10abandonedPermits\x120\n" +
+	"\x14abandoned_attempt_id\x18\x06 \x01(\tR\x12abandonedAttemptId\x12(\n" +
+	"\x10lost_calls_ended\x18\a \x01(\bR\x0elostCallsEnded\"\xaa\x01\n" +
+	"\fConfirmEnded\x12\x1f\n" +
+	"\vattempt_ids\x18\x01 \x03(\tR\n" +
+	"attemptIds\x12\x1d\n" +
+	"\n" +
+	"lost_calls\x18\x02 \x01(\bR\tlostCalls\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\tR\x04note\x12\x17\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x17\n" +
+	"\atime_ms\x18\x06 \x01(\x03R\x06timeMsB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_fleet_proto_rawDescOnce sync.Once
@@ -394,21 +510,22 @@ func file_rootfence_internal_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_fleet_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_rootfence_internal_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rootfence_internal_v1_fleet_proto_goTypes = []any{
 	(*ChangeServiceSuspensions)(nil),     // 0: rootfence.internal.v1.ChangeServiceSuspensions
 	(*ServiceSuspensionsRecord)(nil),     // 1: rootfence.internal.v1.ServiceSuspensionsRecord
 	(*ServiceStep)(nil),                  // 2: rootfence.internal.v1.ServiceStep
 	(*AwaitServiceStep)(nil),             // 3: rootfence.internal.v1.AwaitServiceStep
 	(*ServiceStepReached)(nil),           // 4: rootfence.internal.v1.ServiceStepReached
-	(*apiv1.SuspendServicesRequest)(nil), // 5: rootfence.v1.SuspendServicesRequest
-	(*apiv1.ResumeServicesRequest)(nil),  // 6: rootfence.v1.ResumeServicesRequest
-	(*apiv1.ServiceSuspension)(nil),      // 7: rootfence.v1.ServiceSuspension
+	(*ConfirmEnded)(nil),                 // 5: rootfence.internal.v1.ConfirmEnded
+	(*apiv1.SuspendServicesRequest)(nil), // 6: rootfence.v1.SuspendServicesRequest
+	(*apiv1.ResumeServicesRequest)(nil),  // 7: rootfence.v1.ResumeServicesRequest
+	(*apiv1.ServiceSuspension)(nil),      // 8: rootfence.v1.ServiceSuspension
 }
 var file_rootfence_internal_v1_fleet_proto_depIdxs = []int32{
-	5, // 0: rootfence.internal.v1.ChangeServiceSuspensions.suspend:type_name -> rootfence.v1.SuspendServicesRequest
-	6, // 1: rootfence.internal.v1.ChangeServiceSuspensions.resume:type_name -> rootfence.v1.ResumeServicesRequest
-	7, // 2: rootfence.internal.v1.ServiceSuspensionsRecord.standing:type_name -> rootfence.v1.ServiceSuspension
+	6, // 0: rootfence.internal.v1.ChangeServiceSuspensions.suspend:type_name -> rootfence.v1.SuspendServicesRequest
+	7, // 1: rootfence.internal.v1.ChangeServiceSuspensions.resume:type_name -> rootfence.v1.ResumeServicesRequest
+	8, // 2: rootfence.internal.v1.ServiceSuspensionsRecord.standing:type_name -> rootfence.v1.ServiceSuspension
 	2, // 3: rootfence.internal.v1.AwaitServiceStep.step:type_name -> rootfence.internal.v1.ServiceStep
 	2, // 4: rootfence.internal.v1.ServiceStepReached.applied:type_name -> rootfence.internal.v1.ServiceStep
 	5, // [5:5] is the sub-list for method output_type
@@ -433,7 +550,7 @@ func file_rootfence_internal_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_fleet_proto_rawDesc), len(file_rootfence_internal_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2455,11 +2455,10 @@ type PartitionRecord struct {
 	ReserveBytes map[uint32]uint64 `protobuf:"bytes,20,rep,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The archive's stream has a note of each open permit up to this attempt.
 	NotedAttempts uint64 `protobuf:"varint,55,opt,name=noted_attempts,json=notedAttempts,proto3" json:"noted_attempts,omitempty"`
-	// These two are from version 6, and the count begins with it.
-	ServiceStep      *ServiceStep `protobuf:"bytes,500,opt,name=service_step,json=serviceStep,proto3" json:"service_step,omitempty"`
-	AbandonedPermits uint32       `protobuf:"varint,501,opt,name=abandoned_permits,json=abandonedPermits,proto3" json:"abandoned_permits,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From version 6.
+	ServiceStep   *ServiceStep `protobuf:"bytes,500,opt,name=service_step,json=serviceStep,proto3" json:"service_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -2539,13 +2538,6 @@ func (x *PartitionRecord) GetServiceStep() *ServiceStep {
 		return x.ServiceStep
 	}
 	return nil
-}
-
-func (x *PartitionRecord) GetAbandonedPermits() uint32 {
-	if x != nil {
-		return x.AbandonedPermits
-	}
-	return 0
 }
 
 type PermitRecord struct {
@@ -2848,7 +2840,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.rootfence.internal.v1.GrantsR\x05value:\x028\x01\"4\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xdd\x04\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xaf\x04\n" +
 	"\x0fPartitionRecord\x12M\n" +
 	"\aapplied\x18\x01 \x03(\v23.rootfence.internal.v1.PartitionRecord.AppliedEntryR\aapplied\x12'\n" +
 	"\x0fgranting_shards\x18\x02 \x03(\rR\x0egrantingShards\x12\x1a\n" +
@@ -2856,8 +2848,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\apermits\x18\x04 \x03(\v2#.rootfence.internal.v1.PermitRecordR\apermits\x12]\n" +
 	"\rreserve_bytes\x18\x14 \x03(\v28.rootfence.internal.v1.PartitionRecord.ReserveBytesEntryR\freserveBytes\x12%\n" +
 	"\x0enoted_attempts\x187 \x01(\x04R\rnotedAttempts\x12F\n" +
-	"\fservice_step\x18\xf4\x03 \x01(\v2\".rootfence.internal.v1.ServiceStepR\vserviceStep\x12,\n" +
-	"\x11abandoned_permits\x18\xf5\x03 \x01(\rR\x10abandonedPermits\x1a:\n" +
+	"\fservice_step\x18\xf4\x03 \x01(\v2\".rootfence.internal.v1.ServiceStepR\vserviceStep\x1a:\n" +
 	"\fAppliedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +

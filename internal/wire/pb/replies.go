@@ -59,6 +59,7 @@ func (*Resume) ReplyType() *SuspensionStates       { return nil }
 func (*AwaitSteps) ReplyType() *StepsReached       { return nil }
 
 func (*ChangeServiceSuspensions) ReplyType() *ControlState { return nil }
+func (*ConfirmEnded) ReplyType() *Empty                    { return nil }
 func (*AwaitServiceStep) ReplyType() *ServiceStepReached   { return nil }
 
 // Requests to an authority shard, from another group.

@@ -21,7 +21,7 @@ const spell = (service) => service || "all services";
 function progress({ state, openPermits, observed }) {
   if (state === "draining")
     return badge("waiting", `nothing new is admitted; calls still open: ${number(openPermits)}`);
-  if (state === "forced") return badge("bad", "nothing new is admitted; an abandoned call may still land");
+  if (state === "forced") return badge("bad", "nothing new is admitted; an abandoned or lost call may still land");
   if (state !== "acknowledged") return badge("waiting", "new effects may still be admitted");
   if (observed.length > 0) return badge("caution", `requests without a token may still land at ${observed.join(", ")}`);
   return badge("good", "nothing can commit");
