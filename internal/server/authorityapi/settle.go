@@ -105,7 +105,7 @@ func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest)
 
 func checkNote(note string) error {
 	if strings.TrimSpace(note) == "" {
-		return reason.Invalid.Errorf("note is empty; say how you know, since the certificate will stand on your word")
+		return reason.Invalid.Errorf("note is empty; say how you know, since others will rely on your word")
 	}
 	return limits.Text("note", note, limits.Note)
 }
