@@ -51,3 +51,14 @@ So every restored partition of an external service is in doubt, which the map al
 | **A person's word for each attempt, and one for a lost cluster's calls** | Chosen. It is one more event in the same audit log, and repeating it changes nothing |
 
 `test/upgrade` holds this against the data of all five releases, and against restores of the last one's archive.
+
+## Runs
+
+The goal is 50 ms with 40,000 live roots under the real fleet's load, besides open permits. `rootfence drill workloads/real-fleet-suspensions.json` measures it.
+These runs had eight shared cores of a machine with a load average of 160 to 400. They were all late, so they prove nothing about speed.
+
+| run | result |
+|---|---|
+| `small/real-fleet-suspensions`, once | No violation. Its six suspensions took 14 to 54 ms, and a revoke's acknowledgement 14 ms at the median |
+| The first 24 faults of `small/fifty-faults`, with 60 suspensions of 0.4 s | No violation, and every suspension and resume succeeded. The verdict was a failure, for lateness. 3% of the effects used up their attempts on `SUSPENDED` |
+| 40,000 small roots at 3,000 effects a second, twice | No result. Both were stopped at a time limit, the second during its audit |
