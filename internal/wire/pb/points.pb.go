@@ -714,7 +714,7 @@ var File_rootfence_internal_v1_points_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\n" +
-	"\"rootfence/internal/v1/points.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x18rootfence/v1/fleet.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"X\n" +
+	"\"rootfence/internal/v1/points.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a#rootfence/internal/v1/control.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x18rootfence/v1/fleet.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"X\n" +
 	"\vSignedPoint\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
