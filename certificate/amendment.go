@@ -67,7 +67,7 @@ func (ev *evidence) amend(l *leaf, a *leafv1.Amendment) error {
 	case l.amended[a.Sequence] != nil:
 		return fmt.Errorf("row %.160q is amended twice", row)
 	case l.unamended[f] == 0:
-		return fmt.Errorf("carrier %q has more amendments than unknown outcomes", f.id)
+		return fmt.Errorf("carrier %q has more amendments than unknown outcomes", f.Carrier)
 	}
 	l.amended[a.Sequence] = f
 	l.unamended[f]--

@@ -7,22 +7,18 @@ import (
 	"strings"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
 // place is the bucket rule. The first match wins. Unfenced lists the carrier's
-// services whose partition has given no leaf.
-func (ev *evidence) place(f *facts, unfenced []string) Carrier {
-	c := Carrier{
-		ID: f.id, Name: f.Name, Kind: f.Kind, Scope: f.scope, Shared: f.sharedUnder(ev.behind),
+// services whose partition has given no leaf. It overwrites c, and leaves the ids to nameCarriers.
+func (ev *evidence) place(c *Carrier, f *facts, unfenced []string) {
+	*c = Carrier{
+		Name: f.Name, Kind: f.Kind, Scope: f.scope, Shared: f.sharedUnder(ev.behind),
 		Accepted: f.Committed, Refused: f.Refused, Read: f.Read, NotProcessed: f.NotProcessed,
 		Unknown: f.Unknown, Abandoned: f.Abandoned, Ended: f.ended,
-		Why: strings.Join(f.doubts(ev.behind, unfenced), "; "),
 	}
-	if parent := ev.find(f.Parent); parent != nil {
-		c.Parent = parent.id
-	} else if f.Parent.Ordinal != 0 {
-		c.Parent = f.Parent.String()
-	}
+	c.Why = strings.Join(f.doubts(ev.behind, unfenced), "; ")
 	switch {
 	case c.Why != "":
 		c.Bucket = Indeterminate
@@ -33,7 +29,25 @@ func (ev *evidence) place(f *facts, unfenced []string) Carrier {
 	default:
 		c.Bucket = Rejected
 	}
-	return c
+}
+
+// nameCarriers spells the ids in the findings, which are either none or one for each carrier.
+func (ev *evidence) nameCarriers(findings []Carrier) {
+	// The ids share a block of memory, of which no byte changes once it is used.
+	ids := make([]byte, 0, len(findings)*(len(ev.root)+8))
+	for i := range findings {
+		from := len(ids)
+		ids = ev.carriers[i].Carrier.AppendID(ids)
+		findings[i].ID = codec.View(ids[from:])
+	}
+	for i := range findings {
+		parent := ev.carriers[i].Parent
+		if listed := ev.find(parent); listed != nil {
+			findings[i].Parent = findings[listed.position].ID
+		} else if parent.Ordinal != 0 {
+			findings[i].Parent = parent.String()
+		}
+	}
 }
 
 // doubts lists all that makes a carrier indeterminate. Its wording is part of the format.
@@ -68,13 +82,17 @@ func someOf(services []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(services[:named], ", "), len(services)-named)
 }
 
-// judge places every carrier, and draws the verdict.
+// judge places every carrier, and draws the verdict. It keeps the findings only if c has room for them.
 func (c *Certificate) judge(ev *evidence) error {
 	unfenced := unfencedServices{ev: ev, byReach: map[reach][]string{}, all: map[string]bool{}}
 	for i := range ev.carriers {
 		f := &ev.carriers[i]
-		c.Carriers[i] = ev.place(f, unfenced.of(f))
-		c.Counts.Add(c.Carriers[i].counts())
+		var finding Carrier
+		ev.place(&finding, f, unfenced.of(f))
+		c.Counts.Add(finding.counts())
+		if len(c.Carriers) > 0 {
+			c.Carriers[i] = finding
+		}
 		// A permit abandoned under another root cannot land on this one's authority, so it forces nothing.
 		c.Forced = c.Forced || c.Final && f.Abandoned > 0
 	}
@@ -134,7 +152,7 @@ func (ev *evidence) waits(unfenced []string) []Wait {
 	}
 	for i := range ev.carriers {
 		if f := &ev.carriers[i]; f.awaitsRelease(ev.behind) {
-			waits = append(waits, Wait{Step: "release", Carrier: f.id})
+			waits = append(waits, Wait{Step: "release", Carrier: f.Carrier.String()})
 		}
 	}
 	return waits
@@ -151,10 +169,16 @@ type unfencedServices struct {
 	ev      *evidence
 	byReach map[reach][]string
 	all     map[string]bool
+	// last is the reach that was asked about last, and ofLast its answer.
+	last   reach
+	ofLast []string
 }
 
 func (u *unfencedServices) of(f *facts) []string {
 	r := reach{f.scope, f.Carrier.Birth}
+	if r == u.last {
+		return u.ofLast
+	}
 	services, known := u.byReach[r]
 	if !known {
 		for _, service := range f.Services {
@@ -164,5 +188,6 @@ func (u *unfencedServices) of(f *facts) []string {
 		}
 		u.byReach[r] = services
 	}
+	u.last, u.ofLast = r, services
 	return services
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/wire/codec"
 )
 
 // evidence is a manifest, leaves, amendments and releases that have been found to fit together.
@@ -44,9 +43,10 @@ type evidence struct {
 // facts is what the evidence holds about one carrier.
 type facts struct {
 	*Entry
-	id    string
-	scope int
-	ended Ending
+	// position is the entry's in the manifest.
+	position int
+	scope    int
+	ended    Ending
 	Outcomes
 	// Services, ascending, where it has an open permit, an unknown effect or an abandoned one.
 	openAt, unknownAt, abandonedAt []string
@@ -85,27 +85,31 @@ func wellFormed(r ident.Root) bool {
 	return r != "" && ident.RootLen(r) == len(r) && r.Name() != "" && r.Epoch() != 0
 }
 
+// isRoot is wellFormed, and quick for the root that nearly all carriers were born under.
+func (ev *evidence) isRoot(r ident.Root) bool { return r == ev.root || wellFormed(r) }
+
+// sameServices is quick for entries that share one list, as most do.
+func sameServices(a, b []string) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
+}
+
 func (ev *evidence) addManifest(manifest []Entry) error {
 	ev.displaced, ev.scopes = map[ident.Carrier]*facts{}, [][]string{}
 	scopeOf := map[string]int{}
-	// The ids share a block of memory, of which no byte changes once it is used.
-	ids := make([]byte, 0, len(manifest)*(len(ev.root)+8))
 	for i := range manifest {
 		e, f := &manifest[i], &ev.carriers[i]
-		badParent := e.Parent.Ordinal != 0 && !wellFormed(e.Parent.Birth)
-		if e.Carrier.Ordinal == 0 || !wellFormed(e.Carrier.Birth) || badParent {
+		badParent := e.Parent.Ordinal != 0 && !ev.isRoot(e.Parent.Birth)
+		if e.Carrier.Ordinal == 0 || !ev.isRoot(e.Carrier.Birth) || badParent {
 			return fmt.Errorf("entry %d of the manifest has a malformed id or parent", i)
 		}
 		if ev.find(e.Carrier) != nil {
 			return fmt.Errorf("carrier %q is in the manifest twice", e.Carrier)
 		}
-		from := len(ids)
-		ids = e.Carrier.AppendID(ids)
-		f.Entry, f.id = e, codec.View(ids[from:])
+		f.Entry, f.position = e, i
 		if ev.find(e.Carrier) == nil {
 			ev.displaced[e.Carrier] = f
 		}
-		if i > 0 && slices.Equal(e.Services, manifest[i-1].Services) {
+		if i > 0 && sameServices(e.Services, manifest[i-1].Services) {
 			f.scope = ev.carriers[i-1].scope
 		} else if err := ev.addScope(f, scopeOf); err != nil {
 			return err
@@ -121,7 +125,7 @@ func (ev *evidence) addScope(f *facts, scopeOf map[string]int) error {
 	if !known {
 		// A carrier with no service would be settled without the word of any sink.
 		if len(f.Services) == 0 || !strictlyAscending(f.Services) {
-			return fmt.Errorf("the services of carrier %q are empty, repeated or not sorted", f.id)
+			return fmt.Errorf("the services of carrier %q are empty, repeated or not sorted", f.Carrier)
 		}
 		scope = len(ev.scopes)
 		scopeOf[string(key)], ev.scopes = scope, append(ev.scopes, f.Services)
@@ -158,9 +162,9 @@ func (ev *evidence) addRelease(r *Release) error {
 	case f == nil || !f.sharedUnder(ev.behind):
 		return fmt.Errorf("carrier %q has a release, but is not a shared carrier of the manifest", r.Carrier)
 	case f.release != nil:
-		return fmt.Errorf("carrier %q has two releases", f.id)
+		return fmt.Errorf("carrier %q has two releases", f.Carrier)
 	case r.HeldBy == ev.behind:
-		return fmt.Errorf("carrier %q is released to the revoked epoch itself", f.id)
+		return fmt.Errorf("carrier %q is released to the revoked epoch itself", f.Carrier)
 	}
 	f.release = r
 	return nil

@@ -25,11 +25,11 @@ func (c *Certificate) judgeIncomplete(ev *evidence) error {
 	if !c.Final || len(c.Leaves)+len(c.Releases)+len(c.SignedAmendments) > 0 {
 		return errors.New("it is called incomplete, and is provisional or has evidence")
 	}
-	for i := range ev.carriers {
-		c.Carriers[i] = ev.place(&ev.carriers[i], nil)
+	for i := range c.Carriers {
+		ev.place(&c.Carriers[i], &ev.carriers[i], nil)
 		c.Carriers[i].Bucket, c.Carriers[i].Why = Indeterminate, WhyIncomplete
 	}
-	c.Counts.Indeterminate, c.WaitingOn = len(c.Carriers), []Wait{}
+	c.Counts.Indeterminate, c.WaitingOn = len(ev.carriers), []Wait{}
 	c.Counts.Sealed = c.Seals.set().Len()
 	c.Forced, c.Verdict, ev.incomplete = true, VerdictIndeterminate, true
 	return nil

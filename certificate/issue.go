@@ -132,21 +132,29 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// resize makes room for n carriers. All of the room is zero until it is used.
-func (w *workspace) resize(n int) *workspace {
-	clear(w.facts)
-	clear(w.carriers)
-	if w.carriers == nil || cap(w.carriers) < n {
-		w.facts, w.carriers = make([]facts, n, n+n/8), make([]Carrier, n, n+n/8)
-	}
-	w.facts, w.carriers = w.facts[:n], w.carriers[:n]
+// resize makes room for so many carriers, and for the findings of all or none.
+func (w *workspace) resize(carriers, findings int) *workspace {
+	w.facts, w.carriers = reuse(w.facts, carriers), reuse(w.carriers, findings)
 	return w
+}
+
+// reuse returns n zero values, in the memory of used if they fit.
+func reuse[T any](used []T, n int) []T {
+	clear(used)
+	if used == nil || cap(used) < n {
+		return make([]T, n, n+n/8)
+	}
+	return used[:n]
 }
 
 func render(in *Input, keyID string, sign signFunc) ([]byte, error) {
 	room := workspaces.Get().(*workspace)
-	defer func() { workspaces.Put(room.resize(0)) }()
-	s, err := deriveIn(room, in)
+	defer func() { workspaces.Put(room.resize(0, 0)) }()
+	findings := len(in.Manifest)
+	if in.Format == PackedFormat {
+		findings = 0 // They are derived and counted, but not spelled.
+	}
+	s, err := deriveIn(room.resize(len(in.Manifest), findings), in)
 	if err != nil {
 		return nil, fmt.Errorf("the evidence gives no certificate: %w", err)
 	}
@@ -158,10 +166,11 @@ func render(in *Input, keyID string, sign signFunc) ([]byte, error) {
 }
 
 // derive returns the only statement that the input supports.
-func derive(in *Input) (*statement, error) { return deriveIn(new(workspace), in) }
+func derive(in *Input) (*statement, error) {
+	return deriveIn(new(workspace).resize(len(in.Manifest), len(in.Manifest)), in)
+}
 
 func deriveIn(room *workspace, in *Input) (*statement, error) {
-	room.resize(len(in.Manifest))
 	ev, err := gather(in, room.facts)
 	if err != nil {
 		return nil, err
@@ -204,16 +213,19 @@ func deriveIn(room *workspace, in *Input) (*statement, error) {
 		c.SignedAmendments = append(c.SignedAmendments, recordOf(signed))
 	}
 	if c.Incomplete = in.Incomplete; c.Incomplete != nil {
-		return s, c.judgeIncomplete(ev)
+		err = c.judgeIncomplete(ev)
+	} else {
+		err = c.judge(ev)
 	}
-	return s, c.judge(ev)
+	ev.nameCarriers(c.Carriers)
+	return s, err
 }
 
 func (ev *evidence) releaseRecords() []ReleaseRecord {
 	records := []ReleaseRecord{}
 	for i := range ev.carriers {
 		if f := &ev.carriers[i]; f.release != nil {
-			record := ReleaseRecord{Carrier: f.id, Abandoned: f.release.Abandoned}
+			record := ReleaseRecord{Carrier: f.Carrier.String(), Abandoned: f.release.Abandoned}
 			if holder := f.release.HeldBy; holder != "" {
 				record.HeldBy, record.HeldByEpoch = holder.Name(), holder.Epoch()
 			}

@@ -101,7 +101,7 @@ func (ev *evidence) addChains(l *leaf) error {
 			return err
 		}
 		if len(t.Digest) != sha256.Size {
-			return fmt.Errorf("its tally for carrier %q is without a digest", f.id)
+			return fmt.Errorf("its tally for carrier %q is without a digest", f.Carrier)
 		}
 		if err := ev.addTally(l, f, &f.chainedIn, chainedOutcomes(t)); err != nil {
 			return err
@@ -137,12 +137,12 @@ func (ev *evidence) addCounts(l *leaf, buffer []Tally) error {
 // addTally adds to a carrier's outcomes. lastLeaf is where it last had a tally of the same kind.
 func (ev *evidence) addTally(l *leaf, f *facts, lastLeaf **leaf, t *Outcomes) error {
 	if *lastLeaf == l {
-		return fmt.Errorf("it has two tallies for carrier %q", f.id)
+		return fmt.Errorf("it has two tallies for carrier %q", f.Carrier)
 	}
 	*lastLeaf = l
 	ev.rows += t.Total()
 	if max(t.largest(), ev.rows) > maxCount || t.Total() == 0 {
-		return fmt.Errorf("its tally for carrier %q is empty or too large", f.id)
+		return fmt.Errorf("its tally for carrier %q is empty or too large", f.Carrier)
 	}
 	f.Add(t)
 	if t.Unknown > 0 {
@@ -205,7 +205,7 @@ func (ev *evidence) reaching(l *leaf, carrier ident.Carrier) (*facts, error) {
 		return nil, fmt.Errorf("it names carrier %.160q, which is not in the manifest", carrier)
 	}
 	if !l.inScope[f.scope] || !l.owns(carrier.Home()) || l.Layout != ev.layouts.of(carrier, l.Service) {
-		return nil, fmt.Errorf("it names carrier %q, which does not reach that partition", f.id)
+		return nil, fmt.Errorf("it names carrier %q, which does not reach that partition", f.Carrier)
 	}
 	return f, nil
 }

@@ -212,5 +212,5 @@ func (c *leafCheck) idOf(row *exportedRow) string {
 
 func (c *leafCheck) errNotCounted(id string, f *facts) error {
 	return fmt.Errorf("row %.160q is not among those that partition %.160q counted for carrier %q; "+
-		"a row was added or repeated, or its outcome was changed", id, c.leaf.Partition, f.id)
+		"a row was added or repeated, or its outcome was changed", id, c.leaf.Partition, f.Carrier)
 }

@@ -72,7 +72,7 @@ func pack(root ident.Root, services []string, manifest []Entry, sealed ordinals.
 		if e.Carrier != (ident.Carrier{Birth: root, Ordinal: sealed.OrdinalAt(uint32(born + 1))}) {
 			break
 		}
-		if born == 0 || !slices.Equal(e.Services, manifest[born-1].Services) {
+		if born == 0 || !sameServices(e.Services, manifest[born-1].Services) {
 			scope = scopeBits(e.Services, services)
 		}
 		if scope == 0 || !slices.Contains(limits.Kinds, e.Kind) {

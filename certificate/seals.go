@@ -94,7 +94,6 @@ func (ev *evidence) addSeals(in *Input) error {
 	}
 	ev.sealed = &sealedFacts{set: s.set(), digest: SealedDigest(s.Through, s.Listed)}
 	ev.sealed.Entry = &Entry{Carrier: ident.Carrier{Birth: ev.root}, Services: s.Services}
-	ev.sealed.id = ev.sealed.Carrier.String()
 	switch {
 	case in.Stop != nil || !s.set().IsWellFormed() || len(s.Services) == 0 || !strictlyAscending(s.Services):
 		return errors.New("its sealed carriers, or their services, are malformed")
