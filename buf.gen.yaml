@@ -11,7 +11,7 @@ plugins:
     opt:
       - module=github.com/rootfence/rootfence
       - Mrootfence/v1/common.proto=github.com/rootfence/rootfence/api/commonv1;commonv1
-  # Codecs without reflection, for batches of effects and spawns, certificates, and pages of the ledger. They do not check that text is UTF-8.
+  # Codecs without reflection, for batches of effects and spawns, certificates, signed leaves, and pages of the ledger. They do not check that text is UTF-8.
   - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1-0.20240319094008-0393e58bdf10]
     out: .
     opt:
@@ -25,3 +25,5 @@ plugins:
       - rootfence.v1.SpawnBatch
       - rootfence.v1.SpawnAnswers
       - rootfence.v1.StreamedCertificate
+      - rootfence.leaf.v1.SignedLeaf
+      - rootfence.internal.v1.SignedLeaves

@@ -22,12 +22,13 @@ func (g archivingRig) certifyUnknown(name string) (ident.Root, *pb.PartitionAmen
 	unknown := &pb.UnknownOutcomes{Carriers: []string{g.child(itself(root), "job").String()}}
 	g.want(g.cut(root), "")
 	partition := g.shardOf(root).machine.root(root).Partitions[0]
-	leaf := &pb.PartitionLeaf{Root: []byte(root), Partition: partition, Signed: &leafv1.SignedLeaf{}, Unknown: unknown}
+	leaf := &pb.PartitionLeaf{Root: []byte(root), Partition: partition, Unknown: unknown}
 	_, err := g.ask(root, &pb.Delivered{Leaves: []*pb.PartitionLeaf{leaf}})
 	g.want(err, "")
 	g.pass(200 * time.Millisecond)
 	g.storeRevision(root, 0)
-	return root, &pb.PartitionAmendments{Partition: partition, Through: 1, Signed: leaf.Signed, Unknown: unknown}
+	signed := &leafv1.SignedLeaf{}
+	return root, &pb.PartitionAmendments{Partition: partition, Through: 1, Signed: signed, Unknown: unknown}
 }
 
 func noAmendments(done replica.Reply) { done(&pb.PartitionAmendments{}, nil) }

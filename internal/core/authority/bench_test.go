@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -90,7 +91,7 @@ func BenchmarkMassRevoke(b *testing.B) {
 				for _, root := range roots {
 					d.Leaves = append(d.Leaves, &pb.PartitionLeaf{
 						Root: []byte(root), Partition: uint32(partition.ID),
-						Signed: signed, Unknown: &pb.UnknownOutcomes{},
+						Signed: store.Encode(signed), Unknown: &pb.UnknownOutcomes{},
 					})
 				}
 				leaves = append(leaves, proto.CloneOf(d))
@@ -151,7 +152,8 @@ func BenchmarkRender(b *testing.B) {
 		})}
 		signer.SignBatch(batch)
 		delivered.Leaves = append(delivered.Leaves, &pb.PartitionLeaf{
-			Root: []byte(root), Partition: uint32(g.ID), Signed: batch[0], Unknown: &pb.UnknownOutcomes{},
+			Root: []byte(root), Partition: uint32(g.ID),
+			Signed: store.Encode(batch[0]), Unknown: &pb.UnknownOutcomes{},
 		})
 	}
 	_, err = f.ask(root, delivered)

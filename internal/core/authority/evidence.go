@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -128,9 +126,9 @@ func (e evidence) hasMoreThan(other evidence) bool {
 }
 
 // pack returns the leaves as one string of bytes, which no replica need decode, or nil if any has something
-// that the shard must know of. A dozen leaves are otherwise a hundred objects in each replica's memory.
+// that the shard must know of. A dozen leaves are otherwise fifty objects in each replica's memory.
 func (e evidence) pack() []byte {
-	signed := &pb.SignedLeaves{Leaves: make([]*leafv1.SignedLeaf, len(e.Leaves))}
+	signed := &pb.SignedLeaves{Leaves: make([][]byte, len(e.Leaves))}
 	for i, leaf := range e.Leaves {
 		if leaf.Unknown == nil || explainsNoConfirmation(leaf) {
 			return nil
@@ -140,14 +138,23 @@ func (e evidence) pack() []byte {
 	return store.Encode(signed)
 }
 
-// SignedLeaves returns the leaves in the evidence, ascending by partition.
+// SignedLeaves returns the leaves in the evidence, ascending by partition. They share its memory.
 func SignedLeaves(e *pb.Evidence) ([]*leafv1.SignedLeaf, error) {
 	var all pb.SignedLeaves
-	err := proto.Unmarshal(e.GetPackedLeaves(), &all)
+	if err := all.UnmarshalVTUnsafe(e.GetPackedLeaves()); err != nil {
+		return nil, err
+	}
 	for _, leaf := range e.GetLeaves() {
 		all.Leaves = append(all.Leaves, leaf.Signed)
 	}
-	return all.Leaves, err
+	leaves := make([]*leafv1.SignedLeaf, len(all.Leaves))
+	for i, encoded := range all.Leaves {
+		leaves[i] = new(leafv1.SignedLeaf)
+		if err := leaves[i].UnmarshalVTUnsafe(encoded); err != nil {
+			return nil, err
+		}
+	}
+	return leaves, nil
 }
 
 func (e evidence) hasAbandoned() bool {

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/core/shardarchive"
@@ -25,7 +24,7 @@ func (g *rig) finish(root ident.Root, abandoned ...string) {
 	g.want(g.cut(root), "")
 	leaf := &pb.PartitionLeaf{
 		Root: []byte(root), Partition: uint32(g.layout.Partitions("mail")[0].ID),
-		Signed: &leafv1.SignedLeaf{}, Abandoned: abandoned, Unknown: &pb.UnknownOutcomes{},
+		Abandoned: abandoned, Unknown: &pb.UnknownOutcomes{},
 	}
 	_, err := g.ask(root, &pb.Delivered{Leaves: []*pb.PartitionLeaf{leaf}})
 	g.want(err, "")
@@ -87,7 +86,7 @@ func TestDeadRootsLeaveMemory(t *testing.T) {
 		root := g.root(issuer, fmt.Sprint("dead", i), 0)
 		g.child(itself(root), names10000()...)
 		g.finish(root)
-		leaf := &pb.PartitionLeaf{Signed: &leafv1.SignedLeaf{Body: make([]byte, evidenceBytes)}}
+		leaf := &pb.PartitionLeaf{Signed: make([]byte, evidenceBytes)}
 		g.shardOf(root).machine.evidence.Put(string(root), &pb.Evidence{Leaves: []*pb.PartitionLeaf{leaf}})
 		dead = append(dead, root)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/leafv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/revisions"
+	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -21,7 +22,7 @@ func TestALeafOfVersionOneStillShowsItsUnknownOutcomes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	leaf := &pb.PartitionLeaf{Signed: &leafv1.SignedLeaf{Body: body}}
+	leaf := &pb.PartitionLeaf{Signed: store.Encode(&leafv1.SignedLeaf{Body: body})}
 	if got := revisions.UnknownCarriers(leaf); len(got) != 1 || got[0] != "run/1/2" {
 		t.Errorf("got %q, want run/1/2", got)
 	}
@@ -52,7 +53,7 @@ func BenchmarkFindSurvivors(b *testing.B) {
 	}
 	signed := &leafv1.SignedLeaf{Body: must.Get(proto.Marshal(body))}
 	for name, unknown := range map[string]*pb.UnknownOutcomes{"listed": {}, "decoded": nil} {
-		leaves := slices.Repeat([]*pb.PartitionLeaf{{Signed: signed, Unknown: unknown}}, 12)
+		leaves := slices.Repeat([]*pb.PartitionLeaf{{Signed: store.Encode(signed), Unknown: unknown}}, 12)
 		m, record, gathered := new(machine), &pb.RootRecord{}, evidence{&pb.Evidence{Leaves: leaves}}
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

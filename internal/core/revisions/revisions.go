@@ -86,8 +86,13 @@ func UnknownCarriers(leaf *pb.PartitionLeaf) []string {
 	if leaf.Unknown != nil {
 		return leaf.Unknown.Carriers
 	}
+	var signed leafv1.SignedLeaf
 	var body leafv1.Leaf
-	if err := proto.Unmarshal(leaf.Signed.Body, &body); err != nil {
+	err := signed.UnmarshalVTUnsafe(leaf.Signed)
+	if err == nil {
+		err = proto.Unmarshal(signed.Body, &body)
+	}
+	if err != nil {
 		panic(fmt.Sprintf("revisions: the stored leaf of partition %d is unreadable: %v", leaf.Partition, err))
 	}
 	var carriers []string

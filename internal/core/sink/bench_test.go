@@ -90,12 +90,13 @@ func BenchmarkLeaves(b *testing.B) {
 					Outcome: ident.Committed, TimeMs: 1_800_000_000_000,
 				})
 			}
-			leaves := make([]*pb.PartitionLeaf, 32)
+			var leaves []*pb.PartitionLeaf
+			unsigned := make([]unsignedLeaf, 32)
 			for b.Loop() {
-				for i := range leaves {
-					leaves[i] = m.leaf(new(m.leafSource(root)))
+				for i := range unsigned {
+					unsigned[i] = m.leaf(new(m.leafSource(root)))
 				}
-				m.sign(leaves)
+				leaves = m.sign(unsigned)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(leaves)), "ns/leaf")
 			b.ReportMetric(float64(proto.Size(leaves[0])), "bytes/leaf")

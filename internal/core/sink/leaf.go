@@ -59,8 +59,14 @@ func (m *machine) leafSource(id ident.Root) leafSource {
 	return source
 }
 
-// leaf uses nothing of the machine that changes. Its result is no evidence until sign has signed it.
-func (m *machine) leaf(source *leafSource) *pb.PartitionLeaf {
+// unsignedLeaf is no evidence until sign has signed its body.
+type unsignedLeaf struct {
+	*pb.PartitionLeaf
+	body []byte
+}
+
+// leaf uses nothing of the machine that changes.
+func (m *machine) leaf(source *leafSource) unsignedLeaf {
 	group, root, rows := m.names.Group, source.root, source.summary()
 	leaf := &leafv1.Leaf{
 		ClusterId: m.names.Cluster, Service: group.Service, Partition: group.Name, Layout: uint32(group.Layout),
@@ -90,26 +96,29 @@ func (m *machine) leaf(source *leafSource) *pb.PartitionLeaf {
 		}
 		leaf.Grounds = append(leaf.Grounds, ground)
 	}
-	return &pb.PartitionLeaf{
-		Root: []byte(root), Partition: uint32(group.ID), Signed: &leafv1.SignedLeaf{Body: certificate.EncodeLeaf(leaf)},
+	return unsignedLeaf{&pb.PartitionLeaf{
+		Root: []byte(root), Partition: uint32(group.ID),
 		Open: leaf.Open, Abandoned: carriersWith(ident.Abandoned, &rows, nil),
 		Unknown: &pb.UnknownOutcomes{Carriers: carriersWith(ident.Unknown, &rows, nil)}, Interim: source.interim,
-	}
+	}, certificate.EncodeLeaf(leaf)}
 }
 
-// sign signs any number of leaves with one signature. It removes the body of an interim one, which lacks its digest.
-func (m *machine) sign(leaves []*pb.PartitionLeaf) {
-	batch := make([]*leafv1.SignedLeaf, 0, len(leaves))
-	for _, leaf := range leaves {
-		if leaf.Interim {
-			leaf.Signed = nil
-		} else {
-			batch = append(batch, leaf.Signed)
+// sign signs any number of leaves with one signature. It drops the body of an interim one, which lacks its digest.
+func (m *machine) sign(unsigned []unsignedLeaf) []*pb.PartitionLeaf {
+	signed, batch := make([]leafv1.SignedLeaf, len(unsigned)), make([]*leafv1.SignedLeaf, 0, len(unsigned))
+	for i, leaf := range unsigned {
+		if !leaf.Interim {
+			signed[i].Body, batch = leaf.body, append(batch, &signed[i])
 		}
 	}
-	if len(batch) > 0 {
-		m.signer.SignBatch(batch)
+	m.signer.SignBatch(batch)
+	leaves := make([]*pb.PartitionLeaf, len(unsigned))
+	for i, leaf := range unsigned {
+		if leaves[i] = leaf.PartitionLeaf; !leaf.Interim {
+			leaf.Signed, _ = signed[i].MarshalVT() // It only writes to memory.
+		}
 	}
+	return leaves
 }
 
 // carriersWith returns the ids of the carriers that have more rows with the outcome than they have amendments.

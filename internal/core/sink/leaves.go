@@ -29,12 +29,13 @@ func (r *role) makeLeaves(roots []ident.Root, priority replica.Priority, done fu
 	}
 	var leaves []*pb.PartitionLeaf
 	r.leader.Offload(priority, func() {
-		for size := 0; len(leaves) < len(sources) && size < maxLeafBytes; {
-			leaf := r.leaf(&sources[len(leaves)])
-			leaf.MayConfirm = mayConfirm[len(leaves)]
-			leaves, size = append(leaves, leaf), size+len(leaf.Signed.Body)
+		unsigned := make([]unsignedLeaf, 0, len(sources))
+		for size := 0; len(unsigned) < len(sources) && size < maxLeafBytes; {
+			leaf := r.leaf(&sources[len(unsigned)])
+			leaf.MayConfirm = mayConfirm[len(unsigned)]
+			unsigned, size = append(unsigned, leaf), size+len(leaf.body)
 		}
-		r.sign(leaves)
+		leaves = r.sign(unsigned)
 	}, func() {
 		for _, root := range roots {
 			decrement(r.leavesUnderWay, root)

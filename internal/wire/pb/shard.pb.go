@@ -2011,8 +2011,9 @@ func (x *Evidence) GetPackedLeaves() []byte {
 }
 
 type SignedLeaves struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leaves        []*leafv1.SignedLeaf   `protobuf:"bytes,1,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is an encoded rootfence.leaf.v1.SignedLeaf.
+	Leaves        [][]byte `protobuf:"bytes,1,rep,name=leaves,proto3" json:"leaves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2047,7 +2048,7 @@ func (*SignedLeaves) Descriptor() ([]byte, []int) {
 	return file_rootfence_internal_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
-func (x *SignedLeaves) GetLeaves() []*leafv1.SignedLeaf {
+func (x *SignedLeaves) GetLeaves() [][]byte {
 	if x != nil {
 		return x.Leaves
 	}
@@ -2059,8 +2060,9 @@ type PartitionLeaf struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Root      []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	Signed    *leafv1.SignedLeaf     `protobuf:"bytes,3,opt,name=signed,proto3" json:"signed,omitempty"`
-	Open      []*leafv1.OpenPermit   `protobuf:"bytes,4,rep,name=open,proto3" json:"open,omitempty"`
+	// An encoded rootfence.leaf.v1.SignedLeaf, which a shard only passes on.
+	Signed []byte               `protobuf:"bytes,3,opt,name=signed,proto3" json:"signed,omitempty"`
+	Open   []*leafv1.OpenPermit `protobuf:"bytes,4,rep,name=open,proto3" json:"open,omitempty"`
 	// Ids of carriers with an abandoned permit.
 	Abandoned []string `protobuf:"bytes,5,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Absent from a leaf of version 1, whose tallies must be decoded instead.
@@ -2120,7 +2122,7 @@ func (x *PartitionLeaf) GetPartition() uint32 {
 	return 0
 }
 
-func (x *PartitionLeaf) GetSigned() *leafv1.SignedLeaf {
+func (x *PartitionLeaf) GetSigned() []byte {
 	if x != nil {
 		return x.Signed
 	}
@@ -2553,13 +2555,13 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x15\n" +
 	"\x06key_id\x18\x06 \x01(\tR\x05keyId\x12-\n" +
 	"\x12certificate_format\x18\x0f \x01(\rR\x11certificateFormat\x12#\n" +
-	"\rpacked_leaves\x18U \x01(\fR\fpackedLeaves\"E\n" +
-	"\fSignedLeaves\x125\n" +
-	"\x06leaves\x18\x01 \x03(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06leaves\"\xe2\x02\n" +
+	"\rpacked_leaves\x18U \x01(\fR\fpackedLeaves\"&\n" +
+	"\fSignedLeaves\x12\x16\n" +
+	"\x06leaves\x18\x01 \x03(\fR\x06leaves\"\xc3\x02\n" +
 	"\rPartitionLeaf\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\rR\tpartition\x125\n" +
-	"\x06signed\x18\x03 \x01(\v2\x1d.rootfence.leaf.v1.SignedLeafR\x06signed\x121\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
+	"\x06signed\x18\x03 \x01(\fR\x06signed\x121\n" +
 	"\x04open\x18\x04 \x03(\v2\x1d.rootfence.leaf.v1.OpenPermitR\x04open\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x03(\tR\tabandoned\x12@\n" +
 	"\aunknown\x18\f \x01(\v2&.rootfence.internal.v1.UnknownOutcomesR\aunknown\x12\x1f\n" +
@@ -2660,10 +2662,9 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*CarrierSet)(nil),             // 52: rootfence.internal.v1.CarrierSet
 	(*Sealed)(nil),                 // 53: rootfence.internal.v1.Sealed
 	(*SealLink)(nil),               // 54: rootfence.internal.v1.SealLink
-	(*leafv1.SignedLeaf)(nil),      // 55: rootfence.leaf.v1.SignedLeaf
-	(*leafv1.OpenPermit)(nil),      // 56: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 57: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 58: rootfence.v1.AuditEvent
+	(*leafv1.OpenPermit)(nil),      // 55: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 56: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 57: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	35, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
@@ -2705,16 +2706,14 @@ var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	40, // 36: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
 	31, // 37: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
 	32, // 38: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	55, // 39: rootfence.internal.v1.SignedLeaves.leaves:type_name -> rootfence.leaf.v1.SignedLeaf
-	55, // 40: rootfence.internal.v1.PartitionLeaf.signed:type_name -> rootfence.leaf.v1.SignedLeaf
-	56, // 41: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	57, // 42: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	58, // 43: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	55, // 39: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	56, // 40: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	57, // 41: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
