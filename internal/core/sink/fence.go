@@ -18,7 +18,8 @@ func (m *machine) fence(item *pb.FeedItem, entry replica.Entry) (confirmed bool)
 	id, root := viewRoot(item.Fence.Root), rootStoppedBy(item)
 	m.fileReads(root, item.Only)
 	record := m.editRoot(id)
-	record.FenceIndex, record.FenceTerm, record.ManifestDigest = entry.Index, entry.Term, item.Fence.ManifestDigest
+	record.FenceIndex, record.FenceTerm = entry.Index, entry.Term
+	record.ManifestDigest = slices.Clone(item.Fence.ManifestDigest)
 	open := m.permits.within(root, item.Only)
 	m.permits.noteFence(open)
 	if record.Only = item.Only; item.Only != nil {
