@@ -6,8 +6,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func FuzzAFeedEntryIsReadAsProtobufReadsIt(f *testing.F) {
@@ -45,4 +49,28 @@ func FuzzAFeedEntryIsReadAsProtobufReadsIt(f *testing.F) {
 			t.Fatalf("got %v, want %v", &e.head, want)
 		}
 	})
+}
+
+func TestAMachineKeepsNoByteOfAFeedEntry(t *testing.T) {
+	state := must.Get(store.NewMemory().Open("p"))
+	m := Open(Config{LedgerMemory: 1 << 20})(&topology.Group{External: true}, state).(*machine)
+	root, holder := ident.NewRoot("revoked", 1), ident.NewRoot("holder", 1)
+	m.editRoot(root).Indeterminate = true
+	data := store.AppendEncoded([]byte{entryFeed}, &pb.Deliver{Shard: 1, Items: []*pb.FeedItem{
+		{Grant: &pb.Grant{Carrier: ident.Carrier{Birth: root, Ordinal: 2}.Key(), Root: []byte(holder), Shard: 1}},
+		{Fence: &pb.Fence{Root: []byte(root), ManifestDigest: []byte("digest")}},
+	}})
+	fences := m.Apply(replica.Entry{Index: 1, Term: 1, Version: topology.HighestVersion, Data: data}).(newFences)
+	clear(data)
+
+	record := m.roots.Get(string(root))
+	if !m.fenced(root) || string(record.ManifestDigest) != "digest" {
+		t.Errorf("the root's record is %v", record.SinkRoot)
+	}
+	if holders, _, _ := record.grants.find(2); len(holders) != 1 || ident.Root(holders[0]) != holder {
+		t.Errorf("the carrier's holders are %q, want %q", holders, holder)
+	}
+	if len(fences.unconfirmed) != 1 || ident.Root(fences.unconfirmed[0]) != root {
+		t.Errorf("the unconfirmed roots are %q, want %q", fences.unconfirmed, root)
+	}
 }
