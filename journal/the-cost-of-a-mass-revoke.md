@@ -3,7 +3,7 @@
 ## The problem
 
 36,000 roots at once should be acknowledged in 0.5 s and certified in 2. On 32 quiet cores they took [about 2 and 5](the-steps-of-a-revoke.md#a-mass-revoke).
-Four changes make each root cheaper, and change no format and no rule. **They are too small to meet either goal.**
+Four changes make each root cheaper, and change no format and no rule. Three of them are in the product. **They are too small to meet either goal.**
 
 The runs here are cuts of `whole-fleet`: 9,000 of 10,000 roots, with 10,000 effects a second. They had 7 cores of a crowded machine, whose load average was 50 to 400.
 Identical runs differ by half, so they show the order of events better than any gain.
@@ -28,13 +28,12 @@ The cores were 94% busy throughout, and the profile is flat. Of the authority's 
 |---|---|
 | A packed certificate's findings are counted, but neither kept nor given ids | `BenchmarkRender`, one run: 404 to 348 µs, and 56 to 46 kB |
 | A shard passes signed leaves on as bytes. It had decoded each, and encoded it again on its own goroutine | the same run: 348 to 326 µs, and 242 to 194 allocations. `BenchmarkMassRevoke`, which leaves out the decoding, shows no gain |
-| A table keeps each key's hash. Growing its Go maps hashed every key again, which was a quarter of a fence's time | `BenchmarkMassFences`: 2.5, 3.0 and 3.6 µs for a fence became 2.4, 2.5 and 2.7 |
-| A sink reads plain fences and grants in place | the same runs: 1.7, 2.1 and 1.9 µs. Without the new table, 2.4 and 3.2 became 2.6 and 2.9, which is no clear gain |
+| Not kept: a table keeps each key's hash. Growing its Go maps hashed every key again, which was a quarter of a fence's time | `BenchmarkMassFences`: 2.5, 3.0 and 3.6 µs for a fence became 2.4, 2.5 and 2.7 |
+| A sink reads plain fences and grants in place | the same runs: 1.7, 2.1 and 1.9 µs. Without the new table, 2.4 and 3.2 became 2.6 and 2.9, which is no clear gain. Six later pairs without it all gained: 3.3 to 3.5 µs became 2.5 to 3.0, with a third fewer allocations |
 
-The new table doubles all at once, where a Go map grows in steps. That reads no key, but we did not measure the pause.
 The sink's reader is written by hand, since a generated one would keep unknown fields where a replica must refuse them.
 
-The whole cut then ran alternately, with three seeds. No run broke a promise or failed an effect. In the third older run, a new leader took over some revokes.
+The whole cut then ran alternately with none and all four of the changes, on three seeds. No run broke a promise or failed an effect. In the third older run, a new leader took over some revokes.
 
 | | before | after |
 |---|---|---|
@@ -45,6 +44,20 @@ The whole cut then ran alternately, with three seeds. No run broke a promise or 
 | live p99, s | 0.26, 2.6, 0.75 | 2.8, 0.42, 0.20 |
 
 Two pairs are better and one is worse, so these runs prove no gain.
+
+## The new table pauses as it grows
+
+[It](../experiments/mass-revoke/table-hashes.patch) doubles all at once, where a Go map grows in steps. We filled one table with new keys, and timed each 64 writes by the thread's CPU clock, in three alternate runs.
+
+| keys | longest 64 writes with Go's maps, ms | with the new table, ms |
+|--:|--:|--:|
+| 40,000 | 1.3 to 3.2 | 3.9 to 5.7 |
+| 270,000 | 3.0 to 3.3 | 33 to 40 |
+| 1,100,000 | 3.6 to 5.1 | 105 to 234 |
+
+A written key also took a fifth more memory, and reads were no faster. The table saves about 0.4 µs of a fence, or 15 ms for each partition when 36,000 roots are revoked.
+But its pause is on the goroutine that applies fences, so any single revoke may meet it. Tables therefore keep their Go maps.
+A Go map whose keys are the hashes saved about half as much: in four runs a fence took 2.1 to 2.3 µs, against 2.3 to 2.5 with maps of strings and 1.7 to 2.3 with the new table.
 
 ## The last acknowledgements wait for questions that time out
 
