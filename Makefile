@@ -1,15 +1,18 @@
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-# These are apart from the main module, to keep Temporal out of it.
-OTHER_MODULES := guard/temporalguard test/integration/temporal
+# These are apart from the main module, to keep Temporal and the image's libraries out of it.
+OTHER_MODULES := deploy/image guard/temporalguard test/integration/temporal
 
-.PHONY: build release test race lint generate check-generated model setup integration cases sim mutants demo bench independent-check
+.PHONY: build release image test race lint generate check-generated model setup integration cases sim mutants demo bench independent-check
 
 build:
 	CGO_ENABLED=0 go build -o bin/rootfence ./cmd/rootfence
 
 release:
 	scripts/release.sh
+
+image:
+	scripts/image.sh
 
 test:
 	go test -timeout 30m ./...

@@ -9,22 +9,12 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$checkout"
 
-version=v$(sed -n 's/^const Version = "\(.*\)"$/\1/p' internal/base/release/release.go)
+source scripts/common.sh
 tags=$(git tag --list 'v[0-9]*' --points-at HEAD)
 if [[ $tags != "$version" && -n $tags$(git tag --list "$version") ]]; then
   echo "The code says $version, and the tags disagree. Give each release its own number in internal/base/release." >&2
   exit 1
 fi
-
-# The licences of the libraries in the program ask to travel with it.
-collect_licences() {
-  local module dir
-  go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/rootfence | sort -u |
-    while read -r module dir; do
-      mkdir -p "$1/$module"
-      find "$dir" -maxdepth 1 -type f \( -iname 'LICEN[CS]E*' -o -iname 'COPYING*' -o -iname 'NOTICE*' \) -exec install -m 644 {} "$1/$module" \;
-    done
-}
 
 archives=()
 for target in linux/amd64 linux/arm64 darwin/amd64 darwin/arm64; do

@@ -38,18 +38,9 @@ docs/configuration.md has every field. It never overwrites a cluster.`,
 			if err != nil {
 				return err
 			}
-			var source *generations.Source
-			if restore.Location != "" {
-				if source, err = generations.FindSource(command.Context(), restore); err != nil {
-					return err
-				}
-			}
-			plan, err := initCluster(command.Context(), args[0], dir, source)
+			plan, err := initOrRestore(command, args[0], dir, restore)
 			if err != nil {
 				return err
-			}
-			if source != nil {
-				writeRestored(command.OutOrStdout(), source)
 			}
 			return printPlan(command.OutOrStdout(), plan, out)
 		},
@@ -59,6 +50,21 @@ docs/configuration.md has every field. It never overwrites a cluster.`,
 	requireFlags(command, "out")
 	cobra.CheckErr(command.MarkFlagDirname("out"))
 	return command
+}
+
+func initOrRestore(
+	command *cobra.Command, descriptionPath, dir string, restore generations.Restore,
+) (plan *config.Plan, err error) {
+	var source *generations.Source
+	if restore.Location != "" {
+		if source, err = generations.FindSource(command.Context(), restore); err != nil {
+			return nil, err
+		}
+	}
+	if plan, err = initCluster(command.Context(), descriptionPath, dir, source); err == nil && source != nil {
+		writeRestored(command.OutOrStdout(), source)
+	}
+	return plan, err
 }
 
 func initCluster(ctx context.Context, descriptionPath, dir string, source *generations.Source) (*config.Plan, error) {

@@ -112,6 +112,7 @@ func newRootCommand() *cobra.Command {
 		newAdoptCommand(),
 		newServeCommand(),
 		newEdgeCommand(),
+		newKubernetesCommand(),
 		newMCPCommand(),
 		newDemoCommand(),
 		newDrillCommand(),

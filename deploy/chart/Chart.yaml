@@ -1,0 +1,6 @@
+apiVersion: v2
+name: rootfence
+description: A revocation fence for fleets of delegated AI agents
+version: 0.6.0
+appVersion: 0.6.0
+kubeVersion: ">= 1.30.0-0"

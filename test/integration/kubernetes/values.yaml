@@ -1,0 +1,7 @@
+image: {repository: rootfence}
+cluster:
+  archive: {location: /archive/fence}
+  services:
+    - {name: payments, handler: payments, partitions: 3}
+archive:
+  volume: {persistentVolumeClaim: {claimName: archive}}
