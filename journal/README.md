@@ -73,6 +73,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A leader with slow links hands over, and timeouts follow the round trips](slow-links.md)
 - [Entries wait beside the snapshot that they follow](entries-beside-a-snapshot.md)
 - [One setting orders the leaders' zones](leader-zones.md)
+- [On Kubernetes, nodes bootstrap by ticket](kubernetes.md)
 - [The scrubber](scrubber.md)
 - [An archived root has one index](archive-index.md)
 - [A live root's old rows move to the archive](moving-live-rows.md)

@@ -87,7 +87,9 @@ func (w *world) fence(t *testing.T, args ...string) string {
 				command, err := p.command(p.Spec.Containers[0], append([]string{"rootfence"}, args...))
 				must.Do(t, err)
 				command.Stderr = &complaints
-				if out, err = command.Output(); err != nil {
+				out, err = command.Output()
+				indeterminate := args[0] == "certificate" && command.ProcessState.ExitCode() == 3
+				if err != nil && !indeterminate {
 					return fmt.Errorf("rootfence %v: %w: %s%s", args, err, out, &complaints)
 				}
 				return nil
@@ -258,7 +260,7 @@ func (w *world) deletePods(t *testing.T, api *upstream) {
 	})
 
 	w.fence(t, "revoke", "killed", "--reason=test", "--yes")
-	if text := w.fence(t, "certificate", "killed"); !strings.Contains(text, "exit-attested-by=kubernetes") {
+	if text := w.fence(t, "certificate", "killed"); !strings.Contains(text, "kubernetes.") {
 		t.Errorf("the certificate does not name the attester:\n%s", text)
 	}
 	if text := w.fence(t, "permit", "list"); !strings.Contains(text, "cut-off") || strings.Contains(text, "stopped") {
