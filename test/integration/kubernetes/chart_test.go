@@ -260,7 +260,7 @@ func (w *world) deletePods(t *testing.T, api *upstream) {
 	})
 
 	w.fence(t, "revoke", "killed", "--reason=test", "--yes")
-	if text := w.fence(t, "certificate", "killed"); !strings.Contains(text, "kubernetes.") {
+	if text := w.fence(t, "certificate", "killed"); !strings.Contains(text, "on the word of kubernetes.") {
 		t.Errorf("the certificate does not name the attester:\n%s", text)
 	}
 	if text := w.fence(t, "permit", "list"); !strings.Contains(text, "cut-off") || strings.Contains(text, "stopped") {
@@ -320,7 +320,8 @@ func (w *world) restore(t *testing.T) {
 	w.uninstall(t)
 	w.Kubectl(t, "delete", "pvc,secret", ofRelease)
 	must.Do(t, w.helm(t, "install", "--set-file=restore.trust="+trust,
-		`--set-json=cluster.services[1]={"name": "orders", "handler": "http", "upstream": "http://`+gateway+`"}`,
+		`--set-json=cluster.services[1]={"name": "orders", "handler": "http", "upstream": "http://`+gateway+`",
+			"credentialFile": "/credentials/orders"}`,
 		"--set=restore.flags={--restore-from=/archive/fence,--old-nodes-stopped}"))
 	w.awaitHealth(t)
 	if text := w.fence(t, "root", "show", "load"); !strings.Contains(text, "forced") {
