@@ -38,6 +38,9 @@ func isolate(t *testing.T) bool {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can give Pods their own networks")
 	}
+	if err := shell(`unshare --net --mount --pid --mount-proc --kill-child true`); err != nil {
+		t.Skipf("this machine refuses the test its own namespaces: %v", err)
+	}
 	dir := t.TempDir()
 	image := filepath.Join(dir, "image")
 	must.Do(t, shell(`../../../scripts/image.sh "$@"`, image, runtime.GOARCH))
