@@ -7,6 +7,7 @@
 package kubernetes
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -107,6 +108,14 @@ func newWorld(t *testing.T) *world {
 		"--flex-volume-plugin-dir=plugins", "--kube-api-qps=200", "--kube-api-burst=200",
 		"--controllers=statefulset,deployment,replicaset,disruption,endpoint,garbagecollector,podgc,serviceaccount,"+
 			"root-ca-cert-publisher,persistentvolume-binder,pvc-protection")...)
+
+	t.Cleanup(func() {
+		if t.Failed() { // A Pod that reached no machine has no log, so only these say why.
+			ask := func(args ...string) { t.Log(s.Run(context.WithoutCancel(t.Context()), "kubectl", args...)) }
+			ask("get", "pods,pvc,pv", "-o=wide")
+			ask("get", "events", "--field-selector=type=Warning")
+		}
+	})
 
 	var objects strings.Builder
 	for i := range 6 {
