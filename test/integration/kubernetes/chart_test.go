@@ -143,6 +143,7 @@ func (w *world) install(t *testing.T) {
 			"accessModes": []string{"ReadWriteOnce"}, "resources": object{"requests": object{"storage": 1}},
 		},
 	}, nil))
+	w.Await(t, "wait", "--for=jsonpath={.status.phase}=Bound", "pvc/archive")
 	for value, want := range map[string]string{
 		"cluster.replicas=4": "replicas", "cluster.colocate=true": "colocate", "image.repository=": "image.repository",
 		"cluster.services[0].isolated=true": "only shared sinks",

@@ -1,4 +1,5 @@
 image: {repository: rootfence}
+storageClass: zonal
 cluster:
   archive: {location: /archive/fence}
   services:

@@ -34,6 +34,7 @@ const (
 // isolate builds the image, and runs the test again in its own namespaces. It returns true in that second run.
 func isolate(t *testing.T) bool {
 	if os.Getenv(imageVariable) != "" {
+		must.Do(t, shell(`ip link set lo up`))
 		return true
 	}
 	if os.Geteuid() != 0 {
@@ -98,7 +99,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T) *world {
-	must.Do(t, shell(`mount -t tmpfs run /run; ip link set lo up
+	must.Do(t, shell(`mount -t tmpfs run /run
 		ip link add name pods address 02:00:00:00:00:01 up type bridge; ip address add $1/16 dev pods`, gateway))
 	s := apiserver.Start(t)
 	go forward(must.Get(net.Listen("tcp", gateway+":443")), strings.TrimPrefix(s.URL, "https://"))
@@ -123,23 +124,44 @@ func newWorld(t *testing.T) *world {
 			"labels": {"topology.kubernetes.io/zone": "%[1]c", "kubernetes.io/hostname": "%[1]c%[2]d"}},
 			"status": {"allocatable": {"cpu": "64", "memory": "256Gi", "pods": "99"}}}`, 'a'+i/2, i%2)
 	}
-	for i := range 32 {
-		fmt.Fprintf(&objects, `{"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": "v%d"}, "spec": {
-			"capacity": {"storage": "1Ti"}, "accessModes": ["ReadWriteOnce"], "hostPath": {"path": "/unused"}}}`, i)
-	}
-	s.Kubectl(t, "create", "serviceaccount", "kubelet")
-	s.Kubectl(t, "create", "rolebinding", "kubelet", "--clusterrole=cluster-admin", "--serviceaccount=default:kubelet")
+	describeStorage(&objects)
+	path := filepath.Join(t.TempDir(), "objects.json")
+	must.Do(t, os.WriteFile(path, []byte(objects.String()), 0o600))
+	s.Kubectl(t, "create", "--validate=false", "-f", path)
+	s.Kubectl(t, "taint", "nodes", "--all", "node.kubernetes.io/not-ready-")
+	api := must.Get(kube.NewAPI(s.URL, newAccount(t, s)))
+	return &world{s, startKubelet(t, api, s.CAFile, unpackImage(t, os.Getenv(imageVariable)))}
+}
+
+// newAccount returns the directory of a ServiceAccount that may do anything in the namespace.
+func newAccount(t *testing.T, s *apiserver.Server) string {
+	s.Kubectl(t, "create", "serviceaccount", "test")
+	s.Kubectl(t, "create", "rolebinding", "test", "--clusterrole=cluster-admin", "--serviceaccount=default:test")
 	dir := t.TempDir()
 	for name, content := range map[string]string{
-		"objects.json": objects.String(), "namespace": "default", "ca.crt": string(must.Get(os.ReadFile(s.CAFile))),
-		"token": s.Kubectl(t, "create", "token", "kubelet"),
+		"namespace": "default", "ca.crt": string(must.Get(os.ReadFile(s.CAFile))),
+		"token": s.Kubectl(t, "create", "token", "test"),
 	} {
 		must.Do(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
 	}
-	s.Kubectl(t, "create", "--validate=false", "-f", filepath.Join(dir, "objects.json"))
-	s.Kubectl(t, "taint", "nodes", "--all", "node.kubernetes.io/not-ready-")
-	api := must.Get(kube.NewAPI(s.URL, dir))
-	return &world{s, startKubelet(t, api, s.CAFile, unpackImage(t, os.Getenv(imageVariable)))}
+	s.Await(t, "auth", "can-i", "create", "secrets", "--as=system:serviceaccount:default:test")
+	return dir
+}
+
+// describeStorage gives each zone disks that only its machines can use, as a cloud does, and all of them an archive.
+// The class binds late, as the manual asks. journal/kubernetes.md says how the scheduler fails with one that does not.
+func describeStorage(objects *strings.Builder) {
+	const volume = `{"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": %q}, "spec": {%s
+		"capacity": {"storage": "1Ti"}, "accessModes": ["ReadWriteOnce"], "hostPath": {"path": "/unused"}}}`
+	objects.WriteString(`{"apiVersion": "storage.k8s.io/v1", "kind": "StorageClass", "metadata": {"name": "zonal"},
+		"provisioner": "kubernetes.io/no-provisioner", "volumeBindingMode": "WaitForFirstConsumer"}`)
+	fmt.Fprintf(objects, volume, "archive", "")
+	for i := range 60 {
+		inZone := fmt.Sprintf(`"storageClassName": "zonal", "nodeAffinity": {"required": {"nodeSelectorTerms": [{
+			"matchExpressions": [{"key": "topology.kubernetes.io/zone", "operator": "In", "values": ["%c"]}]
+		}]}},`, 'a'+i%3)
+		fmt.Fprintf(objects, volume, fmt.Sprint("disk-", i), inZone)
+	}
 }
 
 func forward(from net.Listener, to string) {
