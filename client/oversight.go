@@ -12,6 +12,11 @@ func (c *Client) GetActivity(ctx context.Context, request *apiv1.GetActivityRequ
 	return c.reader(request.GetRoot()).GetActivity(ctx, request)
 }
 
+// GetTop lists the busiest services, roots and carriers of the last minute. Its numbers are approximate.
+func (c *Client) GetTop(ctx context.Context, request *apiv1.GetTopRequest) (*apiv1.Top, error) {
+	return c.reader("").GetTop(ctx, request)
+}
+
 // GetStopReport says what has stopped under the epochs, and what still acts and why.
 func (c *Client) GetStopReport(ctx context.Context, request *apiv1.GetStopReportRequest) (*apiv1.StopReport, error) {
 	return c.reader(firstRoot(request.GetRoots())).GetStopReport(ctx, request)

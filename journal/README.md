@@ -153,6 +153,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Suspending, expiring and blocking](suspending-expiring-and-blocking.md)
 - [Nothing stands between `rootfence revoke` and the cut](cut-first.md)
 - [Seeing a root at work, and finding a revoke again](activity-and-incidents.md)
+- [Finding a runaway](finding-a-runaway.md)
 - [The console revokes what it previewed](console-revokes-what-it-previewed.md)
 - [Events out, and events in](webhooks-and-providers.md)
 - [A checkpoint gets only bytes](checkpoints-get-bytes.md)

@@ -2538,7 +2538,7 @@ var File_rootfence_v1_authority_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/v1/authority.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x18rootfence/v1/fleet.proto\x1a\x1crootfence/v1/lifecycle.proto\x1a\x1crootfence/v1/oversight.proto\"\xda\x01\n" +
+	"\x1crootfence/v1/authority.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x18rootfence/v1/fleet.proto\x1a\x1crootfence/v1/lifecycle.proto\x1a\x1crootfence/v1/oversight.proto\x1a\x16rootfence/v1/top.proto\"\xda\x01\n" +
 	"\x11CreateRootRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\tR\bservices\x12C\n" +
@@ -2738,7 +2738,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04stop\x18\x90\x03 \x01(\tR\x04stop\x12\x1b\n" +
 	"\bfinished\x18\x91\x03 \x01(\bR\bfinished\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xe2\x19\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\x9c\x1a\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
@@ -2778,7 +2778,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x16ListServiceSuspensions\x12+.rootfence.v1.ListServiceSuspensionsRequest\x1a .rootfence.v1.ServiceSuspensions\x12K\n" +
 	"\fListCarriers\x12\x17.rootfence.v1.RootEpoch\x1a\".rootfence.v1.ListCarriersResponse\x12R\n" +
 	"\vListPermits\x12 .rootfence.v1.ListPermitsRequest\x1a!.rootfence.v1.ListPermitsResponse\x12G\n" +
-	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x12M\n" +
+	"\vGetActivity\x12 .rootfence.v1.GetActivityRequest\x1a\x16.rootfence.v1.Activity\x128\n" +
+	"\x06GetTop\x12\x1b.rootfence.v1.GetTopRequest\x1a\x11.rootfence.v1.Top\x12M\n" +
 	"\rGetStopReport\x12\".rootfence.v1.GetStopReportRequest\x1a\x18.rootfence.v1.StopReport\x12R\n" +
 	"\vParseLabels\x12 .rootfence.v1.ParseLabelsRequest\x1a!.rootfence.v1.ParseLabelsResponse\x12X\n" +
 	"\rListIncidents\x12\".rootfence.v1.ListIncidentsRequest\x1a#.rootfence.v1.ListIncidentsResponse\x12R\n" +
@@ -2861,25 +2862,27 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*ListServiceSuspensionsRequest)(nil), // 59: rootfence.v1.ListServiceSuspensionsRequest
 	(*commonv1.ListPermitsRequest)(nil),   // 60: rootfence.v1.ListPermitsRequest
 	(*GetActivityRequest)(nil),            // 61: rootfence.v1.GetActivityRequest
-	(*GetStopReportRequest)(nil),          // 62: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 63: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 64: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 65: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 66: rootfence.v1.RenewResponse
-	(*FinishCarrierResponse)(nil),         // 67: rootfence.v1.FinishCarrierResponse
-	(*UnblockResponse)(nil),               // 68: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 69: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 70: rootfence.v1.ResumeResponse
-	(*ServiceSuspensions)(nil),            // 71: rootfence.v1.ServiceSuspensions
-	(*ConfirmEndedResponse)(nil),          // 72: rootfence.v1.ConfirmEndedResponse
-	(*ListBlocksResponse)(nil),            // 73: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 74: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 75: rootfence.v1.Activity
-	(*StopReport)(nil),                    // 76: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 77: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 78: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 79: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 80: rootfence.v1.GetBundleResponse
+	(*GetTopRequest)(nil),                 // 62: rootfence.v1.GetTopRequest
+	(*GetStopReportRequest)(nil),          // 63: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 64: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 65: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 66: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 67: rootfence.v1.RenewResponse
+	(*FinishCarrierResponse)(nil),         // 68: rootfence.v1.FinishCarrierResponse
+	(*UnblockResponse)(nil),               // 69: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 70: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 71: rootfence.v1.ResumeResponse
+	(*ServiceSuspensions)(nil),            // 72: rootfence.v1.ServiceSuspensions
+	(*ConfirmEndedResponse)(nil),          // 73: rootfence.v1.ConfirmEndedResponse
+	(*ListBlocksResponse)(nil),            // 74: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 75: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 76: rootfence.v1.Activity
+	(*Top)(nil),                           // 77: rootfence.v1.Top
+	(*StopReport)(nil),                    // 78: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 79: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 80: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 81: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 82: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	39, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
@@ -2945,54 +2948,56 @@ var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	45, // 60: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
 	60, // 61: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
 	61, // 62: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	62, // 63: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	63, // 64: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	64, // 65: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	65, // 66: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	30, // 67: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 68: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 69: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	66, // 70: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 71: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	67, // 72: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
-	6,  // 73: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 74: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 75: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 76: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 77: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	18, // 78: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
-	17, // 79: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
-	68, // 80: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	69, // 81: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	70, // 82: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	71, // 83: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
-	71, // 84: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
-	24, // 85: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	72, // 86: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
-	47, // 87: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	22, // 88: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
-	47, // 89: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	46, // 90: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	25, // 91: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 92: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	26, // 93: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
-	29, // 94: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	31, // 95: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	33, // 96: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	34, // 97: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	36, // 98: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	73, // 99: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	71, // 100: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
-	38, // 101: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	74, // 102: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	75, // 103: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	76, // 104: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	77, // 105: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	78, // 106: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	79, // 107: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	80, // 108: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	68, // [68:109] is the sub-list for method output_type
-	27, // [27:68] is the sub-list for method input_type
+	62, // 63: rootfence.v1.Authority.GetTop:input_type -> rootfence.v1.GetTopRequest
+	63, // 64: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	64, // 65: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	65, // 66: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	66, // 67: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	30, // 68: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 69: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 70: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	67, // 71: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	17, // 72: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	68, // 73: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
+	6,  // 74: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	10, // 75: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	12, // 76: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	14, // 77: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	17, // 78: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	18, // 79: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
+	17, // 80: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
+	69, // 81: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	70, // 82: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	71, // 83: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	72, // 84: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
+	72, // 85: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
+	24, // 86: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	73, // 87: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
+	47, // 88: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	22, // 89: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
+	47, // 90: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	46, // 91: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	25, // 92: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	25, // 93: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	26, // 94: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	29, // 95: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	31, // 96: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	33, // 97: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	34, // 98: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	36, // 99: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	74, // 100: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	72, // 101: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
+	38, // 102: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	75, // 103: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	76, // 104: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	77, // 105: rootfence.v1.Authority.GetTop:output_type -> rootfence.v1.Top
+	78, // 106: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	79, // 107: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	80, // 108: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	81, // 109: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	82, // 110: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	69, // [69:111] is the sub-list for method output_type
+	27, // [27:69] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -3006,6 +3011,7 @@ func file_rootfence_v1_authority_proto_init() {
 	file_rootfence_v1_fleet_proto_init()
 	file_rootfence_v1_lifecycle_proto_init()
 	file_rootfence_v1_oversight_proto_init()
+	file_rootfence_v1_top_proto_init()
 	file_rootfence_v1_authority_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

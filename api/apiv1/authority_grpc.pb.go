@@ -56,6 +56,7 @@ const (
 	Authority_ListCarriers_FullMethodName           = "/rootfence.v1.Authority/ListCarriers"
 	Authority_ListPermits_FullMethodName            = "/rootfence.v1.Authority/ListPermits"
 	Authority_GetActivity_FullMethodName            = "/rootfence.v1.Authority/GetActivity"
+	Authority_GetTop_FullMethodName                 = "/rootfence.v1.Authority/GetTop"
 	Authority_GetStopReport_FullMethodName          = "/rootfence.v1.Authority/GetStopReport"
 	Authority_ParseLabels_FullMethodName            = "/rootfence.v1.Authority/ParseLabels"
 	Authority_ListIncidents_FullMethodName          = "/rootfence.v1.Authority/ListIncidents"
@@ -136,6 +137,8 @@ type AuthorityClient interface {
 	ListPermits(ctx context.Context, in *commonv1.ListPermitsRequest, opts ...grpc.CallOption) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
 	GetActivity(ctx context.Context, in *GetActivityRequest, opts ...grpc.CallOption) (*Activity, error)
+	// Lists the busiest services, roots and carriers of the last minute, approximately.
+	GetTop(ctx context.Context, in *GetTopRequest, opts ...grpc.CallOption) (*Top, error)
 	// Says what has stopped under some epochs, and what still acts and why.
 	GetStopReport(ctx context.Context, in *GetStopReportRequest, opts ...grpc.CallOption) (*StopReport, error)
 	// Reads labels as the command line does, for a page or a program that lets people type them.
@@ -536,6 +539,16 @@ func (c *authorityClient) GetActivity(ctx context.Context, in *GetActivityReques
 	return out, nil
 }
 
+func (c *authorityClient) GetTop(ctx context.Context, in *GetTopRequest, opts ...grpc.CallOption) (*Top, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Top)
+	err := c.cc.Invoke(ctx, Authority_GetTop_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *authorityClient) GetStopReport(ctx context.Context, in *GetStopReportRequest, opts ...grpc.CallOption) (*StopReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StopReport)
@@ -659,6 +672,8 @@ type AuthorityServer interface {
 	ListPermits(context.Context, *commonv1.ListPermitsRequest) (*commonv1.ListPermitsResponse, error)
 	// Says what an epoch's carriers have done and are doing. Once its revoke is final, the certificate says that.
 	GetActivity(context.Context, *GetActivityRequest) (*Activity, error)
+	// Lists the busiest services, roots and carriers of the last minute, approximately.
+	GetTop(context.Context, *GetTopRequest) (*Top, error)
 	// Says what has stopped under some epochs, and what still acts and why.
 	GetStopReport(context.Context, *GetStopReportRequest) (*StopReport, error)
 	// Reads labels as the command line does, for a page or a program that lets people type them.
@@ -785,6 +800,9 @@ func (UnimplementedAuthorityServer) ListPermits(context.Context, *commonv1.ListP
 }
 func (UnimplementedAuthorityServer) GetActivity(context.Context, *GetActivityRequest) (*Activity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
+}
+func (UnimplementedAuthorityServer) GetTop(context.Context, *GetTopRequest) (*Top, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTop not implemented")
 }
 func (UnimplementedAuthorityServer) GetStopReport(context.Context, *GetStopReportRequest) (*StopReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStopReport not implemented")
@@ -1445,6 +1463,24 @@ func _Authority_GetActivity_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Authority_GetTop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).GetTop(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_GetTop_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).GetTop(ctx, req.(*GetTopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Authority_GetStopReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStopReportRequest)
 	if err := dec(in); err != nil {
@@ -1673,6 +1709,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetActivity",
 			Handler:    _Authority_GetActivity_Handler,
+		},
+		{
+			MethodName: "GetTop",
+			Handler:    _Authority_GetTop_Handler,
 		},
 		{
 			MethodName: "GetStopReport",

@@ -103,7 +103,7 @@ func newRootCommand() *cobra.Command {
 		newCertificateCommand(), newLedgerCommand(), newBundleCommand(), newVerifyCommand())
 	addGroup(root, "Pause and block", newSuspendCommand(), newResumeCommand(), newBlocksCommand(), newUnblockCommand())
 	addGroup(root, "Roots, carriers and effects", newRootsCommand(), newSpawnCommand(), newFinishCarrierCommand(),
-		newRebindCommand(),
+		newRebindCommand(), newTopCommand(),
 		newTokenCommand(), newCommitCommand(), newPermitCommand())
 	addGroup(root, "Run a cluster",
 		newDevCommand(),

@@ -92,6 +92,8 @@ func (s *Server) answerQuestions(ctx context.Context) {
 		case q := <-s.questions:
 			if q.probe.Trial != nil {
 				examining.Go(func() { s.send(q.from, s.answer(q.probe)) }) // It may wait for an edge.
+			} else if q.probe.TopRequest != nil {
+				examining.Go(func() { s.tellTraffic(q.from, q.probe) })
 			} else if q.probe.Note.GetForWitnesses() {
 				s.testify(q)
 			} else if q.probe.Examination == nil {

@@ -48,6 +48,8 @@ type Config struct {
 	BeforeRoot func(ctx context.Context, shard *topology.Group) error
 	// OutlastPasses reports that no request without a token passes any more by a state before this one.
 	OutlastPasses func(context.Context, *pb.ControlState) bool
+	// GatherTraffic returns the parts for traffic.Merge.
+	GatherTraffic func(context.Context, *apiv1.GetTopRequest) map[string]*apiv1.Top
 	// Leased is as in spawnapi.Config.
 	Leased func() (*topology.Map, bool)
 	// Sinks lists and settles permits at the services' partitions.
@@ -58,8 +60,10 @@ type Config struct {
 // Server is the Authority API.
 type Server struct {
 	apiv1.UnimplementedAuthorityServer
-	config   Config
-	cluster  string
+	config  Config
+	cluster string
+	// tops counts the calls of GetTop that are under way.
+	tops     atomic.Int32
 	unstored unstoredSignatures
 	// renders has room for each of the certificates that may be made at once. Go has no priorities, and
 	// a shard's goroutine would queue for a processor behind all of a mass revoke's.

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/effects"
+	"github.com/rootfence/rootfence/internal/server/traffic"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
@@ -35,13 +36,14 @@ type hosted struct {
 	// verified is set for the guard of an embedded upstream, whose every token has passed prepare as a Commit.
 	verified bool
 	excess   *excess
+	meter    *traffic.Meter
 	// unfenced counts the requests without a token that have passed.
 	unfenced atomic.Uint64
 	stateAge stateAge
 }
 
 func (s *Server) host(name string, upstream guard.Upstream, place string) *hosted {
-	h := &hosted{server: s, name: name, excess: &excess{}}
+	h := &hosted{server: s, name: name, excess: &excess{}, meter: s.traffic.Meter(name)}
 	if upstream != nil {
 		verified := &hosted{server: s, name: name, verified: true, excess: h.excess}
 		log := s.config.Log.With("service", name)
@@ -100,12 +102,13 @@ func (h *hosted) identify(p *parser, kind sink.OpKind, text, key, call string, o
 	if err != nil {
 		return err
 	}
+	creates := kind == sink.Commit || kind == sink.Admit
 	if !h.verified {
 		partition := func() *topology.Group {
 			return h.server.config.Caller.Map().PartitionIn(t.Layout(h.name), h.name, t.Carrier.Home())
 		}
-		creates := kind == sink.Commit || kind == sink.Admit
 		if err := h.excess.refusal(t.Carrier.Birth, partition); err != nil && creates {
+			h.noteRefusal(t, err)
 			return err
 		}
 		if err := h.server.config.Keyring.Verify(t, h.name); err != nil {
@@ -114,6 +117,9 @@ func (h *hosted) identify(p *parser, kind sink.OpKind, text, key, call string, o
 	}
 	if t.Caveats != "" && !h.verified {
 		if err := cmp.Or(limits.OptionalText("call", call, limits.Call), t.Caveats.Check(call)); err != nil {
+			if creates {
+				h.noteRefusal(t, err)
+			}
 			return err
 		}
 	}

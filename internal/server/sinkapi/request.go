@@ -150,11 +150,13 @@ func (r *request) unpack(all []*apiv1.SinkAnswer, reply *pb.Results, failure err
 	}
 	all = slices.Grow(all, cmp.Or(len(reply.GetPositions()), len(r.ops)))
 	tally := r.server.tally(r.partition.Service)
+	meter, now := r.server.meterOf(r.partition.Service), r.server.traffic.Now()
 	var result sink.Result
 	answer := func(position int, failure error) {
 		if position < len(r.ops) && !r.ops[position].answered {
 			all = append(all, r.answer(position, &result, failure))
 			tally.add(all[len(all)-1])
+			r.noteAnswer(meter, now, position, &result, all[len(all)-1])
 		}
 	}
 	in, positions := codec.Reader{Rest: reply.GetData()}, reply.GetPositions()

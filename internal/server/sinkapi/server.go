@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/server/traffic"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/token"
@@ -57,6 +58,7 @@ type Server struct {
 	services   *services
 	operations *prometheus.CounterVec
 	couriers   *relay.Couriers
+	traffic    *traffic.Recorder
 }
 
 // New returns a server that is ready for calls.
@@ -64,7 +66,7 @@ func New(config Config) *Server {
 	if config.Leased == nil {
 		config.Leased = func() (*topology.Map, bool) { return config.Caller.Map(), true }
 	}
-	s := &Server{config: config, cluster: config.Caller.Map().Proto.ClusterId}
+	s := &Server{config: config, cluster: config.Caller.Map().Proto.ClusterId, traffic: traffic.NewRecorder()}
 	s.operations = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rootfence_sink_operations_total",
 		Help: "Operations sent to partitions, by result: " +

@@ -2115,7 +2115,10 @@ type Probe struct {
 	// From an authority node to the others. One that does not know the field passes over it.
 	Owed *OwedBound `protobuf:"bytes,60,opt,name=owed,proto3" json:"owed,omitempty"`
 	// From an authority node to one that it is about to cut off. One that does not know the field passes over it.
-	Drain         *Drain `protobuf:"bytes,300,opt,name=drain,proto3" json:"drain,omitempty"`
+	Drain *Drain `protobuf:"bytes,300,opt,name=drain,proto3" json:"drain,omitempty"`
+	// From an authority node, and the answer. A node that does not know the fields answers without it.
+	TopRequest    *apiv1.GetTopRequest `protobuf:"bytes,310,opt,name=top_request,json=topRequest,proto3" json:"top_request,omitempty"`
+	Top           *apiv1.Top           `protobuf:"bytes,311,opt,name=top,proto3" json:"top,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2223,6 +2226,20 @@ func (x *Probe) GetOwed() *OwedBound {
 func (x *Probe) GetDrain() *Drain {
 	if x != nil {
 		return x.Drain
+	}
+	return nil
+}
+
+func (x *Probe) GetTopRequest() *apiv1.GetTopRequest {
+	if x != nil {
+		return x.TopRequest
+	}
+	return nil
+}
+
+func (x *Probe) GetTop() *apiv1.Top {
+	if x != nil {
+		return x.Top
 	}
 	return nil
 }
@@ -2524,7 +2541,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/fleet.proto\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x1brootfence/v1/webhooks.proto\"\x86\b\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/fleet.proto\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x16rootfence/v1/top.proto\x1a\x1brootfence/v1/webhooks.proto\"\x86\b\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -2676,7 +2693,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
 	"\bevent_id\x18\x04 \x01(\tR\aeventId\x123\n" +
 	"\x05scrub\x18\xd2\x01 \x01(\v2\x1c.rootfence.internal.v1.ScrubR\x05scrub\x12/\n" +
-	"\x05moves\x18\xac\x02 \x03(\v2\x18.rootfence.v1.AuditEventR\x05moves\"\xa4\x04\n" +
+	"\x05moves\x18\xac\x02 \x03(\v2\x18.rootfence.v1.AuditEventR\x05moves\"\x89\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
@@ -2688,7 +2705,10 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x05proxy\x18\x96\x01 \x01(\v2&.rootfence.internal.v1.ConfiguredProxyR\x05proxy\x12D\n" +
 	"\vexamination\x18( \x01(\v2\".rootfence.internal.v1.ExaminationR\vexamination\x124\n" +
 	"\x04owed\x18< \x01(\v2 .rootfence.internal.v1.OwedBoundR\x04owed\x123\n" +
-	"\x05drain\x18\xac\x02 \x01(\v2\x1c.rootfence.internal.v1.DrainR\x05drain\"+\n" +
+	"\x05drain\x18\xac\x02 \x01(\v2\x1c.rootfence.internal.v1.DrainR\x05drain\x12=\n" +
+	"\vtop_request\x18\xb6\x02 \x01(\v2\x1b.rootfence.v1.GetTopRequestR\n" +
+	"topRequest\x12$\n" +
+	"\x03top\x18\xb7\x02 \x01(\v2\x11.rootfence.v1.TopR\x03top\"+\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04over\x18\x02 \x01(\bR\x04over\"\x80\x01\n" +
@@ -2796,7 +2816,9 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*apiv1.AuditEvent)(nil),            // 67: rootfence.v1.AuditEvent
 	(*Scrub)(nil),                       // 68: rootfence.internal.v1.Scrub
 	(*apiv1.NodeStatus)(nil),            // 69: rootfence.v1.NodeStatus
-	(*UncheckedEvent)(nil),              // 70: rootfence.internal.v1.UncheckedEvent
+	(*apiv1.GetTopRequest)(nil),         // 70: rootfence.v1.GetTopRequest
+	(*apiv1.Top)(nil),                   // 71: rootfence.v1.Top
+	(*UncheckedEvent)(nil),              // 72: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	33, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
@@ -2864,13 +2886,15 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	29, // 62: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
 	28, // 63: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
 	27, // 64: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	70, // 65: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	32, // 66: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	70, // 65: rootfence.internal.v1.Probe.top_request:type_name -> rootfence.v1.GetTopRequest
+	71, // 66: rootfence.internal.v1.Probe.top:type_name -> rootfence.v1.Top
+	72, // 67: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	32, // 68: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }

@@ -37,6 +37,7 @@ import {
   readRootState,
 } from "./roots.js";
 import { authority, narrow, parseToken } from "./token.js";
+import { readTop, type Top, type TopFilter } from "./top.js";
 
 const maxPayload = 1 << 20;
 const defaultRetryForMs = 30_000;
@@ -260,10 +261,15 @@ export class Client {
 
   /**
    * Says what a root's carriers, or one of them, have done and are doing, until its revoke is final.
-   * This and the next three calls need the auditor or the revoker role.
+   * This and the next four calls need the auditor or the revoker role.
    */
   async getActivity(root: string | RootEpoch, options: CallOptions & { carrier?: string } = {}): Promise<Activity> {
     return this.#read("GetActivity", { ...epochRequest(root), carrier: options.carrier }, readActivity, options);
+  }
+
+  /** Lists the busiest services, roots and carriers of the last minute. The numbers are approximate. */
+  async getTop(filter: TopFilter = {}, options: CallOptions = {}): Promise<Top> {
+    return this.#read("GetTop", { ...filter }, readTop, options);
   }
 
   /** Lists past and pending revokes. */

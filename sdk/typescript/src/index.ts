@@ -39,4 +39,5 @@ export type {
 export { NotAcknowledged, PartlyRebound } from "./roots.js";
 export { type RunSpec, Runs, type RunsOptions } from "./runs.js";
 export { narrow, parseToken, protectedHeaders, type Token } from "./token.js";
+export type { Top, TopFilter, Traffic } from "./top.js";
 export { current, type EffectOptions, type Narrowing, type Work } from "./work.js";

@@ -70,6 +70,10 @@ func TestTheWholeFleet(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "fleet.test.js")
 }
 
+func TestFindingARunaway(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services}), "top.test.js")
+}
+
 func TestStoppingOneCarrier(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "stop.test.js")
 }

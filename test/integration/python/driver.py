@@ -147,6 +147,9 @@ def perform(request: Any) -> dict[str, object]:
             seen = client.get_activity(root.root)
             lines = [f"{c.id}: {c.committed} committed, {c.open_permits} open" for c in seen.carriers]
             return {"lines": lines + [f"{c.key} at {c.service}: {c.status}" for c in seen.open + seen.latest]}
+        case "top":
+            busiest = client.get_top(root=root.root).carriers
+            return {"lines": [f"{c.carrier} at {c.services[0]}: {c.effects:g}, {sum(c.effect_rates)}" for c in busiest]}
         case "incident":
             [listed] = client.list_incidents(contains=root.root, since=datetime.now(UTC) - timedelta(hours=1)).incidents
             found = client.get_incident(listed.id)

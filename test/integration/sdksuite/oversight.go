@@ -26,6 +26,7 @@ func beforeAndAfter(w *world) {
 	w.expect(w.agent().decide(activity), "FORBIDDEN")
 	expectLines(w.expect(a.decide(activity), ""), "run/1/1: 1 committed, 1 open",
 		"held at "+externalService+": open", "done at "+externalService+": committed")
+	expectLines(w.expect(a.decide(request{Op: "top", Key: "run"}), ""), "run/1/1 at "+externalService+": 1, 0.2")
 
 	_, err := w.operator.SettlePermit(w.t.Context(),
 		&apiv1.SettlePermitRequest{Permit: w.permits()["held"].GetPermit(), Outcome: "committed", Note: "in the log"})

@@ -88,6 +88,11 @@ async function activity(root: string): Promise<object> {
   return { lines: [...counts, ...[...open, ...latest].map((c) => `${c.key} at ${c.service}: ${c.status}`)] };
 }
 
+async function busiest(root: string): Promise<object> {
+  const { carriers } = await client.getTop({ root });
+  return { lines: carriers.map((c) => `${c.carrier} at ${c.services}: ${c.effects}, ${Math.max(...c.effectRates)}`) };
+}
+
 async function incident(contains: string): Promise<object> {
   const { incidents } = await client.listIncidents({ contains, since: new Date(Date.now() - 3_600_000) });
   const { revokedBy, reason, revocations } = await client.getIncident(incidents[0].id);
@@ -138,6 +143,7 @@ async function perform(request: Request): Promise<object> {
   if (op === "rebind") return { rebound: await client.rebind(request.carriers, { root, epoch }) };
   if (op === "revoke") return revoke(root, request.once);
   if (op === "activity") return activity(root);
+  if (op === "top") return busiest(root);
   if (op === "incident") return incident(root);
   if (op === "certificate") return client.getCertificate({ root, epoch });
   return performAsAgent(request);

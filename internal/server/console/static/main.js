@@ -12,6 +12,7 @@ import { rootPage } from "./root.js";
 import { rootsPage, ticked } from "./roots.js";
 import { servicesPage, suspendedBanner } from "./services.js";
 import { signInPage } from "./signin.js";
+import { topPage } from "./top.js";
 import { button, empty, failure, named } from "./widgets.js";
 
 /** @typedef {(page: HTMLElement, signal: AbortSignal, query: URLSearchParams) => Promise<void>} Page */
@@ -21,6 +22,7 @@ const PAGES = new Map([
   ["roots", { tab: "Roots", open: rootsPage }],
   ["root", { tab: "Roots", open: rootPage }],
   ["revoke", { tab: "Roots", open: revokePage }],
+  ["busiest", { tab: "Busiest", open: topPage }],
   ["incidents", { tab: "Incidents", open: incidentsPage }],
   ["incident", { tab: "Incidents", open: incidentPage }],
   ["services", { tab: "Services", open: servicesPage }],
@@ -33,7 +35,7 @@ let visit = new AbortController();
 
 /** @param {string | undefined} current */
 function navigation(current) {
-  const tabs = ["Roots", "Incidents", "Services", "Blocks", "Permits", "Cluster"].map((tab) =>
+  const tabs = ["Roots", "Busiest", "Incidents", "Services", "Blocks", "Permits", "Cluster"].map((tab) =>
     el("a", { href: address(tab.toLowerCase()), ariaCurrent: tab === current ? "page" : null }, tab),
   );
   const signOut = button(

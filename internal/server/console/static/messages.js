@@ -2,6 +2,9 @@
 
 /**
  * @typedef {{root: string, epoch: number}} RootEpoch
+ * @typedef {RootEpoch & {services: string[], carrier: string, name: string, state: string, effects: number,
+ *   refusals: number, reasons: Record<string, number>, effectRates: number[], refusalRates: number[]}} Traffic
+ * @typedef {{services: Traffic[], roots: Traffic[], carriers: Traffic[], unreachable: string[]}} Top
  * @typedef {"live" | "cut" | "fenced" | "acknowledged" | "forced"} State
  * @typedef {{step: string, service: string, group: string, carrier: string, attemptId: string,
  *   operation: string, holderState: string, wouldEnd: string}} Wait
@@ -96,6 +99,7 @@
  *   "Authority/Resume": [{roots: RootEpoch[], suspension: number}, {}],
  *   "Authority/ListPermits": [{dueOnly: boolean}, {permits: Permit[], unreachable: string[], nextPageToken: string}],
  *   "Authority/GetActivity": [RootEpoch & {carrier: string}, Activity],
+ *   "Authority/GetTop": [{service: string, by: string}, Top],
  *   "Authority/ListIncidents": [{contains: string, pageToken: string},
  *     {incidents: Incident[], more: boolean, nextPageToken: string}],
  *   "Authority/GetIncident": [{id: string}, {incident: Incident, revocations: Revocation[]}],

@@ -30,6 +30,7 @@ from ._roots import (
 from ._runs import Runs
 from ._stops import Stop
 from ._token import Token, narrow, parse_token, protected_headers
+from ._top import Top, Traffic
 from ._work import Work, current
 
 __all__ = [
@@ -67,6 +68,8 @@ __all__ = [
     "Survivor",
     "Suspension",
     "Token",
+    "Top",
+    "Traffic",
     "Wait",
     "Work",
     "current",

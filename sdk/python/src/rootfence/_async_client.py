@@ -57,6 +57,7 @@ class AsyncClient:
     get_revocation = _awaited(Client.get_revocation)
     get_certificate = _awaited(Client.get_certificate)
     get_activity = _awaited(Client.get_activity)
+    get_top = _awaited(Client.get_top)
     list_incidents = _awaited(Client.list_incidents)
     get_incident = _awaited(Client.get_incident)
     get_bundle = _awaited(Client.get_bundle)

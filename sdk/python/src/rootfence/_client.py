@@ -56,6 +56,7 @@ from ._roots import (
 )
 from ._stops import read_finished
 from ._token import AUTHORITY, narrow, parse_token
+from ._top import Top, read_top
 
 T = TypeVar("T")
 _MAX_PAYLOAD = 1 << 20
@@ -326,10 +327,23 @@ class Client:
     def get_activity(self, root: str | RootEpoch, *, carrier: str = "", retry_for: float = _RETRY_FOR) -> Activity:
         """Say what a root's carriers, or one of them, have done and are doing, until its revoke is final.
 
-        This and the next three calls need the auditor or the revoker role.
+        This and the next four calls need the auditor or the revoker role.
         """
         request = {**epoch_request(root), "carrier": carrier}
         return retry(lambda: read_activity(self._authority("GetActivity", request)), retry_for)
+
+    def get_top(
+        self,
+        *,
+        service: str = "",
+        root: str = "",
+        by: Literal["effects", "refusals"] = "effects",
+        limit: int = 10,
+        retry_for: float = _RETRY_FOR,
+    ) -> Top:
+        """List the busiest services, roots and carriers of the last minute. The numbers are approximate."""
+        request = {"service": service, "root": root, "by": by, "limit": limit}
+        return retry(lambda: read_top(self._authority("GetTop", request)), retry_for)
 
     def list_incidents(
         self,

@@ -1,0 +1,56 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func TestFindingARunaway(t *testing.T) {
+	t.Parallel()
+	onShift(t, local.Spec{Shards: 2}, theBusiest, aReboundRunaway, slipsWithTop)
+}
+
+func theBusiest(s *shift) {
+	s.run("top").ends(0, "No effect or refusal")
+	root := s.run("root", "create", "wild", "--service", "payments,crm").ends(0)
+	wild := s.run("spawn", "looper", "--service", "payments,crm", "--token", root).ends(0)
+	calm := localtest.Carrier(s, s.api, "calm", "payments")
+	s.pay(wild, numbered(40)...)
+	s.pay(wild, numbered(40)...) // Replays are not effects.
+	s.pay(calm, numbered(3)...)
+	permit := s.run("permit", "admit", "crm", "k", "--holder", "h", "--token", wild).ends(0)
+	s.run("permit", "settle", permit, "--outcome", "committed", "--as-holder").ends(0)
+	s.run("revoke", "calm", "--reason", "done", "--yes").ends(0)
+	s.commits(calm, "late", reason.Revoked)
+
+	const now = ` +\S+/s +`
+	s.run("top", "--key", s.keyFor("auditor")).ends(0, "approximate",
+		"payments +43"+now+`\d+`+now+`.*REVOKED.*\ncrm +1 `,
+		"wild +1 +live +41 .*\ncalm +1 +acknowledged +3 ", "wild/1/1 +looper +crm, ?payments +41 ")
+	s.run("top", "--service", "crm").ends(0, "REASONS\nwild +1 +live +1 .*\n\n")
+	s.run("top", "--root", "calm", "--by", "refusals").ends(0, "REASONS\ncalm/1/1 .*REVOKED.*\n\n")
+
+	s.each("payments", s.cluster.Pause)
+	s.run("top").ends(0, "No counts came from")
+	s.each("payments", s.cluster.Resume)
+}
+
+// The operator has to revoke the root that holds the carrier now.
+func aReboundRunaway(s *shift) {
+	token := localtest.Carrier(s, s.api, "born", "payments")
+	s.run("root", "create", "heir", "--service", "payments").ends(0)
+	s.rebind("heir", "born/1/1")
+	s.run("revoke", "born", "--reason", "done", "--yes").ends(0)
+	s.pay(token, numbered(5)...)
+	s.run("top", "--root", "heir").ends(0, "heir +1 +live +5 ", "born/1/1 .* payments +5 ")
+}
+
+func slipsWithTop(s *shift) {
+	s.run("top", "--by", "cost").ends(1, "use effects or refusals")
+	s.run("top", "--limit", "51").ends(1, "at most 50")
+	s.run("top", "--service", "paymnets").ends(1, "has no service")
+	s.run("top", "--key", s.keyFor("issuer")).ends(1, "FORBIDDEN")
+}

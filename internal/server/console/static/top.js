@@ -1,0 +1,103 @@
+// The busiest services, roots and carriers of the last minute, each a step away from its suspension or revoke.
+
+/** @import {Top, Traffic} from "./messages.js" */
+import { call, session } from "./api.js";
+import { el, fill, refill } from "./dom.js";
+import { number } from "./format.js";
+import { address, epochParameters } from "./links.js";
+import { watch } from "./watch.js";
+import { card, empty, heading, muted, named, notice, rootLink, row, table } from "./widgets.js";
+
+const REFRESH_MS = 2000;
+const MEASURES = ["Effects", "Refusals", "Calls a second"];
+
+/** @typedef {{service: string, by: string}} View */
+
+/** @param {View} view */
+const addressOf = ({ service, by }) =>
+  address("busiest", [
+    ["service", service],
+    ["by", by],
+  ]);
+
+/** @param {HTMLElement} page @param {AbortSignal} signal @param {URLSearchParams} query */
+export async function topPage(page, signal, query) {
+  const view = { service: query.get("service") ?? "", by: query.get("by") ?? "" };
+  const other = view.by === "refusals" ? "effects" : "refusals";
+  const lists = el("div", "stack");
+  fill(
+    page,
+    heading(
+      view.service ? ["Busiest at ", named(view.service)] : "Busiest",
+      view.service && el("a", { className: "button", href: addressOf({ ...view, service: "" }) }, "All services"),
+      el("a", { className: "button", href: addressOf({ ...view, by: other }) }, `Order by ${other}`),
+    ),
+    muted("These numbers are of the last minute. They are approximate, since a busy node samples its calls."),
+    lists,
+  );
+  refill(lists, el("p", "loading", "Counting…"));
+  await watch(page, signal, REFRESH_MS, async () => {
+    refill(lists, cards(await call("Authority/GetTop", view, signal), view));
+    return false;
+  });
+}
+
+/** @param {Top} top @param {View} view */
+function cards({ services, roots, carriers, unreachable }, view) {
+  const missing =
+    unreachable.length > 0 &&
+    notice("bad", `No counts came from ${unreachable.join(", ")}.`, "The calls that were served there are missing.");
+  if (services.length === 0) return [missing, empty("No calls", "No effect or refusal is in the nodes' samples.")];
+  const serviceRows = services.map((traffic) => {
+    const [service = ""] = traffic.services;
+    return row(el("a", { href: addressOf({ ...view, service }) }, named(service)), ...measures(traffic));
+  });
+  return [
+    missing,
+    card("Roots", table(["Root", ...MEASURES, "State"], roots.map(rootRow))),
+    card("Carriers", table(["Carrier", ...MEASURES, "Services"], carriers.map(carrierRow))),
+    card("Services", table(["Service", ...MEASURES], serviceRows)),
+  ];
+}
+
+/** @param {Traffic} traffic */
+function rootRow(traffic) {
+  /** @param {string} page @param {string} text */
+  const step = (page, text) => [" ", el("a", { href: address(page, epochParameters([traffic])) }, text)];
+  const [live, suspended] = [traffic.state === "live", traffic.state === "suspended"];
+  const steps = [live && step("root", "Suspend…"), (live || suspended) && step("revoke", "Revoke…")].flat();
+  return row(rootLink(traffic), ...measures(traffic), [
+    traffic.state || muted("unknown"),
+    ...(session.mayRevoke() ? steps : []),
+  ]);
+}
+
+/** @param {Traffic} traffic */
+function carrierRow(traffic) {
+  const href = address("root", [...epochParameters([traffic]), ["carrier", traffic.carrier]]);
+  const who = [el("a", { href }, named(traffic.carrier)), " ", named(traffic.name)];
+  return row(who, ...measures(traffic), named(traffic.services.join(", ")));
+}
+
+/** @param {Traffic} traffic */
+function measures(traffic) {
+  const reasons = Object.entries(traffic.reasons).sort(([, a], [, b]) => b - a);
+  const refusals = [number(Math.round(traffic.refusals)), " ", muted(reasons.map(([reason]) => reason).join(", "))];
+  return [number(Math.round(traffic.effects)), refusals, rates(traffic)];
+}
+
+/** Draws a bar for each 5 s, with the refusals on top of the effects. @param {Traffic} traffic */
+function rates({ effectRates, refusalRates }) {
+  const periods = effectRates.map((effects, i) => ({ effects, refusals: refusalRates[i] ?? 0 }));
+  const totals = periods.map((p) => p.effects + p.refusals);
+  const peak = Math.max(...totals);
+  /** @param {string} className @param {number} rate */
+  function part(className, rate) {
+    const element = el("span", className);
+    element.style.height = `${(100 * rate) / peak}%`;
+    return element;
+  }
+  const bars = periods.map((p) => el("span", {}, part("refusals", p.refusals), part("effects", p.effects)));
+  const summary = `${totals.at(-1)?.toFixed(1)} now, ${peak.toFixed(1)} at most`;
+  return [el("span", { className: "rates", ariaHidden: "true" }, bars), " ", muted(summary)];
+}
