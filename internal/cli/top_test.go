@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -13,7 +14,18 @@ func TestFindingARunaway(t *testing.T) {
 	onShift(t, local.Spec{Shards: 2}, theBusiest, aReboundRunaway, slipsWithTop)
 }
 
+// topShows asks again if need be, since on a slow machine a list may lack a node's counts or the names.
+func (s *shift) topShows(flags string, patterns ...string) {
+	s.Helper()
+	localtest.Eventually(s, func() error {
+		j := s.run(strings.Fields("top " + flags)...)
+		j.ends(0)
+		return j.lacks(patterns...)
+	})
+}
+
 func theBusiest(s *shift) {
+	auditor := s.keyFor("auditor")
 	s.run("top").ends(0, "No effect or refusal")
 	root := s.run("root", "create", "wild", "--service", "payments,crm").ends(0)
 	wild := s.run("spawn", "looper", "--service", "payments,crm", "--token", root).ends(0)
@@ -27,11 +39,11 @@ func theBusiest(s *shift) {
 	s.commits(calm, "late", reason.Revoked)
 
 	const now = ` +\S+/s +`
-	s.run("top", "--key", s.keyFor("auditor")).ends(0, "approximate",
+	s.topShows("--key "+auditor, "approximate",
 		"payments +43"+now+`\d+`+now+`.*REVOKED.*\ncrm +1 `,
 		"wild +1 +live +41 .*\ncalm +1 +acknowledged +3 ", "wild/1/1 +looper +crm, ?payments +41 ")
-	s.run("top", "--service", "crm").ends(0, "REASONS\nwild +1 +live +1 .*\n\n")
-	s.run("top", "--root", "calm", "--by", "refusals").ends(0, "REASONS\ncalm/1/1 .*REVOKED.*\n\n")
+	s.topShows("--service crm", "REASONS\nwild +1 +live +1 .*\n\n")
+	s.topShows("--root calm --by refusals", "REASONS\ncalm/1/1 .*REVOKED.*\n\n")
 
 	s.each("payments", s.cluster.Pause)
 	s.run("top").ends(0, "No counts came from")
@@ -45,7 +57,7 @@ func aReboundRunaway(s *shift) {
 	s.rebind("heir", "born/1/1")
 	s.run("revoke", "born", "--reason", "done", "--yes").ends(0)
 	s.pay(token, numbered(5)...)
-	s.run("top", "--root", "heir").ends(0, "heir +1 +live +5 ", "born/1/1 .* payments +5 ")
+	s.topShows("--root heir", "heir +1 +live +5 ", "born/1/1 .* payments +5 ")
 }
 
 func slipsWithTop(s *shift) {

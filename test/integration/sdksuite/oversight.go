@@ -4,11 +4,13 @@ package sdksuite
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -26,7 +28,13 @@ func beforeAndAfter(w *world) {
 	w.expect(w.agent().decide(activity), "FORBIDDEN")
 	expectLines(w.expect(a.decide(activity), ""), "run/1/1: 1 committed, 1 open",
 		"held at "+externalService+": open", "done at "+externalService+": committed")
-	expectLines(w.expect(a.decide(request{Op: "top", Key: "run"}), ""), "run/1/1 at "+externalService+": 1, 0.2")
+	localtest.Eventually(w.t, func() error { // A slow node's counts are left out.
+		got := w.expect(a.decide(request{Op: "top", Key: "run"}), "").Lines
+		if !slices.Equal(got, []string{"run/1/1 at " + externalService + ": 1, 0.2"}) {
+			return fmt.Errorf("the busiest are %q", got)
+		}
+		return nil
+	})
 
 	_, err := w.operator.SettlePermit(w.t.Context(),
 		&apiv1.SettlePermitRequest{Permit: w.permits()["held"].GetPermit(), Outcome: "committed", Note: "in the log"})
