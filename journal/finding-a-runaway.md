@@ -31,6 +31,14 @@ A node refuses a flooding root's calls before it verifies their tokens. Those th
 
 We had expected the first summary to take under 10 ms. The two changes were not timed apart.
 
+`rootfence top` was also run about once a second during two drills, on ten shared cores of a machine with a load average of 130 to 560.
+The times are of the whole command. During the first drill, the program's start alone took 34 to 255 ms. Both drills were too late to prove anything about speed, so the goal of 100 ms is not yet shown.
+
+| drill, once each | lists | ms | result |
+|---|--:|--:|---|
+| `small/real-fleet-suspensions` | 20 | 98 to 544 | Every node answered each time |
+| `small/runaway-root` | 36 | 62 to 334 | The same. By refusals, the first root had 54,090 and the second 26. The drill had no violation, and failed for its lateness |
+
 ## What it does not see
 
 It misses calls that an edge refuses, calls whose token fails, replays and declared reads. A node that restarts loses its sample.
