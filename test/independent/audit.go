@@ -200,6 +200,9 @@ func (s *site) readUpstream(ctx context.Context, stories []*story) error {
 
 // readEvidence gives one epoch in so many to the product's verifier too.
 func (s *story) readEvidence(ctx context.Context, verifyOneIn int) error {
+	for _, e := range s.seals {
+		s.finalCertificate(ctx, e)
+	}
 	for _, e := range s.certified() {
 		envelope := s.finalCertificate(ctx, e)
 		s.readRevisions(ctx, e)

@@ -67,6 +67,8 @@ const (
 	restoreIsWhole
 	stopsTakeTheirSet
 	endingsAreTrue
+	sealsTakeTheEnded
+	sealsAreAccountedFor
 	noPanicOrRace
 	enoughTraffic
 	checkCount
@@ -144,9 +146,12 @@ var promises = [checkCount]string{
 		"does not call missing",
 	stopsTakeTheirSet: "a stop takes its carrier under every root, and no other but its descendants; its " +
 		"certificate and export say so",
-	endingsAreTrue: "a certificate marks just those carriers that had finished, or had been stopped, before its cut",
-	noPanicOrRace:  "no process panics, and the race detector reports nothing",
-	enoughTraffic:  "the run has exercised each kind of result, settlement and rotation",
+	endingsAreTrue:    "a certificate marks just those carriers that had finished, or had been stopped, before its cut",
+	sealsTakeTheEnded: "a seal takes only carriers that had ended and were never rebound, each with its descendants",
+	sealsAreAccountedFor: "a certificate leads to each seal before it, and leaves out only carriers that one of " +
+		"those has settled",
+	noPanicOrRace: "no process panics, and the race detector reports nothing",
+	enoughTraffic: "the run has exercised each kind of result, settlement and rotation",
 }
 
 const examplesOfEach = 5

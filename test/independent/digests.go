@@ -151,7 +151,8 @@ func manifestDigest(s *statement) []byte {
 	sum := sha256.Sum256(b)
 	if s.isStop() {
 		b = appendField([]byte("rootfence stop manifest v1\n"), string(rootBytes(s.Root, uint64(s.Epoch))))
-		sum = sha256.Sum256(slices.Concat(b, carrierBytes(s.Stop.Carrier), sum[:]))
+		named := cmp.Or(s.Stop.Carrier, fmt.Sprintf("%s/%d/0", s.Stop.Root, s.Stop.Epoch))
+		sum = sha256.Sum256(slices.Concat(b, carrierBytes(named), sum[:]))
 	}
 	if len(s.Layouts) > 0 {
 		b = append([]byte("rootfence layouts v1\n"), sum[:]...)
@@ -172,7 +173,7 @@ func manifestDigest(s *statement) []byte {
 		}
 		sum = sha256.Sum256(b)
 	}
-	return sum[:]
+	return s.Seals.extend(sum[:])
 }
 
 // stopDigest returns nil for a root's certificate.
@@ -206,7 +207,8 @@ func appendBorn(b []byte, s *statement) (_ []byte, rest []entry) {
 	var born, shared []byte
 	var sharedCount uint64
 	rest = s.Carriers
-	for ordinal := uint64(1); len(rest) > 0 && rest[0].ID == fmt.Sprintf("%s/%d", own, ordinal); ordinal++ {
+	next := s.Seals.after
+	for ordinal := next(0); len(rest) > 0 && rest[0].ID == s.carrierID(ordinal); ordinal = next(ordinal) {
 		c := rest[0]
 		rest = rest[1:]
 		parentsEpoch, parent := splitNumber(c.Parent)

@@ -55,7 +55,9 @@ const (
 type history struct {
 	epochs []*epoch
 	// stops are kept like epochs, since each has an id, a certificate and a ledger.
-	stops    []*epoch
+	stops []*epoch
+	// seals has the stops that nobody asked for, as certificates have named them.
+	seals    []*epoch
 	carriers []*carrier
 	// spawns and holders are by name and nonce, which are unique in a story.
 	spawns  map[string]*spawn
@@ -90,7 +92,7 @@ type epoch struct {
 	exports []export
 	// leaves says that it was due in the archive before its cluster was lost.
 	leaves bool
-	// stop is set if this is no root's epoch, but the stop of a carrier.
+	// stop is set if this is no root's epoch, but the stop of a carrier or a seal.
 	stop stop
 }
 
@@ -188,6 +190,8 @@ type spawn struct {
 	services []string
 	// allow is the scope that it asks for.
 	allow []string
+	// sloppy says that its holders at the vault lose every outcome.
+	sloppy bool
 	// firstSent is the start of the first attempt that may have taken effect, and revokedAt the end of the first that
 	// was REVOKED.
 	firstSent, revokedAt instant

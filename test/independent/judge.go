@@ -36,7 +36,8 @@ type row struct {
 func newJudgement(h *history, outages []outage, f *findings) *judgement {
 	j := &judgement{history: h, findings: f, outages: outages}
 	j.ends, j.lastActive = map[*epoch]instant{}, map[*carrier]instant{}
-	for _, e := range h.certified() {
+	h.completeSeals()
+	for _, e := range slices.Concat(h.certified(), h.seals) {
 		j.ends[e] = e.ended()
 	}
 	return j
@@ -67,6 +68,9 @@ func (j *judgement) judgeAuthority() {
 	}
 	for _, e := range j.stops {
 		j.judgeStop(e)
+	}
+	for _, e := range j.seals {
+		j.judgeSeal(e)
 	}
 	for _, e := range j.certified() {
 		j.judgeSightings(e)
@@ -304,7 +308,7 @@ func (j *judgement) judgeRefusal(who string, c *carrier, at instant) {
 
 // judgeRefusalUnder takes no carrier for a call with the root's own token.
 func (j *judgement) judgeRefusalUnder(who string, c *carrier, e *epoch, at instant) {
-	if cut := j.cutFor(c, e); at < cut {
+	if cut := j.heldUntil(c, e); at < cut {
 		j.flag(revokedIsTrue, "%s was told REVOKED at %s, and its root %s held it until %s",
 			who, clock(at), e, clock(cut))
 	}

@@ -32,6 +32,7 @@ func (j *judgement) judgeCertificates(e *epoch) {
 	j.judgeManifest(e, final)
 	j.judgeFinal(e, final)
 	j.judgeEndings(e, final)
+	j.judgeSealed(e, final)
 	j.judgeSurvivors(e)
 	if final.Issuer != e.issuer {
 		j.flag(issuersStayApart, "%s was created by %s, and its certificate says %s", e, e.issuer, final.Issuer)
@@ -66,7 +67,7 @@ func (j *judgement) judgeSettled(e *epoch, c *carrier, at instant) {
 			e, c.id, clock(at), clock(j.lastActive[c]))
 	}
 	for _, other := range append([]*epoch{c.birth}, c.holds...) {
-		if j.cutFor(c, other) > at {
+		if j.heldUntil(c, other) > at {
 			j.flag(bucketsAreTrue, "%s settled %s by %s, while %s was live and held it", e, c.id, clock(at), other)
 		}
 	}
@@ -88,11 +89,15 @@ func (j *judgement) judgeManifest(e *epoch, s *statement) {
 		j.flag(manifestIsComplete, "%s lists a carrier twice", e)
 	}
 	for _, c := range j.carriers {
+		if s.hasSealed(c.id) {
+			continue
+		}
 		parent := ""
 		if c.origin.parent != nil {
 			parent = c.origin.parent.id
 		}
-		if entry := listed[c.id]; e.mustList(c) && (entry.Name != c.origin.name || entry.Parent != parent) {
+		entry, isListed := listed[c.id]
+		if (e.mustList(c) || e.isSeal() && isListed) && (entry.Name != c.origin.name || entry.Parent != parent) {
 			j.flag(manifestIsComplete, "%s holds %s, named %s, and lists it as %+v", e, c.id, c.origin.name, entry)
 		}
 	}
@@ -100,7 +105,7 @@ func (j *judgement) judgeManifest(e *epoch, s *statement) {
 
 func (j *judgement) judgeFinal(e *epoch, s *statement) {
 	sums, digests := tally(e.signedRows())
-	if !maps.Equal(digests, s.digests) {
+	if !e.isSeal() && !maps.Equal(digests, s.digests) {
 		j.flag(talliesMatchLedger, "%s: the leaves' %d digests are not the ledger's %d",
 			e, len(s.digests), len(digests))
 	}

@@ -12,7 +12,7 @@ import (
 // stopped is how a certificate marks a carrier that an earlier stop had taken.
 const stopped = "stopped"
 
-// stop is a carrier that an operator has named, under one of its roots.
+// stop is a carrier that an operator has named, under one of its roots. A seal names none.
 type stop struct {
 	named *carrier
 	under *epoch
@@ -23,7 +23,10 @@ func (s stop) takes(c *carrier) bool {
 	return c != nil && (c == s.named || c.birth == s.under && s.takes(c.origin.parent))
 }
 
-func (e *epoch) isStop() bool { return e.stop.named != nil }
+func (e *epoch) isStop() bool { return e.stop.under != nil }
+
+// whole returns the epoch itself, or the one that it is a stop under.
+func (e *epoch) whole() *epoch { return cmp.Or(e.stop.under, e) }
 
 // mustList reports whether the carrier is known to be in the epoch's manifest.
 func (e *epoch) mustList(c *carrier) bool {
@@ -58,7 +61,8 @@ func (h *history) cutFor(c *carrier, e *epoch) instant {
 
 // endFor returns the time from which the carrier must not act under the epoch.
 func (j *judgement) endFor(c *carrier, e *epoch) instant {
-	return j.firstFor(c, e, func(e *epoch) instant { return j.ends[e] })
+	end := func(e *epoch) instant { return j.ends[e] }
+	return min(j.firstFor(c, e, end), j.firstSeal(c, e, end))
 }
 
 // signedRows returns the ledger as the leaves hash it. Those of a stop have its id in the place of the root.
@@ -107,7 +111,7 @@ func (j *judgement) judgeStop(e *epoch) {
 
 // judgeEndings checks what a final certificate says had become of each carrier before the cut.
 func (j *judgement) judgeEndings(e *epoch, s *statement) {
-	root := cmp.Or(e.stop.under, e)
+	root := e.whole()
 	for _, entry := range s.Carriers {
 		c := j.carrier(entry.ID)
 		if c == nil {

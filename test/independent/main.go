@@ -237,7 +237,9 @@ func (s *site) openFaultLog() (printf func(string, ...any), err error) {
 }
 
 func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) error {
-	if err := s.start(ctx, s.spec(firstPartitions, services...)); err != nil {
+	spec := s.spec(firstPartitions, services...)
+	spec.ManifestLimit = roomForCarriers
+	if err := s.start(ctx, spec); err != nil {
 		return err
 	}
 	log, err := s.openFaultLog()
@@ -251,6 +253,8 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	go func() { injected <- s.injectFaults(ctx, cards, log) }()
 	go func() { injected <- s.injectStoreFaults(ctx, log) }()
 	atOnce := min(max(given.rate/2500, 24), given.stories)
+	sealing := make(chan []*story)
+	go func() { sealing <- s.playSealsUntilClosing(ctx, given.rate/atOnce) }()
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
 		switch {
 		case st.random.oneIn(5):
@@ -262,6 +266,7 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 		}
 		st.revisit(ctx)
 	})
+	stories = append(stories, <-sealing...)
 	if err := errors.Join(<-injected, <-injected, ctx.Err()); err != nil {
 		return err
 	}

@@ -40,6 +40,9 @@ const (
 	followedCount         = "redirects that a proxy followed"
 	newSignerCount        = "certificates by new keys"
 	stopsCount            = "stops of carriers"
+	sealsCount            = "seals"
+	sealedCount           = "carriers that a root's certificate calls sealed"
+	redeliveredCount      = "sealed jobs that were delivered again"
 	endedCount            = "carriers that a certificate says had "
 )
 
@@ -81,7 +84,7 @@ func (f *findings) requireSinkTraffic() {
 	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount,
 		repeatedWebhooksCount, suspensionsCount, suspendedCount, finishedCount, expiredCount, blocksCount,
 		overlapsCount, actingCount, backlogCount, survivedCount, "faults: "+reboot.name,
-		stopsCount, endedCount+finished, endedCount+stopped)
+		stopsCount, endedCount+finished, endedCount+stopped, sealsCount, sealedCount, redeliveredCount)
 }
 
 func (f *findings) require(counts ...string) {

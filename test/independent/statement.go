@@ -59,12 +59,16 @@ type statement struct {
 	Manifest                           *packedManifest
 	Stop                               stopStatement
 	Endings                            struct{ Finished, Stopped []uint64 }
+	Seals                              sealsStatement
 	Releases                           []releaseRecord
 	Leaves, SignedAmendments           []signedBody
 
 	got     instant
 	bytes   [32]byte
 	digests map[partition][32]byte
+	// subject is the manifest's digest, and sealedSum the leaves' count for all the sealed carriers.
+	subject   string
+	sealedSum counts
 	// signers has the ids of the keys that signed it and its leaves.
 	signers []string
 }
@@ -78,8 +82,15 @@ type stopStatement struct {
 func (s *statement) isStop() bool { return s.Stop != stopStatement{} }
 
 type totals struct {
-	AcceptedBeforeCut, Rejected, Rebound, Indeterminate uint64
-	Effects, Refused, Read, NotProcessed, Finished      uint64
+	AcceptedBeforeCut, Rejected, Rebound, Indeterminate    uint64
+	Effects, Refused, Read, NotProcessed, Finished, Sealed uint64
+}
+
+func (t *totals) add(c counts) {
+	t.Effects += c.Accepted
+	t.Refused += c.Refused
+	t.Read += c.Read
+	t.NotProcessed += c.NotProcessed
 }
 
 type ground struct{ Service, Outcome, Declaration, Carrier, SettledBy, Note string }
@@ -130,6 +141,7 @@ func (t *trust) open(text string) (*statement, error) {
 	}
 	s := &payload.Predicate
 	s.bytes, s.signers = sha256.Sum256([]byte(text)), []string{envelope.Signatures[0].KeyID}
+	s.subject = payload.Subject[0].Digest.SHA256
 	format := "certificate/v2"
 	if s.Manifest != nil {
 		format = "certificate/v3"
@@ -138,7 +150,7 @@ func (t *trust) open(text string) (*statement, error) {
 		format = "stop/v1"
 	}
 	if payload.PredicateType != "https://github.com/rootfence/rootfence/"+format ||
-		s.Cluster != t.Cluster || payload.Subject[0].Digest.SHA256 != hex.EncodeToString(manifestDigest(s)) {
+		s.Cluster != t.Cluster || s.subject != hex.EncodeToString(manifestDigest(s)) {
 		return nil, errors.New("its type, cluster or subject is wrong")
 	}
 	err := t.checkEvidence(s)
@@ -151,6 +163,9 @@ func (t *trust) checkEvidence(s *statement) error {
 	e := evidence{trust: t, statement: s, sums: map[string]*counts{}, services: map[string]string{}}
 	for _, c := range s.Carriers {
 		e.sums[c.ID] = &counts{}
+	}
+	if s.Seals.Through > 0 {
+		e.sums[s.carrierID(0)] = &s.sealedSum
 	}
 	return cmp.Or(e.readLeaves(manifestDigest(s)), e.readAmendments(), e.compare())
 }
@@ -185,6 +200,9 @@ func (e *evidence) readLeaves(manifest []byte) error {
 			return fmt.Errorf("%s was fenced with another manifest", leaf.Partition)
 		case !bytes.Equal(leaf.StopDigest, stopDigest(e.statement)):
 			return fmt.Errorf("%s has fenced another set of carriers", leaf.Partition)
+		case slices.Contains(e.Seals.Services, leaf.Service) && e.isHome(&leaf, e.carrierID(0)) &&
+			!bytes.Equal(leaf.SealedDigest, e.Seals.setDigest()):
+			return fmt.Errorf("%s has signed for another set of sealed carriers", leaf.Partition)
 		case e.Final && len(leaf.Open) > 0:
 			return fmt.Errorf("it is final, and %s has an open permit", leaf.Partition)
 		}
@@ -274,7 +292,13 @@ func (s *statement) ending(position int) string {
 }
 
 func (e *evidence) compare() error {
-	all := totals{Finished: uint64(len(e.Endings.Finished))}
+	for _, service := range e.Seals.Services {
+		if e.Final && !e.Forced && !e.hasDrained(e.carrierID(0), service) {
+			return fmt.Errorf("it is final, and %s has given no leaf for the sealed carriers", service)
+		}
+	}
+	all := totals{Finished: uint64(len(e.Endings.Finished)), Sealed: e.Seals.Through - uint64(len(e.Seals.Listed))}
+	all.add(e.sealedSum)
 	buckets := map[string]*uint64{
 		bucketAccepted: &all.AcceptedBeforeCut, bucketRejected: &all.Rejected,
 		bucketRebound: &all.Rebound, bucketIndeterminate: &all.Indeterminate,
@@ -289,10 +313,7 @@ func (e *evidence) compare() error {
 			return fmt.Errorf("it has %+v, and the leaves %+v", c, *e.sums[c.ID])
 		}
 		*buckets[c.Bucket]++
-		all.Effects += c.Accepted
-		all.Refused += c.Refused
-		all.Read += c.Read
-		all.NotProcessed += c.NotProcessed
+		all.add(c.counts)
 	}
 	if all != e.Counts {
 		return fmt.Errorf("its counts are %+v, and its carriers give %+v", e.Counts, all)

@@ -119,7 +119,7 @@ func TestEveryProofLeadsToTheTop(t *testing.T) {
 func TestTheVectorOfAStop(t *testing.T) {
 	keys, envelope := readVector(t, "stop")
 	c := must.Get(keys.open(envelope))
-	e := &epoch{root: c.Root, number: c.Epoch, ledger: readLedger(t, "stop"), stop: stop{named: &carrier{}}}
+	e := &epoch{root: c.Root, number: c.Epoch, ledger: readLedger(t, "stop"), stop: stop{&carrier{}, &epoch{}}}
 	if _, digests := tally(e.signedRows()); !c.isStop() || !maps.Equal(digests, c.digests) {
 		t.Errorf("got %+v, and the rows have the digests %v", c, digests)
 	}

@@ -14,7 +14,7 @@ import (
 
 type packedManifest struct {
 	Born    []byte
-	Shared  []int
+	Shared  []uint64
 	Adopted []struct {
 		entry
 		Services []string
@@ -33,22 +33,22 @@ func (s *statement) unpack() {
 		c.Scope, s.Scopes = uint(len(s.Scopes)), append(s.Scopes, services)
 		s.Carriers = append(s.Carriers, c)
 	}
-	own, born := fmt.Sprintf("%s/%d", s.Root, s.Epoch), bytes.NewBuffer(s.Manifest.Born)
+	born := bytes.NewBuffer(s.Manifest.Born)
 	number := func() uint64 {
 		n, _ := binary.ReadUvarint(born)
 		return n
 	}
 	field := func() []byte { return born.Next(int(min(number(), 1<<16))) }
-	for ordinal := 1; born.Len() > 0; ordinal++ {
+	for ordinal := s.Seals.after(0); born.Len() > 0; ordinal = s.Seals.after(ordinal) {
 		parent, birth, name, kind, scope := number(), field(), field(), number(), number()
 		c := entry{
-			ID: fmt.Sprintf("%s/%d", own, ordinal), Name: string(name), Kind: kinds[kind%uint64(len(kinds))],
+			ID: s.carrierID(ordinal), Name: string(name), Kind: kinds[kind%uint64(len(kinds))],
 			Shared: slices.Contains(s.Manifest.Shared, ordinal),
 		}
 		if epochAt := len(birth) - 4; epochAt > 3 {
 			c.Parent = fmt.Sprintf("%s/%d/%d", birth[3:epochAt], binary.BigEndian.Uint32(birth[epochAt:]), parent)
 		} else if parent != 0 {
-			c.Parent = fmt.Sprintf("%s/%d", own, parent)
+			c.Parent = s.carrierID(parent)
 		}
 		var services []string
 		for i, service := range s.Services {
@@ -87,12 +87,16 @@ func (e *evidence) place(c *entry) {
 
 // hasDrained reports that the partition which the carrier reaches has given a leaf without an open permit of it.
 func (e *evidence) hasDrained(carrier, service string) bool {
+	return slices.ContainsFunc(e.read, func(l *leafv1.Leaf) bool {
+		return l.Service == service && e.isHome(l, carrier) &&
+			!slices.ContainsFunc(l.Open, func(p *leafv1.OpenPermit) bool { return p.Carrier == carrier })
+	})
+}
+
+// isHome reports whether the leaf is of the partition that the carrier reaches at its service.
+func (e *evidence) isHome(l *leafv1.Leaf, carrier string) bool {
 	birth, _ := splitNumber(carrier)
 	root, _ := splitNumber(birth)
 	home := uint32(binary.BigEndian.Uint16(carrierBytes(carrier)))
-	return slices.ContainsFunc(e.read, func(l *leafv1.Leaf) bool {
-		return l.Service == service && l.Layout == e.Layouts[root][service] &&
-			l.FirstSlot <= home && home <= l.LastSlot &&
-			!slices.ContainsFunc(l.Open, func(p *leafv1.OpenPermit) bool { return p.Carrier == carrier })
-	})
+	return l.Layout == e.Layouts[root][l.Service] && l.FirstSlot <= home && home <= l.LastSlot
 }

@@ -131,7 +131,7 @@ func (s *story) use(ctx context.Context, h *holder, permit *apiv1.AdmitResponse)
 		if !s.random.oneIn(12) && s.act(h, permit.AttemptId) {
 			outcome = committed
 		}
-		if s.sloppy && s.random.oneIn(20) {
+		if s.sloppy && s.random.oneIn(20) || h.route.carrier.origin.sloppy {
 			outcome = unknown
 		}
 	}
