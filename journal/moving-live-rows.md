@@ -82,11 +82,18 @@ Neither found a violation. The machine was so crowded that a quarter of the seco
 Against SeaweedFS, 6,000 keys of both kinds gave the same receipts after they had moved, and after their root had left.
 Reading found no fault in moves beside admissions, settlements and amendments, beside an ended root's packing or a full sweep, or in the three SDKs' keys.
 
+## Calls that have no key
+
+The proxy and the MCP gateway gave such a call 26 random characters. So each left a fingerprint for the life of its root, though its agent had no key to send again, and no way to avoid that.
+They now give it a UUIDv7 of the present, which is ten bytes longer. The rule against using the present does not apply, since no second attempt derives this key.
+By the figures above, that saves 9 bytes on each disk and 2 in memory for each such call. It was not measured by itself.
+
+A proxy whose clock is over an hour slow now makes these calls read the archive, under a root whose rows have moved. They then get `UNAVAILABLE` while the store is down.
+
 ## What it does not do
 
 - **Plain keys keep their fingerprints after their carrier is sealed.** An entry of a run does not say whose it is. With the ordinal in each entry, a merge could hand those of sealed carriers to an index in the archive.
 - A stop's certificate waits for the store, and never comes if its rows are lost. The root can always be revoked, but then stays on the nodes with that stop.
 - A lookup reads one page of each span whose stamps take in the key's. That is usually one span, and up to about 25 at once if jobs wait a day for their effects.
 - Each span leaves some 200 bytes on the nodes, and about 40 more for each extent and page.
-- The keys that the proxy and the MCP gateway invent carry no time.
 - A root's activity lists only the latest calls that are still on the nodes. Its counts are whole.

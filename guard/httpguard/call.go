@@ -2,7 +2,6 @@ package httpguard
 
 import (
 	"cmp"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -71,7 +70,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 		Operation: operationOf(r.Method, r.URL),
 	}
 	if c.keyless {
-		c.effect.Key = rand.Text()
+		c.effect.Key = gate.NewKey()
 	}
 	c.body, c.refusal = h.newBody(r, c), h.prepare(r, c)
 	if c.keyless && c.refusal != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/guardtest"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -112,6 +113,9 @@ func (m mirrored) derivesTheUpstreamsKey(t *testing.T) {
 		t.Error("two calls with no key have the same one upstream")
 	}
 	root.Revoke()
+	if rows := m.ledger(t, root); len(rows) != 3 || !guardtest.IsTimely(rows[1]) || !guardtest.IsTimely(rows[2]) {
+		t.Errorf("the calls with no key did not get keys that carry their time: %v", rows)
+	}
 	grant, err := operator.Reauthorize(t.Context(), &apiv1.ReauthorizeRequest{Root: root.Name, AfterEpoch: 1})
 	must.Do(t, err)
 	spawn := &apiv1.SpawnRequest{Token: grant.Token}

@@ -3,7 +3,6 @@ package mcpguard
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"net/http"
@@ -112,7 +111,7 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	}
 	q.keyless = effect.Key == ""
 	if q.keyless {
-		effect.Key = rand.Text()
+		effect.Key = gate.NewKey()
 	}
 	// The gate counts a payload's size, and all of the params are held.
 	digest := sha256.Sum256(effect.Payload)

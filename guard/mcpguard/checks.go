@@ -2,13 +2,13 @@ package mcpguard
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -42,7 +42,7 @@ func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error
 	if carrierToken == "" {
 		return g.checkObserved(ctx)
 	}
-	_, admitted, err := g.tryPermit(ctx, guard.Effect{Token: carrierToken, Key: rand.Text()})
+	_, admitted, err := g.tryPermit(ctx, guard.Effect{Token: carrierToken, Key: gate.NewKey()})
 	if !admitted && (err == nil || reason.Of(err).Uncertain()) {
 		return reason.Unavailable.Errorf("the carrier's authority could not be checked; try again")
 	}

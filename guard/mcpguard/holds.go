@@ -3,10 +3,10 @@ package mcpguard
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/declared"
@@ -38,7 +38,7 @@ func (v *sinkView) Hold(
 	ctx context.Context, carrierToken string, kind toolserver.HoldKind, while func(toolserver.Fence) toolserver.HoldEnd,
 ) error {
 	effect := guard.Effect{
-		Token: carrierToken, Key: rand.Text(), Operation: "helper processes", Call: token.NoCall,
+		Token: carrierToken, Key: gate.NewKey(), Operation: "helper processes", Call: token.NoCall,
 		Voidable: true, VoidScope: holdScope, Traits: v.place.traits(traits.Helpers), Distinct: true,
 	}
 	if mark := kindMarks[kind]; mark != "" {

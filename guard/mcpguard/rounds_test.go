@@ -7,6 +7,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/guardtest"
 )
 
 func TestRounds(t *testing.T) {
@@ -95,6 +96,11 @@ func roundsWithoutKey(t *testing.T, r *rig) {
 		t.Errorf("the server got the state %s", r.lastState())
 	}
 	a.expectOutcomes("unknown", "unknown")
+	for _, row := range a.rows() {
+		if !guardtest.IsTimely(row) {
+			t.Errorf("the key %q does not carry its time", row.Key)
+		}
+	}
 }
 
 func longRounds(t *testing.T, r *rig) {
