@@ -90,6 +90,18 @@ By the figures above, that saves 9 bytes on each disk and 2 in memory for each s
 
 A proxy whose clock is over an hour slow now makes these calls read the archive, under a root whose rows have moved. They then get `UNAVAILABLE` while the store is down.
 
+## Why a sealed carrier's fingerprints stay
+
+Two ways to drop them by the spans' own indexes were worked out on paper. Neither was built.
+
+| option | why not |
+|---|---|
+| A move drops the fingerprints of the carriers that are sealed by then | A root's first seal takes 5,000 carriers, and each later one 2,048. Below about one job a second, most rows have moved before their seal |
+| Each entry has its ordinal, and any merge drops those that are moved and sealed | It drops them all, for up to three more bytes in each entry. But it shares the fault below |
+
+Without a fingerprint, a replay must read a page of each span that may have its carrier. One long-lived parent stretches every span's range of ordinals back to 1, and a carrier that acted for a month really is in 720 spans.
+That many reads made replays of an archived root [fail for good](archive-index.md). So these fingerprints need an index of their own in the archive, by ordinal, which the scrubber and `archive check` must know too.
+
 ## What it does not do
 
 - **Plain keys keep their fingerprints after their carrier is sealed.** An entry of a run does not say whose it is. With the ordinal in each entry, a merge could hand those of sealed carriers to an index in the archive.

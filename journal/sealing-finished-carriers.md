@@ -54,7 +54,7 @@ That is about twice as slow. So a root that has had a seal now gets another when
 
 ## Ten million jobs
 
-`experiments/longroot` ran ten million jobs under one root, on three local processes with an archive. Each job was spawned, made one effect and finished.
+A forerunner of `experiments/age` ran ten million jobs under one root, on three local processes with an archive. Each job was spawned, made one effect and finished.
 This was one run on a crowded machine, with no cores set aside. Its rate followed the machine's load, from 1,200 to 10,900 jobs a second, so it says nothing about speed.
 
 | | acknowledged | certified | certificate |
@@ -102,6 +102,23 @@ These attempts found nothing:
   Every delivery got its first carriers and receipt, also after its root was revoked. The certificate, its 156 seals and the ledger verified, before and after a restore.
 - A sealed step, and a sealed job of a rebound parent, keep their names and answers when the parent moves on and their root is revoked.
 - A sealed carrier's row that a person had settled verifies with its note.
-- The independent check does not know seals, and cannot meet one. Its roots have room for 10,000 carriers, and only a story with about ten stops or finishes any.
 
 Four mutants of stops were caught only by random seeds, and two of them no longer by the seeds in their hints. Each now has a script.
+
+## The independent check
+
+It could not meet a seal, since its roots had room for 10,000 carriers. They now have room for 64. One more story runs 120 jobs and children under a root, beside the other stories, and keeps sending effects for those that have finished.
+Nobody asks for a seal, so the story learns of them from the certificates of stops. The judge takes a seal's set from its certificate, and asks the history whether each of them was free to be taken.
+
+Eight clusters met 128 faults, 93 seals of 2,434 carriers, and 845 sealed jobs that were delivered again. They had no violation.
+The reader of certificates was written from the format's page, and got the digest of a stop after a seal wrong. The page had not said that an empty set is hashed too, and now does.
+
+The judge's tests plant 26 violations. Five of the simulator's mutants were also built into the real program, for one cluster each:
+
+| mutant | what the check said |
+|---|---|
+| `seal-unfinished` | a seal took carriers that had not ended |
+| `seal-above-live` | a seal took a parent and left its child |
+| `seal-forgets-name` | a name gave two carriers |
+| `seal-forgets-fence` | effects came after the seal |
+| `seal-in-doubt` | At first nothing, since no job had happened to lose an outcome. Each story now has one that does, and the root then never got its certificate |

@@ -1,66 +1,74 @@
-// Command age shows what a live root's history costs a node as it grows. It starts a cluster whose archive takes rows
-// after seconds in place of an hour, sends effects at a steady rate, and prints a line for each tenth of the run.
-// At the end it sends a sample of the keys again, and fails unless each gets its first receipt. It needs Linux.
+// Command age shows what a live root's history costs a node as it grows tenfold. For each load it starts a cluster
+// whose archive takes history after seconds in place of an hour, and prints a line for each tenth of the run. After
+// the first tenth and the last, it times the refill of an emptied node. It fails unless a sample of the work gets its
+// first answers again, and each root's certificate verifies and counts every effect once. It needs Linux.
 package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"log"
 	"os"
-	"path/filepath"
-	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/rootfence/rootfence/api/apiv1"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 )
 
-const (
-	service         = "s0"
-	roots, carriers = 24, 300
-	sampleEvery     = 10_007
-)
+const service = "s0"
 
 var (
-	program = flag.String("program", "bin/rootfence", "the rootfence program")
-	plain   = flag.Bool("plain", false, "send keys that carry no time")
-	after   = flag.Duration("after", 2*time.Second, "how long rows stay on the nodes")
-	rate    = flag.Int("rate", 30_000, "effects a second")
-	tenth   = flag.Int("tenth", 30, "seconds in a tenth of the run")
-	filters = flag.Int64("ledger-mib", 2, "each ledger's memory")
+	program  = flag.String("program", "bin/rootfence", "the rootfence program")
+	chosen   = flag.String("loads", "stamped,plain,stamped-jobs,plain-jobs", "the loads, which run side by side")
+	after    = flag.Duration("after", time.Second, "how long history stays on the nodes")
+	rate     = flag.Int("rate", 60_000, "effects a second, by carriers that never finish")
+	jobRate  = flag.Int("job-rate", 12_000, "jobs a second. Each is spawned, makes one effect and finishes")
+	tenth    = flag.Int("tenth", 18, "seconds in a tenth of the run")
+	filters  = flag.Int64("ledger-mib", 0, "each ledger's memory, if not the default")
+	profiles = flag.String("profiles", "", "a `directory` for a heap profile after each tenth")
 )
+
+var loads = map[string]load{
+	"stamped": {}, "plain": {plain: true}, "stamped-jobs": {jobs: true}, "plain-jobs": {plain: true, jobs: true},
+}
 
 func main() {
 	flag.Parse()
-	dir, err := os.MkdirTemp("", "age-")
-	if err == nil {
-		err = errors.Join(run(context.Background(), dir), os.RemoveAll(dir))
+	names := strings.Split(*chosen, ",")
+	for _, name := range names {
+		if _, known := loads[name]; !known {
+			log.Fatalf("there is no load %q; see -help", name)
+		}
 	}
-	if err != nil {
-		log.Fatal(err)
+	if min(*rate, *jobRate, *tenth) < 1 {
+		log.Fatal("-rate, -job-rate and -tenth must be positive")
+	}
+	fmt.Printf("%-12s %9s %7s %7s %9s %9s %7s %11s %7s %10s\n", "load", "rows", "failed", "seconds",
+		"ledger MB", "shard MB", "heap MB", "resident MB", "CPU µs", "archive MB")
+	var all errgroup.Group
+	for _, name := range names {
+		all.Go(func() error {
+			dir, err := os.MkdirTemp("", "age-")
+			if err == nil {
+				err = errors.Join(run(context.Background(), name, dir), os.RemoveAll(dir))
+			}
+			if err != nil {
+				log.Printf("%s: %v", name, err)
+			}
+			return err
+		})
+	}
+	if all.Wait() != nil {
+		os.Exit(1)
 	}
 }
 
-type soak struct {
-	*client.Client
-	tokens []string
-	sent   int
-	failed atomic.Int64
-	// samples has the first receipts' ids, by request.
-	samples  sync.Map
-	underWay chan struct{}
-}
-
-func run(ctx context.Context, dir string) (err error) {
+func run(ctx context.Context, name, dir string) (err error) {
 	cluster, err := local.Start(ctx, local.Spec{
 		Dir: dir + "/cluster", Binary: *program, Colocate: true, Shards: 1, Partitions: 1, LedgerMemory: *filters << 20,
 		Services: []local.Service{{Name: service, Handler: "generic"}}, Archive: dir + "/archive", ArchiveAfter: *after,
@@ -69,123 +77,41 @@ func run(ctx context.Context, dir string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Crashes(), cluster.Stop()) }()
-	s := &soak{underWay: make(chan struct{}, 2000)}
-	if s.Client, err = client.Open(ctx, cluster.Path); err != nil {
+	f := &fleet{load: loads[name], underWay: make(chan struct{}, 2000)}
+	if f.Client, err = client.Open(ctx, cluster.Path); err != nil {
 		return err
 	}
-	defer s.Close()
-	if err := s.spawn(ctx); err != nil {
+	defer f.Close()
+	if err := f.start(ctx); err != nil {
 		return err
 	}
-	fmt.Println("rows\tfailed\tseconds\tstore MB\tmemory MB\tCPU µs\tarchive MB")
-	for range 10 {
-		began, before := time.Now(), measure(cluster)
-		var mean usage
-		for second := range *tenth {
-			s.send(ctx, began.Add(time.Duration(second)*time.Second))
-			now := measure(cluster)
-			mean.storeMB += now.storeMB / float64(*tenth)
-			mean.memoryMB += now.memoryMB / float64(*tenth)
-			mean.cpuMicros = (now.cpuMicros - before.cpuMicros) / float64(*tenth**rate)
+	m := meter{name: name, cluster: cluster, groups: f.Map().Groups}
+	var tenths [10]usage
+	for i := range tenths {
+		began, u := time.Now(), &tenths[i]
+		send := func(second int) { f.send(ctx, began.Add(time.Duration(second)*time.Second)) }
+		if *u, err = m.during(ctx, *tenth, send); err != nil {
+			return err
 		}
-		fmt.Printf("%d\t%d\t%.0f\t%.1f\t%.0f\t%.1f\t%.0f\n", s.sent, s.failed.Load(), time.Since(began).Seconds(),
-			mean.storeMB, mean.memoryMB, mean.cpuMicros, megabytes(dir+"/archive"))
-	}
-	return s.replay(ctx)
-}
-
-func (s *soak) spawn(ctx context.Context) error {
-	services := []string{service}
-	for root := range roots {
-		grant, err := s.CreateRoot(ctx, &apiv1.CreateRootRequest{Root: fmt.Sprint("run-", root), Services: services})
+		f.drain()
+		u.rows, u.cpuMicros = float64(f.sent), u.cpuMicros/float64(*tenth*f.perSecond())
+		fmt.Printf("%-12s %9d %7d %7.0f %9.1f %9.1f %7.0f %11.0f %7.1f %10.0f\n", name, f.sent, f.failed.Load(),
+			time.Since(began).Seconds(), u.ledgerMB, u.shardMB, u.heapMB, u.residentMB, u.cpuMicros,
+			megabytes(dir+"/archive"))
+		if err = m.saveProfile(ctx, i+1); err == nil && i%9 == 0 {
+			u.refill, err = m.refill(ctx)
+		}
 		if err != nil {
 			return err
 		}
-		request := &apiv1.SpawnRequest{Token: grant.Token}
-		for i := range carriers {
-			spec := &apiv1.CarrierSpec{Name: fmt.Sprint("c", i), Kind: "task", Services: services}
-			request.Carriers = append(request.Carriers, spec)
-		}
-		spawned, err := s.Spawn(ctx, request)
-		if err != nil {
-			return err
-		}
-		for _, carrier := range spawned.Carriers {
-			s.tokens = append(s.tokens, carrier.Token)
-		}
 	}
-	return nil
-}
-
-// send sends one second's effects. It falls behind if the cluster does.
-func (s *soak) send(ctx context.Context, from time.Time) {
-	for i := range *rate {
-		if i%100 == 0 {
-			time.Sleep(time.Until(from.Add(time.Duration(i) * time.Second / time.Duration(*rate))))
-		}
-		s.sent++
-		key, _ := client.StampedKey(time.Now(), strconv.Itoa(s.sent)) // The job is created now, and keeps its key.
-		if *plain {
-			key = fmt.Sprintf("job-%.16x", sha256.Sum256([]byte(key)))
-		}
-		request := &apiv1.CommitRequest{Token: s.tokens[s.sent*(carriers+1)%len(s.tokens)], Key: key}
-		sampled := s.sent%sampleEvery == 0
-		s.underWay <- struct{}{}
-		s.CommitFunc(ctx, service, request, client.Options{}, func(reply *apiv1.CommitResponse, err error) {
-			if <-s.underWay; err != nil {
-				s.failed.Add(1)
-			} else if sampled {
-				s.samples.Store(request, strings.Clone(reply.Receipt.Id))
-			}
-		})
+	fmt.Printf("%s: %s\n", name, compare(tenths[0], tenths[9]))
+	if err := f.deliverAgain(ctx); err != nil {
+		return err
 	}
-}
-
-func (s *soak) replay(ctx context.Context) error {
-	count, began := 0, time.Now()
-	for request, id := range s.samples.Range {
-		reply, err := s.Commit(ctx, service, request.(*apiv1.CommitRequest))
-		if err != nil || reply.Receipt.Id != id {
-			return errors.Join(err, fmt.Errorf("the replay of %s got %v", id, reply))
-		}
-		count++
+	report, err := f.revokeAll(ctx, cluster.File.TrustFile)
+	if err == nil {
+		fmt.Printf("%s: every repeat got its first answer; %s\n", name, report)
 	}
-	fmt.Printf("%d replays got their first receipts, in %v\n", count, time.Since(began).Round(time.Millisecond))
-	return nil
-}
-
-// usage has the mean of the nodes' stores and memory, and the sum of their CPU.
-type usage struct{ storeMB, memoryMB, cpuMicros float64 }
-
-func measure(cluster *local.Cluster) (u usage) {
-	const userTime, systemTime, residentPages, microsPerTick = 13, 14, 23, 10_000
-	dirs := map[int]string{}
-	for _, node := range cluster.File.Nodes {
-		dirs[node.PID] = node.DataDir
-	}
-	for pid, dir := range dirs {
-		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-		if err != nil {
-			continue // The cluster reports its crashes.
-		}
-		field := func(i int) float64 {
-			n, _ := strconv.ParseFloat(strings.Fields(string(stat))[i], 64)
-			return n
-		}
-		u.cpuMicros += (field(userTime) + field(systemTime)) * microsPerTick
-		u.memoryMB += field(residentPages) * float64(os.Getpagesize()) / 1e6 / float64(len(dirs))
-		u.storeMB += megabytes(filepath.Join(dir, "stores")) / float64(len(dirs))
-	}
-	return u
-}
-
-// megabytes passes over the files that are deleted meanwhile.
-func megabytes(dir string) (total float64) {
-	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			total += float64(info.Size()) / 1e6
-		}
-		return nil
-	})
-	return total
+	return err
 }
