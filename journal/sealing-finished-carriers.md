@@ -73,6 +73,27 @@ Reading the code afterwards found one leak: the cache of records did not weigh a
 
 The drill's `long-lived-roots` ran at 4,000 effects a second, with an authority node and a sink node killed, an outage of the archive and a restore. It sealed 182,272 carriers, with no violation and no failed effect.
 
+## Ten million jobs again, with stores and heaps
+
+`experiments/age -loads stamped-jobs` repeated that run with stamped keys, and with a heap profile after each million. The machine had about ten times as many runnable threads as cores, so the rate followed its load, and no time here says much.
+
+| millions of jobs | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| thousands of jobs a second | 4.0 | 1.9 | 2.8 | 4.2 | 4.9 | 6.4 | 7.1 | 8.2 | 2.4 | 11.1 |
+| the ledger's store, MB | 14 | 5 | 8 | 14 | 13 | 10 | 26 | 16 | 5 | 22 |
+| the shard's store, MB | 22 | 46 | 72 | 101 | 122 | 150 | 187 | 209 | 246 | 274 |
+| live heap, MB | 75 | 125 | 131 | 118 | 149 | 158 | 132 | 137 | 133 | 194 |
+| resident memory, MB | 466 | 405 | 451 | 505 | 625 | 655 | 731 | 823 | 740 | 1,018 |
+
+No job failed, a thousand were delivered again and got their first receipts, and the certificate counted ten million effects. The old root was acknowledged in 7.4 ms, and new ones in a median of 6.8 ms.
+
+- **The ledger is flat, and the shard is not.** An emptied node copied 0.4 MB of the ledger after the first million, and 0.3 MB after the last. It copied 30 and 299 MB of the shard, which is 30 bytes for each job.
+  Those refills took 29 s and 7.5 s, which shows only the machine's load.
+- **Memory missed the goal of 1.2 times again.** The profiles show no large leak. Most of the last heap is buffers, and writes that wait for a checkpoint. The store's filters took 16 MB at five million names, and were gone at ten, since they have a limit.
+  The seals' tombstones grew to 4 MB. The collector's headroom follows the rate, which may explain much of the resident memory, but the slow ninth million still had 740 MB. A run at a steady rate must settle it.
+
+The digests cannot simply go. To tell a new name from every old one takes some bytes on the disk for each, or a read of the archive for every spawn. Only names that carry their time, as keys can, would escape both.
+
 ## What the simulator found
 
 - A manifest that was read back from the disk was numbered without its sealed set. A redelivered job got another job's carrier.
@@ -112,6 +133,8 @@ Nobody asks for a seal, so the story learns of them from the certificates of sto
 
 Eight clusters met 128 faults, 93 seals of 2,434 carriers, and 845 sealed jobs that were delivered again. They had no violation.
 The reader of certificates was written from the format's page, and got the digest of a stop after a seal wrong. The page had not said that an empty set is hashed too, and now does.
+
+With the race detector, two clusters ran out of time on the same overloaded machine, and broke no other check. The check as it was before ran beside the second, and ran out of time too.
 
 The judge's tests plant 26 violations. Five of the simulator's mutants were also built into the real program, for one cluster each:
 
