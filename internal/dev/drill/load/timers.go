@@ -56,7 +56,8 @@ func (t *tasks) push(next task) {
 
 func newTimers(ctx context.Context, clock *record.Record) *timers {
 	a := new(timers)
-	for range max(runtime.GOMAXPROCS(0)/4, 1) {
+	// In an overload most calls are retries, and these goroutines make their system calls.
+	for range runtime.GOMAXPROCS(0) {
 		p := &timerQueue{earlier: make(chan struct{}, 1)}
 		a.queues = append(a.queues, p)
 		a.running.Go(func() { p.run(ctx, clock) })
