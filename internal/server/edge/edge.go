@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -82,14 +83,11 @@ func Run(ctx context.Context, c *config.Edge, log *slog.Logger) (err error) {
 		return err
 	}
 	if e.uplink, err = connect(ctx, c, log); err != nil {
-		if ctx.Err() != nil {
-			return nil
-		}
-		return err
+		return unlessStopped(ctx, err)
 	}
 	defer e.uplink.Close()
-	if e.proxies, err = edgeproxy.Start(ctx, c, e.uplink.access(), log); err != nil {
-		return err
+	if e.proxies, err = edgeproxy.Start(ctx, c, e.uplink.awaitClient, log); err != nil {
+		return unlessStopped(ctx, err)
 	}
 	defer e.proxies.Close()
 	listener, err := net.Listen("tcp", c.Listen)
@@ -110,6 +108,13 @@ func Run(ctx context.Context, c *config.Edge, log *slog.Logger) (err error) {
 	log.Info("serving", "listen", c.Listen, "cluster", c.Cluster)
 	e.serve(ctx, port.New(listener, e.security(), e.pool))
 	return nil
+}
+
+func unlessStopped(ctx context.Context, err error) error {
+	if errors.Is(err, ctx.Err()) {
+		return nil
+	}
+	return err
 }
 
 // security is nil for plain text, which the configuration allows only on loopback.

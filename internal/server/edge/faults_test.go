@@ -134,6 +134,36 @@ func TestAnEdgeThatIsCutOffWithItsNodeIsNotReady(t *testing.T) {
 	s.awaitReadiness(s.File.Edges[0].URL, http.StatusOK)
 }
 
+func TestAnEdgeThatIsCutOffWhileItStartsWaits(t *testing.T) {
+	t.Parallel()
+	network := must(fault.StartProxy())
+	t.Cleanup(func() { network.Close() })
+	s := start(t, local.Spec{Colocate: true, PeerProxy: network.Address()})
+	// The edge makes this directory after its first answer from a node, and before its proxies connect.
+	dataDir := must(config.LoadEdge(s.File.Edges[0].Config)).DataDir
+	check(errors.Join(s.Kill("edge-0"), os.RemoveAll(dataDir)))
+	var stalls atomic.Int64
+	network.Route(func(from, _ string) bool {
+		if _, err := os.Stat(dataDir); from != "edge-0" || err != nil {
+			return true
+		}
+		stalls.Add(1)
+		return false
+	})
+	check(s.Restart("edge-0"))
+	localtest.Eventually(t, func() error {
+		if s.Crashes() == nil && stalls.Load() <= int64(2*len(s.File.Nodes)) {
+			return errors.New("the edge has not tried every node twice")
+		}
+		return nil
+	})
+	if err := s.Crashes(); err != nil {
+		t.Fatal(err)
+	}
+	network.Route(nil)
+	s.awaitReadiness(s.File.Edges[0].URL, http.StatusOK)
+}
+
 func TestAStoppingEdgeAnswersItsSlowCommits(t *testing.T) {
 	t.Parallel()
 	s := start(t, local.Spec{Colocate: true, Services: []local.Service{local.StandIn("mail")}})

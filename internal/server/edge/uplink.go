@@ -20,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/replica/peer"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -61,15 +62,26 @@ func connect(ctx context.Context, c *config.Edge, log *slog.Logger) (*uplink, er
 	}
 	maps.DeleteFunc(last.URLs, func(_, url string) bool { return client.CheckURL(url) != nil })
 	u.nodes.Store(&last.URLs)
+	connected, err := u.awaitClient(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	return u, u.adopt(connected)
+}
+
+// awaitClient returns a new client with that key, once a node has answered it.
+func (u *uplink) awaitClient(ctx context.Context, key string) (*client.Client, error) {
+	access := u.access()
+	access.Key = key
 	var warnedAt time.Time
 	for failures := 1; ; failures++ {
-		connected, err := client.New(ctx, u.access())
-		if err == nil {
-			return u, u.adopt(connected)
+		connected, err := client.New(ctx, access)
+		if !errors.Is(err, reason.Unavailable) {
+			return connected, err
 		}
 		if time.Since(warnedAt) > time.Minute {
 			warnedAt = time.Now()
-			log.Warn("waiting for a node", "error", err)
+			u.log.Warn("waiting for a node", "error", err)
 		}
 		if !backoff.Wait(ctx, failures) {
 			return nil, ctx.Err()

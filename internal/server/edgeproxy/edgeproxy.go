@@ -59,8 +59,11 @@ type Proxies struct {
 	nodes map[string]*sinkNode
 }
 
+// Connect waits until a node answers a new client with that key.
+type Connect func(ctx context.Context, key string) (*client.Client, error)
+
 // Start takes the edge's lock file, and follows the nodes' offers until Close.
-func Start(ctx context.Context, c *config.Edge, access client.Config, log *slog.Logger) (*Proxies, error) {
+func Start(ctx context.Context, c *config.Edge, connect Connect, log *slog.Logger) (*Proxies, error) {
 	if err := os.MkdirAll(c.DataDir, 0o700); err != nil {
 		return nil, err
 	}
@@ -72,9 +75,8 @@ func Start(ctx context.Context, c *config.Edge, access client.Config, log *slog.
 	p.services = &hosting.Set{Process: "edge " + c.Name, DataDir: c.DataDir, Cluster: p, Implement: p.implement}
 	p.window = newWindow(min(placesPerProcessor*runtime.GOMAXPROCS(0), maxPlaces))
 	p.lease.Store(&lease{})
-	access.Key = c.Keys.APIKey
 	var err error
-	if p.client, err = client.New(ctx, access); err != nil {
+	if p.client, err = connect(ctx, c.Keys.APIKey); err != nil {
 		return nil, err
 	}
 	p.life, p.end = context.WithCancel(context.WithoutCancel(ctx))
