@@ -195,6 +195,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The real fleet through edges](the-real-fleet-through-edges.md)
 - [The real fleet under faults and overload](the-real-fleet-under-faults.md)
 - [Proxied calls at the door](one-door-for-proxies-and-leaders.md)
+- [An overload whose retries come on time](overload-with-punctual-retries.md)
 - [The real fleet on separate machines](the-real-fleet-on-separate-machines.md)
 - [The steps of a revoke, and the settings that were tried on them](the-steps-of-a-revoke.md)
 - [Edges in overload, and what a call costs them](edges-in-overload.md)
