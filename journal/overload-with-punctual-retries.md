@@ -6,7 +6,7 @@ At twice its best rate, a cluster should serve 90% of that rate and refuse the r
 We looked for the wasted work, and tried five changes. **None gained reliably, so the edges are unchanged. The drill had a fault, which is mended.**
 
 [run.py](../experiments/edge-overload/run.py) runs a cut of `real-fleet` with a peak of 20 s, and keeps the servers and the generator on different cores.
-Other programs took a large and changing part of those cores, so we never found the best rate, and most peaks were probably well over twice that. **No figure here proves a speed.**
+Other programs took a large and changing part of those cores, so we never found the best rate, and most peaks were probably well over twice that. **Only [the last series](#on-quiet-cores) had quiet cores.**
 
 ## The drill sent its retries late
 
@@ -73,10 +73,29 @@ Pace had the lower p99 in all four of its comparisons, though narrowly in two, a
 
 The drill failed several runs of both programs because the proxied service had accepted too little. In the two pairs that were a minute late, it stopped waiting, and so lacked certificates.
 
-## What to try next
+## On quiet cores
 
-Find the best rate on quiet cores, and then try pace by itself at twice that rate. Give the generator three times the servers' cores.
+A second reading found that rivals.patch never counts the answered batches, so its crowd is always 256. If the runs above used that code, they tried a small fixed crowd, and not pace.
+[pace.patch](../experiments/edge-overload/pace.patch) has pace alone, with the count. It and the rest of rivals.patch then ran in turn with the unchanged program on a quiet machine of 32 cores, with the seeds 95100 to 95102.
 
 ```sh
-python3 experiments/edge-overload/run.py bin/rootfence report.json --nodes 0-7 --edges 0-7 --generator 8-31 --peak RATE
+python3 experiments/edge-overload/run.py bin/rootfence report.json --nodes 0-7 --edges 0-7 --generator 8-31 \
+  --base 12000 --peak 60000 --set '{"connections": 4000, "clients": 80}'
 ```
+
+Peaks of 26,000, 32,000 and 38,000 effects a second failed none. The peak of 60,000 offers 90,000 effects and spawns a second, and 1.38 million effects in the whole run. Each program's first run was 5 to 7 ms late.
+
+| | confirmed in the peak, thousands a second | failed effects, thousands | certificate p99, ms | a partition's longest silence, s |
+|---|--:|--:|--:|--:|
+| unchanged | 70, 82, 80 | 198, 62, 72 | 201, 123, 131 | 6.2, 0.5, 0.7 |
+| pace | 63, 84, 76 | 293, 19, 88 | 206, 172, 122 | 4.8, 0.3, 0.7 |
+| pace, door and favour | 57, 63, 77 | 334, 258, 70 | 131, 105, 104 | none listed |
+
+**Pace alone gains nothing.** The lower p99 that we had credited to it comes with door and favour. Those two also keep every partition in use, but confirm 4 to 23% less and recover a second or two later. So they stay out.
+The unchanged program confirmed more in this peak than in any that it carried whole, since its batches grow. Its median wait was back under 100 ms 2, 3 and 9 s after the peak.
+
+**This is not yet the goal's test.** We had guessed a best rate of 30,000, but it is between 38,000 and about 55,000. The peak was therefore only 1.1 to 1.6 times that.
+
+## What to try next
+
+Run a peak of 100,000. Then try door without favour, to learn which of the two costs the rate.
