@@ -56,7 +56,7 @@ func (r *replica) advance() (progressed bool) {
 	}
 	ready := r.raft.Ready()
 	newTerm := r.observe(&ready)
-	for _, m := range ready.Messages {
+	for i, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
 			r.persist(m.Entries, newTerm, m.Responses)
@@ -66,6 +66,7 @@ func (r *replica) advance() (progressed bool) {
 			r.sender.begin(topology.NodeID(m.GetTo()))
 		default:
 			if !r.onlyCarriesCommit(m) && !r.needlessHeartbeat(m) {
+				r.shortenProbe(m, ready.Messages[i+1:])
 				r.sendMessage(m)
 			}
 		}
