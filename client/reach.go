@@ -34,6 +34,18 @@ func (c *Client) CheckReach(ctx context.Context, stranded func()) error {
 	})
 }
 
+// HasLostMostNodes reports that most nodes have fallen silent, or refuse connections. A client that is only short
+// of processors does not find that, since it counts a node's silence in its own turns.
+func (c *Client) HasLostMostNodes() bool {
+	lost, all := 0, c.routes.Load().all
+	for _, n := range all {
+		if n.main.failed.Load() {
+			lost++
+		}
+	}
+	return 2*lost > len(all)
+}
+
 func (n *node) isMemberOf(g *topology.Group) bool {
 	return slices.Contains(g.Members, topology.NodeID(n.id.Load()))
 }

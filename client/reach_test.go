@@ -40,3 +40,15 @@ func TestASpareNodeIsNotStranded(t *testing.T) {
 		t.Error("a spare's answer passed for the cluster's")
 	}
 }
+
+func TestAClientKnowsWhenItHasLostMostNodes(t *testing.T) {
+	f, c := newFakeCluster(t, nil)
+	for killed, want := range []bool{false, true} {
+		f.nodes[killed].kill()
+		n := c.routes.Load().byName[f.nodes[killed].name()]
+		eventually(t, "the node to fail", func() bool { return c.askMap(patient(t), n) != nil && !n.main.works() })
+		if got := c.HasLostMostNodes(); got != want {
+			t.Errorf("with %d of 3 nodes gone, it says %v", killed+1, got)
+		}
+	}
+}

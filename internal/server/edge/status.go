@@ -37,7 +37,7 @@ func (e *edge) waits() (waits []string) {
 	if e.life.Err() != nil {
 		waits = append(waits, "the edge is stopping")
 	}
-	if e.uplink.isCutOff() {
+	if e.uplink.isCutOff(e.uplink.HasLostMostNodes()) {
 		waits = append(waits, "no node answers the edge, or only nodes that are cut off themselves")
 	}
 	return waits

@@ -28,7 +28,8 @@ const (
 	refreshInterval = 500 * time.Millisecond
 	// silenceLimit is how long the edge may be cut off from the cluster before it is not ready.
 	silenceLimit = 2 * time.Second
-	// strandedLimit takes its place once a node has answered that is cut off too, which a busy edge cannot explain.
+	// strandedLimit takes its place once there is a sign that a busy edge cannot explain: a node has answered that is
+	// cut off too, or the client has given up most nodes. Callers then move before they have spent their retries.
 	strandedLimit = time.Second
 	// lastNodesFile is in the data directory. With it an edge starts after every node in edge.json was replaced.
 	lastNodesFile = "nodes.json"
@@ -163,8 +164,8 @@ func (u *uplink) follow(ctx context.Context) {
 
 func (u *uplink) silence() time.Duration { return time.Since(*u.heardAt.Load()) }
 
-func (u *uplink) isCutOff() bool {
+func (u *uplink) isCutOff(hasLostMostNodes bool) bool {
 	heardAt := u.heardAt.Load()
 	silence := time.Since(*heardAt)
-	return silence > silenceLimit || silence > strandedLimit && u.strandedAfter.Load() == heardAt
+	return silence > silenceLimit || silence > strandedLimit && (hasLostMostNodes || u.strandedAfter.Load() == heardAt)
 }
