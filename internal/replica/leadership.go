@@ -68,6 +68,7 @@ func (r *replica) beginLeadership() {
 	r.leadership = l
 	r.publish()
 	r.node.calls.Learn(r.id, r.node.self, r.location())
+	close(*r.node.elected.Swap(new(make(chan struct{}))))
 }
 
 func (r *replica) endLeadership() {

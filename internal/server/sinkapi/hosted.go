@@ -287,9 +287,15 @@ func (h *hosted) Settle(_ context.Context, r *apiv1.SettleRequest) (*apiv1.Settl
 func (h *hosted) ListPermits(ctx context.Context, r *apiv1.ListPermitsRequest) (*apiv1.ListPermitsResponse, error) {
 	config := &h.server.config
 	partitions := config.Caller.Map().Partitions(h.name)
-	if r.DueOnly {
-		isAnothers := func(g *topology.Group) bool { return config.Caller.LeaderOf(g.ID) != config.Self }
-		partitions = slices.DeleteFunc(slices.Clone(partitions), isAnothers)
+	if !r.DueOnly {
+		return h.server.Permits(ctx, r, partitions)
 	}
-	return h.server.Permits(ctx, r, partitions)
+	isAnothers := func(g *topology.Group) bool { return config.Caller.LeaderOf(g.ID) != config.Self }
+	led := func() []*topology.Group { return slices.DeleteFunc(slices.Clone(partitions), isAnothers) }
+	var elected <-chan struct{}
+	if config.Elected != nil {
+		elected = config.Elected()
+	}
+	h.server.awaitFence(ctx, r, led(), elected)
+	return h.server.listPermits(ctx, r, led())
 }

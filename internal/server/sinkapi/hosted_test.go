@@ -37,13 +37,17 @@ func (l listingLeader) Call(_ topology.GroupID, _ proto.Message, _ replica.CallO
 	done(page, nil)
 }
 
-func TestOnlyAPartitionsLeaderGetsItsDuePermits(t *testing.T) {
+func mapWithOnePartition() *topology.Map {
 	plan := must.Get(config.Generate(config.Description{
 		DataDir: "data", Machines: []config.Machine{{Host: "127.0.0.1"}},
 		Services: []config.ServiceDescription{{Name: "api", External: true, Partitions: 1}},
 	}))
+	return must.Get(topology.New(plan.Map))
+}
+
+func TestOnlyAPartitionsLeaderGetsItsDuePermits(t *testing.T) {
 	refs := []string{"", "202 Accepted: /jobs/7"}
-	leader := listingLeader{must.Get(topology.New(plan.Map)), refs}
+	leader := listingLeader{mapWithOnePartition(), refs}
 	for self, want := range map[topology.NodeID][]string{leaderID: refs, leaderID + 1: nil} {
 		h := &hosted{name: "api", server: &Server{config: Config{Caller: leader, Self: self}}}
 		var got []string

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -63,7 +64,7 @@ func ExternalPartitions(m *topology.Map, service string) ([]*topology.Group, err
 	}
 }
 
-// Permits asks all partitions at once, so that the unreachable ones cost one wait between them.
+// Permits lists the permits of some partitions. A resolver's poll first waits for a fence.
 func (s *Server) Permits(
 	ctx context.Context, r *apiv1.ListPermitsRequest, partitions []*topology.Group,
 ) (*apiv1.ListPermitsResponse, error) {
@@ -73,9 +74,14 @@ func (s *Server) Permits(
 	); err != nil {
 		return nil, err
 	}
-	if r.DueOnly && r.VoidableOnly && r.WaitMs > 0 && r.PageToken == "" {
-		s.awaitFence(ctx, partitions, min(time.Duration(r.WaitMs)*time.Millisecond, maxFenceWait))
-	}
+	s.awaitFence(ctx, r, partitions, nil)
+	return s.listPermits(ctx, r, partitions)
+}
+
+// listPermits asks all partitions at once, so that the unreachable ones cost one wait between them.
+func (s *Server) listPermits(
+	ctx context.Context, r *apiv1.ListPermitsRequest, partitions []*topology.Group,
+) (*apiv1.ListPermitsResponse, error) {
 	list := relay.ListingOf(&apiv1.ListPermitsRequest{
 		Service: r.Service, Root: r.Root, DueOnly: r.DueOnly, VoidableOnly: r.VoidableOnly,
 		HolderPrefix: r.HolderPrefix,
@@ -112,18 +118,28 @@ func (s *Server) Permits(
 	return out, nil
 }
 
-// awaitFence returns once a fence at one of the partitions has met a voidable permit, or after the wait.
-func (s *Server) awaitFence(ctx context.Context, partitions []*topology.Group, wait time.Duration) {
+// awaitFence holds a resolver's poll until a fence at one of the partitions has met a voidable permit. The wait also
+// ends when one of their leaders is lost, or elected is closed: a revoke may be waiting for the lost node's permits.
+func (s *Server) awaitFence(
+	ctx context.Context, r *apiv1.ListPermitsRequest, partitions []*topology.Group, elected <-chan struct{},
+) {
+	if !r.DueOnly || !r.VoidableOnly || r.WaitMs == 0 || r.PageToken != "" {
+		return
+	}
+	wait := min(time.Duration(r.WaitMs)*time.Millisecond, maxFenceWait)
 	ctx, wake := context.WithTimeout(ctx, wait)
 	defer wake()
 	request := &pb.AwaitFence{WaitMs: uint32(wait.Milliseconds())}
 	options := replica.CallOptions{Timeout: wait + relay.FirstTimeout, Urgent: true}
 	for _, partition := range partitions {
 		replica.Call(s.config.Caller, partition.ID, request, options, func(_ *pb.Empty, err error) {
-			if err == nil {
+			if err == nil || reason.Of(err) == reason.OutcomeUnknown {
 				wake()
 			}
 		})
 	}
-	<-ctx.Done()
+	select {
+	case <-ctx.Done():
+	case <-elected:
+	}
 }

@@ -43,6 +43,8 @@ type Config struct {
 	State func() *pb.ControlState
 	// Leased returns the newest map, and whether it is known to be current. If it is nil, the Caller's always is.
 	Leased func() (*topology.Map, bool)
+	// Elected is replica.Node.Elected. It may be nil.
+	Elected func() <-chan struct{}
 	// Lock is the one that their guards run under, or nil.
 	Lock *guard.Lock
 	Log  *slog.Logger
