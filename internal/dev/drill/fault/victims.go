@@ -109,6 +109,9 @@ func (in *Injector) choose(f workload.Fault, leaders map[uint32]*node) (victims 
 	slices.SortStableFunc(candidates, func(a, b *node) int {
 		return cmp.Or(shardsLed[b]-shardsLed[a], cmp.Compare(b.load, a.load))
 	})
+	if f.Target == workload.Edge {
+		candidates = inTurn(candidates, f, in.Workload.Faults)
+	}
 	for _, n := range candidates {
 		more := append(slices.Clip(victims), n)
 		noCopyLeft := func(group *apiv1.Group) bool { return membersAmong(group, more) == len(group.Members) }
@@ -117,6 +120,17 @@ func (in *Injector) choose(f workload.Fault, leaders map[uint32]*node) (victims 
 		}
 	}
 	return victims
+}
+
+// inTurn puts last the edges that the earlier faults have hit. Their callers have left, and do not come back.
+func inTurn(edges []*node, f workload.Fault, all []workload.Fault) []*node {
+	next := 0
+	for _, other := range all {
+		if other.Target == workload.Edge && other.At < f.At && len(edges) > 0 {
+			next = (next + other.Count) % len(edges)
+		}
+	}
+	return slices.Concat(edges[next:], edges[:next])
 }
 
 func membersAmong(group *apiv1.Group, nodes []*node) (n int) {
