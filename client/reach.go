@@ -17,7 +17,7 @@ import (
 func (c *Client) CheckReach(ctx context.Context, stranded func()) error {
 	var mu sync.Mutex
 	answered := map[uint64]bool{}
-	return c.askInTurn(ctx, c.routes.Load().shuffled(), func(ctx context.Context, n *node) error {
+	return c.askInTurn(ctx, c.routes.Load().workingFirst(), func(ctx context.Context, n *node) error {
 		if err := c.askMap(ctx, n); err != nil {
 			return err
 		}
@@ -58,4 +58,17 @@ func (r *routes) shuffled() []*node {
 	nodes := slices.Concat(r.all, r.unlisted)
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes
+}
+
+// workingFirst keeps a row of silent nodes from delaying the first answer, which would look like being cut off.
+func (r *routes) workingFirst() []*node {
+	var working, failed []*node
+	for _, n := range r.shuffled() {
+		if n.main.works() {
+			working = append(working, n)
+		} else {
+			failed = append(failed, n)
+		}
+	}
+	return append(working, failed...)
 }

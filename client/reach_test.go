@@ -52,3 +52,19 @@ func TestAClientKnowsWhenItHasLostMostNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNodesThatAreLostAreAskedLast(t *testing.T) {
+	f, c := newFakeCluster(t, nil)
+	for _, lost := range f.nodes[:2] {
+		lost.kill()
+		n := c.routes.Load().byName[lost.name()]
+		eventually(t, "the node to fail", func() bool { return c.askMap(patient(t), n) != nil && !n.main.works() })
+	}
+	left := c.routes.Load().byName[f.nodes[2].name()]
+	eventually(t, "the last node to answer", func() bool { return c.askMap(patient(t), left) == nil })
+	for range 50 {
+		if order := c.routes.Load().workingFirst(); len(order) < len(f.nodes) || order[0] != left {
+			t.Fatalf("%s is the first of %d nodes", order[0].main.url, len(order))
+		}
+	}
+}
