@@ -13,8 +13,29 @@ import (
 func TestSeedsWithSteps(t *testing.T) {
 	runSeeds(t, FirstSteppingSeed, fixedSeeds/4, map[string]int{
 		"spawned a step": 1000, "spawned a step under another root": 250, "rebind: ok": 250, "rebind: INVALID": 25,
-		"rebind: TOO_LARGE": 10, "revoke: acknowledged": 250, "certificate from the archive": 100, "growing": 25,
+		"revoke: acknowledged": 250, "certificate from the archive": 100, "growing": 25,
 	})
+}
+
+// Few of the seeds above have a manifest that fills, so these storms all have small ones.
+func TestSeedsWithStepsAndFullManifests(t *testing.T) {
+	t.Parallel()
+	const least = 10
+	refused := 0
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		plan := drawPlan(random)
+		drawSteps(&plan, random)
+		plan.manifestLimit = 6
+		report := play(plan, random, nil, (*world).storm)
+		if report.Failure != nil {
+			t.Fatalf("seed %d: %v", seed, report.Failure)
+		}
+		refused += report.Counts["rebind: TOO_LARGE"]
+	}
+	if t.Logf("%d rebinds met a full manifest", refused); refused < least {
+		t.Errorf("at least %d should", least)
+	}
 }
 
 // In these storms roots are also suspended, and half of them begin at the version before steps.
