@@ -26,6 +26,8 @@ const (
 	silenceLimit = 400 * time.Millisecond
 	// answerGrace is how long an answer may trail the news that its leader has gone.
 	answerGrace = 100 * time.Millisecond
+	// A leader that has owed an answer for forfeitAfter when it is replaced has not handed over, and gets no grace.
+	forfeitAfter = 2 * probeAfter
 	// routeLife is how long a node is still taken for the leader after its last message.
 	routeLife = 2 * time.Second
 )
@@ -212,7 +214,7 @@ func (c *calls) refused(a attempt) {
 	delete(c.sent, a)
 	call.attempt = attempt{}
 	if r := call.route; r.leader == a.to && r.term == call.term {
-		r.leader = 0
+		r.leader, r.owedSince = 0, 0
 	}
 	c.forward(call, c.router.host.Now())
 }
@@ -230,6 +232,11 @@ func (c *calls) learn(group topology.GroupID, from topology.NodeID, l Location) 
 	outdated := r.leader != c.router.self && now-r.heard > routeLife
 	switch {
 	case l.Serving && (l.Term >= r.term || outdated):
+		if r.owedSince != 0 && now-r.owedSince > forfeitAfter+c.router.host.RoundTrip() && l.Term != r.term {
+			c.giveUpSent("before it was replaced", func(call *call) bool {
+				return call.route == r && call.attempt.to != from
+			})
+		}
 		r.leader, r.term, r.heard, r.owedSince = from, l.Term, now, 0
 		parked := r.parked
 		r.parked = nil
@@ -239,10 +246,13 @@ func (c *calls) learn(group topology.GroupID, from topology.NodeID, l Location) 
 			}
 		}
 	case !l.Serving && from == r.leader:
-		r.leader = 0
+		r.leader, r.owedSince = 0, 0
 	}
 	if !l.Serving && l.Leader == from {
 		r.finishingTerm, r.finishingAt = l.Term, now
+		if l.Term == r.term {
+			r.owedSince = 0
+		}
 	}
 	if l.Leader != 0 && l.Term >= r.term {
 		r.namedLeader = l.Leader
@@ -330,10 +340,14 @@ func (c *calls) abandon(node topology.NodeID) {
 			r.leader, r.heard = 0, c.router.host.Now() // An election has just begun, so the members are asked often.
 		}
 	}
+	c.giveUpSent("before it stopped", func(call *call) bool { return call.attempt.to == node })
+}
+
+func (c *calls) giveUpSent(when string, chosen func(*call) bool) {
 	for place := c.pending.Front(); place != nil; {
 		call := place.Value.(*call)
-		if place = place.Next(); call.attempt.to == node {
-			c.giveUp(call, "before it stopped")
+		if place = place.Next(); call.attempt != (attempt{}) && chosen(call) {
+			c.giveUp(call, when)
 		}
 	}
 }

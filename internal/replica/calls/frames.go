@@ -33,7 +33,12 @@ func (n *Router) dispatchCall(from way, kind frames.Kind, group topology.GroupID
 		n.calls.receiveReply(from.node, group, body)
 	case frames.Locate:
 		if !body.Failed {
-			n.host.Locate(group, func(l Location) { n.tellLocation(from, group, l) })
+			n.host.Locate(group, func(l Location) {
+				if !l.Serving && l.Term != 0 { // Only a replica has a term.
+					n.seekers.add(group, from, n.host.Now())
+				}
+				n.tellLocation(from, group, l)
+			})
 		}
 	case frames.Location:
 		n.detours.heard(from)

@@ -128,6 +128,7 @@ type Router struct {
 	calls   *calls
 	detours *detours
 	seen    seenRequests
+	seekers seekers
 }
 
 // New returns the Router of one process. No earlier process of the node may have had the same run.
@@ -145,8 +146,13 @@ func (n *Router) Call(to topology.GroupID, request proto.Message, options Option
 // LeaderOf returns the node believed to lead the group, or 0.
 func (n *Router) LeaderOf(group topology.GroupID) topology.NodeID { return n.calls.leaderOf(group) }
 
-// Learn takes a node's word on whether it leads a group.
+// Learn takes a node's word on whether it leads a group. If this node has begun to, it tells those that have asked.
 func (n *Router) Learn(group topology.GroupID, from topology.NodeID, l Location) {
+	if from == n.self && l.Serving {
+		for _, w := range n.seekers.take(group, n.host.Now()) {
+			n.tellLocation(w, group, l)
+		}
+	}
 	n.calls.learn(group, from, l)
 }
 
