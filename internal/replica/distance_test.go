@@ -148,6 +148,14 @@ func TestALeaderWithSlowLinksHandsOverUntilTheyRecover(t *testing.T) {
 	})
 }
 
+// Each answer comes just after a ping was due, so pings that kept to their schedule would take 400 ms each.
+func TestASlowLinkIsFoundInSixOfItsRoundTrips(t *testing.T) {
+	const roundTrip = 320 * ms
+	w := newWideWorld(t, 1, A, B, C)
+	w.oneWay = around(A, roundTrip)
+	w.within(6*roundTrip+550*ms, "a handover", func() bool { return w.leads(B) })
+}
+
 func TestALeaderWhoseLinksLosePacketsHandsOver(t *testing.T) {
 	inGroupsOfEachSize(t, func(_ *testing.T, w *wideWorld) {
 		w.oneWay = func(from, to nodeID) time.Duration {

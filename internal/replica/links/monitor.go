@@ -69,9 +69,13 @@ func (m *Monitor) Step() (wake time.Duration) {
 	now := m.host.Now()
 	nodes, wake := m.pingsDue(now)
 	for _, id := range nodes {
-		m.host.Send(id, frames.LaneRaft, codec.AppendNumbers(frames.New(frames.Ping, 0, 0), uint64(now)))
+		m.ping(id, now)
 	}
 	return wake
+}
+
+func (m *Monitor) ping(id topology.NodeID, now instant) {
+	m.host.Send(id, frames.LaneRaft, codec.AppendNumbers(frames.New(frames.Ping, 0, 0), uint64(now)))
 }
 
 func (m *Monitor) pingsDue(now instant) (nodes []topology.NodeID, next instant) {
@@ -141,6 +145,14 @@ func (m *Monitor) pong(sentAt uint64) []byte {
 
 // OnPong takes the answer to a ping.
 func (m *Monitor) OnPong(from topology.NodeID, body *codec.Reader) {
+	if again := m.takePong(from, body); again != 0 {
+		m.ping(from, again)
+	}
+}
+
+// takePong returns the time of a ping that must follow at once, or 0. A link that seems to have slowed down is
+// measured without a pause, since every call waits for the verdict.
+func (m *Monitor) takePong(from topology.NodeID, body *codec.Reader) (again instant) {
 	read := func(unit time.Duration) time.Duration {
 		return time.Duration(min(body.Uvarint(), uint64(time.Hour/unit))) * unit
 	}
@@ -149,13 +161,19 @@ func (m *Monitor) OnPong(from topology.NodeID, body *codec.Reader) {
 	defer m.mu.Unlock()
 	l, now := m.links[from], m.host.Now()
 	if body.Failed || l == nil || l.askedAt == 0 || sentAt < l.askedAt || sentAt > l.sentAt {
-		return
+		return 0
 	}
-	l.add(sample{now - sentAt, max(now-sentAt-wakeUps*(m.lateness(now)+theirLateness), 0)}, now)
+	s := sample{now - sentAt, max(now-sentAt-wakeUps*(m.lateness(now)+theirLateness), 0)}
+	l.add(s, now)
 	clear(l.onward)
 	for len(body.Rest) > 0 && !body.Failed {
 		if id, took := topology.NodeID(body.Uvarint()), read(time.Millisecond); id == m.self || m.links[id] != nil {
 			l.onward[id] = took
 		}
 	}
+	if s.net < pingEvery || l.degradedSince != 0 || !isMuchSlower(s.net, l.usual()) {
+		return 0
+	}
+	l.askedAt, l.sentAt = now, now
+	return now
 }
