@@ -71,6 +71,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A restore looks before it claims](restore-looks-first.md)
 - [A leader whose process has ended is not waited for](quick-failover.md)
 - [A leader with slow links hands over, and timeouts follow the round trips](slow-links.md)
+- [Leaving a silent host, and taking it back](leaving-and-returning.md)
 - [Entries wait beside the snapshot that they follow](entries-beside-a-snapshot.md)
 - [One setting orders the leaders' zones](leader-zones.md)
 - [On Kubernetes, nodes bootstrap by ticket](kubernetes.md)
