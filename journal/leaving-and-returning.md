@@ -36,10 +36,10 @@ The election ended 450 to 650 ms after the silence began. Each of these waits ca
 | a node outside the group asks who leads only every 100 ms | up to 100 | A new leader tells the nodes that have asked it |
 | a call to the former leader gets a grace, as in a handover | 100 to 125 | It gets none if that leader has owed an answer for 200 ms |
 | a resolver's poll goes on with the partitions that its node led before | up to 200 | The poll ends when the node is elected, or when the leader that held the poll is lost |
-| a client gives a grace to a former leader that is cut off, since it answers pings | 50 to 100 | A call that has waited 400 ms gets none, if that node says that it knows no leader |
+| a client gives a grace to a former leader that is cut off, since it answers pings | 50 to 100 | None |
 
 The first two took a fence's delivery from 190 ms after the new leader began to 4 ms, in one timeline each. We found the third by reading, and its test goes from 200 ms to the moment of the election.
-The fourth came after the runs below, and only its test shows it.
+For the fourth we tried giving no grace to a call that has waited 400 ms, if its node says that it knows no leader. A node also says that in the middle of a handover, so a slow call could lose an answer that was on its way. We took the change out, and the runs below are without it.
 
 | slowest certificate, ms | before | after |
 |---|---|---|
@@ -64,6 +64,7 @@ A proxy refuses a retry at once while the first call waits for the sink, so a wo
 So the last attempt was often the first to reach another edge. If the lost edge held the permit, it got `IN_PROGRESS`, and no attempt was left for after the resolver.
 
 An edge now takes the limit of 1 s also when its client has given up most nodes. The client counts silence in its own turns, so a busy edge keeps its 2 s.
+The edge asks the nodes that it has given up last. In a random order, with 100 ms for each, five silent nodes in a row would use up the second although others answer. With 9 of 15 nodes silent, that would be 4% of the checks.
 We did not make the retry wait for the first call, because it would then hold a place at an overloaded edge.
 
 With seven cuts in a run, 800 effects a second and two proxied services, 10, 3 and 3 effects failed before, and 2, 0 and 0 after. All but one ended as `IN_PROGRESS`, so we take them for calls that the lost edge was holding.
