@@ -19,6 +19,11 @@ A root's revoke is the stop whose set is everyone.
 - A stopped carrier that no other root holds cannot be rebound. A shared one is released only once it has drained, and is never called rebound to a root that has stopped it.
   A later stop, or the root's revoke, [asks anew who holds it](an-answer-for-each-cut.md). That rule was missing at first.
 
+**A child that moved with its parent is not stopped, and this is open.** `descendants` takes an adopted carrier only if it is a step, since any other has its authority from its own rebind.
+A check of clients' records showed the result: once a whole run has moved to a new root, a stop there reaches none of the moved descendants, although the promise names "its descendants under the root".
+The next thing to try is to take every adopted child whose parent is in the set. A grandchild whose parent did not move also needs its ancestors in its adoption, and the model and three checkers must follow.
+In the same case the report said that the new root "is revoked too" while it was live. It now says that of the carrier.
+
 ## Finished carriers are sealed by one stop
 
 To finish a carrier only sets a bit. Later the shard *seals* many with one stop, and they leave memory and the limit.

@@ -73,8 +73,18 @@ Each run lost the answers about 360 to 2,800 holders, and its last acknowledgeme
 | the shards have acknowledged all, s | 6.6, 4.7, 3.6 | 3.8, 1.9, 3.2 |
 | the operator has heard of all, s | 7.1, 4.8, 3.7 | 4.8, 3.4, 3.4 |
 
-**It is not in the product,** since a paused leader could then cost a single revoke five times as long. The next thing to try is a probe that tells a busy shard from a silent one, as deliveries to partitions have.
-We do not know how often these questions time out on 32 quiet cores.
+**It is not in the product,** since a paused leader could then cost a single revoke five times as long. [A second patch](../experiments/mass-revoke/leeway.patch) avoids that, by adding 1 ms for each pending revoke.
+We expected a large gain from either. But the whole workload on a machine of 32 cores that ran nothing else showed none from the first, so the second was left out untimed.
+The three programs ran in turn, with the seeds 95200 to 95202. A † marks a run that the host crowded, going by its waits for the processors.
+
+| | all acknowledged, s | all certified, s | live p99, s |
+|---|--:|--:|--:|
+| commit 43f99e6d, before the changes | 3.6†, 2.4†, 2.1 | 8.2†, 7.2†, 4.7 | 0.85†, 0.36†, 0.27 |
+| commit 552f3760, with them | 1.6, 1.7, 5.2† | 4.3, 4.3, 6.4† | 0.54, 0.57, 1.6† |
+| that, with the longer timeouts | 1.6, 2.0, 2.0 | 4.4, 4.9, 4.6 | 0.63, 0.61, 0.62 |
+
+The patches may still help a crowded machine, such as that of the run with 5.2 s.
+The live p99 is worse than before, and so is the generator's lateness: 0.42 s against 0.17. The drill's [retries had changed too](overload-with-punctual-retries.md), and we did not part the two causes.
 
 ## Wrong guesses
 

@@ -41,7 +41,7 @@ func aCallUnderARevokedHolder(s *shift) {
 	const landing = "token of old/1/1 may still have a call land under new/1"
 	s.revoke(token).ends(3, "1 of 1 acknowledged", landing)
 	s.run("revocation", token).ends(3, landing)
-	s.run("revocation", "old").ends(0, "which is revoked too, and may still have a call land under new/1")
+	s.run("revocation", "old").ends(0, "where it is revoked too, and may still have a call land under new/1")
 
 	s.run("permit", "abandon", permit, "--note", "nobody knows", "--yes").ends(0)
 	s.revoke("new").ends(3, "forced")

@@ -106,7 +106,7 @@ func aSuspensionWithSharedCarriers(s *shift) {
 	revoke := []string{"revoke", token, "--reason", "x", "--yes"}
 	s.run(revoke...).ends(1, "token of birth/1/1 acts again once holder/1 is resumed")
 	s.run("revoke", "holder", "--reason", "x", "--yes").ends(0)
-	s.run(revoke...).ends(0, "rebound to holder/1, which is revoked too")
+	s.run(revoke...).ends(0, "rebound to holder/1, where it is revoked too")
 }
 
 func aSuspensionAtAnObservedService(s *shift) {
@@ -156,7 +156,7 @@ func anArchivedRootsSurvivor(s *shift) {
 	s.awaitArchived("borrower", "lender")
 	s.run("revocation", "borrower").ends(0, "rebound to lender/1, so this revoke does not stop it")
 	s.run("revoke", "lender", "--reason", "done", "--yes").ends(0)
-	s.run("revocation", "borrower").ends(0, "rebound to lender/1, which is revoked too")
+	s.run("revocation", "borrower").ends(0, "rebound to lender/1, where it is revoked too")
 }
 
 func (s *shift) loseStore(store string) {

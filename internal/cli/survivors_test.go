@@ -60,7 +60,7 @@ func reboundAndIndeterminate(s *shift) {
 		s.run(append(command, "--json")...).
 			ends(0, `"rebound":1,"indeterminate":1`, `"reboundTo":"it's live"`, `"why":"unknown outcome at crm"`)
 	}
-	s.run("revoke", "mixed", "it's live", "--reason", "leak", "--yes").ends(0, "it's live/1, which is revoked too")
+	s.run("revoke", "mixed", "it's live", "--reason", "leak", "--yes").ends(0, "it's live/1, where it is revoked too")
 }
 
 func moreSurvivorsThanAreNamed(s *shift) {

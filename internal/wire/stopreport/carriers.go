@@ -166,7 +166,7 @@ func (c carriers) describe(s *apiv1.Survivor, r *apiv1.Revocation) string {
 		fate := "so this revoke does not stop it"
 		switch keeper := shared.GetKeeper(); {
 		case keeper == nil && (shared != nil || c.cut[holder]):
-			fate = "which is revoked too"
+			fate = "where it is revoked too"
 		case keeper != nil && (revocation.Name(keeper) != holder || keeper.State != "live"):
 			fate = "and " + Fate(keeper)
 		}

@@ -118,7 +118,7 @@ scenario("every survivor can be listed, and each is followed to the root that ho
   await rebind(movers[0] ?? assert.fail(), "further");
   await revoke("haven");
   await tab.sees("mover-1 (crowd/1/1) was rebound to haven, epoch 1, and still acts under further, epoch 1");
-  await tab.sees("mover-2 (crowd/1/2) was rebound to haven, epoch 1, which is revoked too, so it has stopped");
+  await tab.sees("mover-2 (crowd/1/2) was rebound to haven, epoch 1, where it is revoked too, so it has stopped");
   await tab.openRoot("crowd");
   await tab.sees("1 rebound carrier may still act");
 });

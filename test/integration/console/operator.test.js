@@ -155,7 +155,7 @@ scenario("a certificate's page follows an amendment, and the revoke of a carrier
   await tab.seesRow("Delegation tree", "writer", "rejectedamended");
 
   await revoke("successor");
-  await tab.seesRow("Delegation tree", "mover", "which is revoked too, so it has stopped");
+  await tab.seesRow("Delegation tree", "mover", "where it is revoked too, so it has stopped");
   assert.doesNotMatch(await tab.page.locator("main").innerText(), /runs? on|may still act/i);
 });
 

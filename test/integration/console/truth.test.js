@@ -104,7 +104,7 @@ scenario("a carrier whose permit was abandoned under its next root has not stopp
   assert.equal((await attempt("Authority/Revoke", { roots: epochOf("next") })).refused, "FORCED");
   await tab.signIn();
   await tab.openRoot("first");
-  await tab.sees("which is revoked too");
+  await tab.sees("where it is revoked too");
   assert.match(await text(tab), /a call of it may still land/);
   assert.doesNotMatch(await text(tab), /so it has stopped/);
 });

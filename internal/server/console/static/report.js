@@ -65,7 +65,7 @@ export function holderAndFate(id, { reboundTo: root = "", reboundToEpoch: epoch 
   const [holder, keeper] = [[rootLink({ root, epoch }), `, epoch ${epoch}, `], known.get(id)?.keeper];
   if (!known.has(id)) return [...holder, "and may run on there"];
   const end = hasStopped(id) ? "so it has stopped" : "but a call of it may still land";
-  if (!keeper) return [...holder, `which is revoked too, ${end}`];
+  if (!keeper) return [...holder, `where it is revoked too, ${end}`];
   const stayed = keeper.root === root && keeper.epoch === epoch && keeper.state === "live";
   return stayed ? [...holder, "and runs on until that is revoked"] : [...holder, "and ", ...fate(keeper)];
 }
