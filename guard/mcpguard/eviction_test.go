@@ -86,7 +86,7 @@ func longWaitForResult(t *testing.T, r *rig) {
 	r.setTask(t, `"status":"working"`)
 	task, waited := a.startTask(""), make(chan reply)
 	go func() { waited <- a.ask("tasks/result", task) }()
-	r.awaitReceived(t, "tasks/result", 1)
+	r.awaitReceived(t, "waits", 1) // The server records a request before it reads the task's state.
 	want := 1
 	if r.stdio && runtime.GOOS == "linux" {
 		want++ // The task has a spare hold.

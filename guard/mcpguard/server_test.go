@@ -198,6 +198,7 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 			_ = os.Rename(filepath.Join(s.dir, "task"), filepath.Join(s.dir, "forgotten"))
 		}
 		if mcpwire.AsObject(task).Text("status") == "working" {
+			s.record(mcpwire.Notification("waits", nil), nil)
 			<-s.signal(method)
 		}
 		return mcpwire.AsObject(task).Only("result", "error").With(mcpwire.Fields{"jsonrpc": "2.0"})
