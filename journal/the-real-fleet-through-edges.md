@@ -59,6 +59,20 @@ In the whole storm, commit 2991b213 had a certificate's p99 of 23, 20 and 20, at
 The whole `real-fleet` at 50,000 a second ran alternately on commits 958acfc3 and 369302ab, which has no edges. With edges, the certificate's p99 was 54, 51 and 46, the live p99 144, 144 and 181, and no effect failed.
 Without them the certificate's was 355, 1,610 and 3,990, and 0, 3% and 6% of the effects failed, each time with a late generator. A fourth pair met a crowded host, and was stopped unfinished.
 
+A later pair of commits ran with the seeds 93300 to 93302.
+
+| `real-fleet` at 50,000 effects a second | 75c52551 | 1779f0d4 | goal |
+|---|--:|--:|--:|
+| acknowledgement, p99 | 49, 35, 36 | 124, 111, 68 | |
+| certificate, p99 | 58, 41, 42 | 133, 117, 72 | 25 |
+| the same, of the 5,000 random roots alone | 49, 41, 42 | 52, 52, 34 | 25 |
+| live effects, p99 | 130, 95, 93 | 188, 214, 97 | 40 |
+| CPU for an effect, µs | 337, 337, 340 | 350, 348, 350 | 110 |
+| the generator's lateness, p99 | 5.3, 4.6, 3.8 | 5.6, 5.2, 2.4 | 5 |
+
+The host was crowded in the first two pairs, and a run that is over 5 ms late proves nothing about speed. The other storm has only the 50 busiest roots, so its p99 is one revoke.
+These runs therefore show a gain in CPU, and none in the certificate.
+
 ## Other fleets
 
 Single runs of 25 s at 50,000 effects a second, with 10,000 roots and no archive:
