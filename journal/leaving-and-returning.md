@@ -96,3 +96,7 @@ In one drill before and one after, revokes were calm in the fifth second of both
 - A permit that a lost edge holds goes to the resolver only once a retry has met it, or after 10 s. So a caller still fails if its last attempt is the first to get through.
 - A client learns of a new leader 30 to 150 ms late, since it asks every 50 ms and needs two answers.
 - A partition's new leader answers `STALE_VIEW` until its first renewal, which costs the waiting calls one attempt.
+
+## Two mutants that had been caught by luck
+
+These changes moved the simulator's timings, and `SUSPECT_SEALS` and `SUSPECT_DELIVERS` then survived the eight draws of delays that each script runs under. Their two scripts now run under those eight and 32 more, and catch both.

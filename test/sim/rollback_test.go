@@ -31,11 +31,9 @@ func TestRollbackScripts(t *testing.T) {
 		{"every disk is rolled back", three, everyDiskIsRolledBack(false)},
 		{"every disk is rolled back while the store is down", three, everyDiskIsRolledBack(true)},
 		{"the store comes back, and garbles what it reads", three, newestBatchIsUnreadable},
-		{"old disks take cuts, and the store then garbles what it reads", three, cutsBeforeAnUnreadableBatch},
 		{"an operator vouches for old disks", three, wrongVouch},
 		{"an operator vouches for old disks that have taken a cut", three, wrongVouchAfterACut},
 		{"a partition is rolled back while the store is down", three, partitionIsRolledBack},
-		{"a shard is rolled back while the store is down", three, shardIsRolledBack},
 		{"a shard on an old disk is asked for a certificate", three, oldShardIsAskedForACertificate},
 		{"a partition's machines are rolled back in turn", three, machinesAreRolledBackInTurn},
 		{"the leader is rolled back before another has caught up", three, leaderIsRolledBackLast},
@@ -47,6 +45,11 @@ func TestRollbackScripts(t *testing.T) {
 		{"a group gives a permit while another is down", three, changesWhileAnotherIsDown},
 		{"a group changes without a note while another is down", three, fencesWhileAnotherIsDown},
 		{"an idle group on old disks finds a loss", three, idleGroupOnOldDisksFindsALoss},
+	})
+	// Only some timings of these catch the mutants SUSPECT_SEALS and SUSPECT_DELIVERS.
+	runTimings(t, 5*timings, shortlyArchived, []script{
+		{"old disks take cuts, and the store then garbles what it reads", three, cutsBeforeAnUnreadableBatch},
+		{"a shard is rolled back while the store is down", three, shardIsRolledBack},
 	})
 }
 

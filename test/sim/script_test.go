@@ -46,10 +46,14 @@ func (s script) plan() plan {
 func runScripts(t *testing.T, scripts []script) { runScriptsOn(t, script.plan, scripts) }
 
 func runScriptsOn(t *testing.T, plan func(script) plan, scripts []script) {
+	runTimings(t, timings, plan, scripts)
+}
+
+func runTimings(t *testing.T, count uint64, plan func(script) plan, scripts []script) {
 	for _, s := range scripts {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			for timing := range uint64(timings) {
+			for timing := range count {
 				var log io.Writer
 				if os.Getenv("SIM_LOG") != "" {
 					log = t.Output()
