@@ -100,3 +100,16 @@ In one drill before and one after, revokes were calm in the fifth second of both
 ## Two mutants that had been caught by luck
 
 These changes moved the simulator's timings, and `SUSPECT_SEALS` and `SUSPECT_DELIVERS` then survived the eight draws of delays that each script runs under. Their two scripts now run under those eight and 32 more, and catch both.
+
+## On 32 cores of a crowded host
+
+Commit 84219efd ran alternately with cb595250, which lacks these changes, in cuts of `failover-silent`: 50 s, 10,000 roots, 50,000 effects a second, and the seeds 95500 to 95502.
+The host took a fifth of the machine's time, and every generator was late, so these prove nothing about speed. No run that finished broke a promise.
+
+| | slowest acknowledgement, ms | failed effects, of 2.5 million |
+|---|--:|--:|
+| cb595250 | not finished, 991, 1,860 | not finished, 8, 371,587 |
+| 84219efd | 824, 1,350, 1,320 | 16, 976,009, 800,260 |
+
+**With no processors to spare, a silent host tips the cluster into overload, and the newer commit failed more effects.** Its drill also [retries on time](overload-with-punctual-retries.md), which makes an overload harsher.
+We did not part that from the product's changes. The next run should give both programs the same drill.

@@ -73,6 +73,7 @@ func TestSuspensionsAndRenewalsHoldWhileNodesAreKilled(t *testing.T) {
 		must.Do(t, err)
 	}
 	stop()
+	agents.Wait() // A payment that is still under way could meet the expiry.
 	_, err = c.Renew(ctx, &apiv1.RenewRequest{Root: "run", Epoch: 1, TtlMs: 1})
 	must.Do(t, err)
 	localtest.Eventually(t, func() error {
