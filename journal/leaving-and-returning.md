@@ -113,3 +113,8 @@ The host took a fifth of the machine's time, and every generator was late, so th
 
 **With no processors to spare, a silent host tips the cluster into overload, and the newer commit failed more effects.** Its drill also [retries on time](overload-with-punctual-retries.md), which makes an overload harsher.
 We did not part that from the product's changes. The next run should give both programs the same drill.
+
+## One failure that was not reproduced
+
+`TestSuspensionsAndRenewalsHoldWhileNodesAreKilled` once got `REVOKED` for four payments. The test let its root expire without waiting for its payers, and the client takes up to 50 ms to notice a cancellation, so those answers were probably right.
+The test now waits, and still fails on any earlier `REVOKED`. That cause was found by reading: 100 more runs of the old test did not fail.
