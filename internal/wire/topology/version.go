@@ -15,13 +15,14 @@ const (
 	FourthVersion
 	FifthVersion
 	SixthVersion
+	SeventhVersion
 )
 
 const (
 	// LowestVersion is the oldest that this program serves at. A group with older data rises to it before it serves.
 	LowestVersion = FifthVersion
 	// HighestVersion is the newest that this program knows.
-	HighestVersion = SixthVersion
+	HighestVersion = SeventhVersion
 )
 
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.

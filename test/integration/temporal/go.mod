@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	github.com/rootfence/rootfence v0.0.0-20270106081937-c5f72886119a
-	github.com/rootfence/rootfence/guard/temporalguard v0.6.0
+	github.com/rootfence/rootfence/guard/temporalguard v0.7.0
 	go.temporal.io/api v1.64.4
 	go.temporal.io/sdk v1.53.0
 )
