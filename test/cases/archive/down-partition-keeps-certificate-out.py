@@ -1,3 +1,4 @@
+# mark: sometimes
 """A root with an unknown outcome is certified, and that outcome's partition goes down at once. The certificate must reach
 the archive. With --control the outcome is committed."""
 

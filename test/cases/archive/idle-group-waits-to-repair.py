@@ -1,3 +1,4 @@
+# mark: sometimes
 """An idle partition restarts while another service is down, and the store has lost its first batch. The partition still has
 all that was in it, and must upload that again. With --control the other service stays up."""
 

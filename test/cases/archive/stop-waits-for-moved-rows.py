@@ -1,3 +1,4 @@
+# mark: heavy
 """A carrier's old rows have moved to the archive, and the store is down when the carrier is stopped. The stop should get its
 certificate, as a root's revoke would. With --control the store stays up."""
 

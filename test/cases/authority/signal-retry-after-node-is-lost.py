@@ -1,3 +1,4 @@
+# mark: by-hand
 """Later roots are not affected by a provider's event (W6), also if its first node is down when a silent shard is back.
 
 --control restarts that node before the shard.

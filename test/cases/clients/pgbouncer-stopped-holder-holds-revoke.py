@@ -1,3 +1,4 @@
+# mark: sometimes
 """Behind PgBouncer, a process that stops in a transaction must not hold up a revoke.
 
 It stops in a CopyFrom, with a row locked. A healthy process's transactions wait for that row, and fill the pooler.

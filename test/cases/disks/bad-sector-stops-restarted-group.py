@@ -1,3 +1,4 @@
+# mark: sometimes
 """A whole group stops cleanly and starts again. One member's log gives EIO (by strace), and the other two are sound.
 They must serve. --control leaves the bad sector out."""
 

@@ -1,3 +1,4 @@
+# mark: sometimes
 """One sink of three has less free space than its reserve, on a tmpfs (needs the right to mount). --control gives it more."""
 
 import os

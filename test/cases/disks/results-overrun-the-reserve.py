@@ -1,3 +1,4 @@
+# mark: by-hand
 """A sink falls just below its reserve, on a tmpfs (needs the right to mount), while 10,000 permits are open.
 They then settle with results of 60 KB. --control settles them with none."""
 

@@ -1,3 +1,4 @@
+# mark: open
 """One sink is down. The machine of a second crashes, and starts again. --control only kills its process."""
 
 import glob

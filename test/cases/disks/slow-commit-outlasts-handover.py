@@ -1,3 +1,4 @@
+# mark: by-hand
 """Every sink's syncs take 350 ms (by strace). Eight callers commit at one sink, while the others are stopped cleanly and
 started in turn. A handover should end no call as OUTCOME_UNKNOWN. With --control the syncs take 20 ms."""
 

@@ -1,3 +1,4 @@
+# mark: sometimes
 """Each replica of a group has one decayed block, which no call needs. New work must go on.
 --control leaves one replica sound. Either way, no row may be lost."""
 

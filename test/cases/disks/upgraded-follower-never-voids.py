@@ -1,4 +1,5 @@
-"""Each sink of an earlier release (ROOTFENCE_OLD) has one attempt open at a paused upstream. All nodes are killed,
+# mark: open
+"""Each sink of an earlier release (ROOTFENCE_0_4) has one attempt open at a paused upstream. All nodes are killed,
 adopted and upgraded. The upstream then goes on, and the root is revoked.
 --control restarts them on the earlier release. --clean stops them with SIGTERM."""
 
@@ -14,7 +15,7 @@ from nodes import Cluster, b64, give_up
 from ports import claim_ports
 
 NEW = os.environ.get("ROOTFENCE") or give_up("set ROOTFENCE")
-OLD = os.environ["ROOTFENCE"] = os.environ.get("ROOTFENCE_OLD") or give_up("set ROOTFENCE_OLD")
+OLD = os.environ["ROOTFENCE"] = os.environ.get("ROOTFENCE_0_4") or give_up("set ROOTFENCE_0_4")
 address = f"127.0.0.1:{claim_ports()}"
 MAIL = {"name": "mail", "handler": "upstream", "external": True, "upstream": address, "partitions": 1}
 

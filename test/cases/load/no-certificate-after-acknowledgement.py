@@ -1,3 +1,4 @@
+# mark: sometimes
 """A service's nodes are paused just after a revoke is acknowledged. GetCertificate must still give a certificate.
 A leaf follows within milliseconds, so many roots are revoked at once. --control pauses only once the certificate is final."""
 

@@ -1,3 +1,4 @@
+# mark: by-hand
 """Idle carriers of some roots do not stall another root's calls.
 
 The gateway has one core. Up to eight roots each start one helper at a Node.js server, and each of their 300 carriers makes one

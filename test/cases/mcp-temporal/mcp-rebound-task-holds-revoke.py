@@ -1,3 +1,4 @@
+# mark: open
 """A rebound carrier's work under the new root does not hold the first root's revoke.
 
 A carrier has left a helper, such as a browser. Its sibling is rebound, and then starts a task of a minute. The first root is

@@ -1,3 +1,4 @@
+# mark: by-hand
 """Many Go clients take a crowded cluster for silent, and send their calls again, though every node is up.
 
 The nodes are confined to four cores, and the generator has the others, so that only the cluster is crowded.

@@ -1,3 +1,4 @@
+# mark: by-hand
 """The drill reports a breach of promise 5 when only its own generator was late.
 
 The generator alone is stopped for 92 s, as a full machine delays its retries. No node is touched.

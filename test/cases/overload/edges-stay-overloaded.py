@@ -1,3 +1,4 @@
+# mark: heavy
 """Once 10,000 callers have overloaded the edges, little is confirmed at a rate that they carried before.
 
 It needs 32 idle cores, and three minutes. Exit 1: from 10 s after the peak, under four fifths of the base rate is confirmed.

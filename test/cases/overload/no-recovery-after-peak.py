@@ -1,3 +1,4 @@
+# mark: heavy
 """After a 5 s peak, a cluster with many clients confirms almost nothing at a rate that it carried before.
 
 The nodes have four cores and the generator has the others. It needs taskset, and 12 cores that are nearly idle.

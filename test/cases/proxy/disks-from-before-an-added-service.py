@@ -1,3 +1,4 @@
+# mark: by-hand
 """All the sinks get disks that were copied just before `service add --shared`, and start while the authority is
 paused. An effect that the archive has is then sent again. --control copies the disks just after the addition."""
 

@@ -1,3 +1,4 @@
+# mark: open
 """`service add --shared` is interrupted while a sink is down, and then given up. --control lets it finish first."""
 
 import pathlib

@@ -1,3 +1,4 @@
+# mark: open
 """No root has ever named a service, and the cluster has an archive. --control has no archive."""
 
 import pathlib

@@ -1,3 +1,4 @@
+# mark: open
 """A plain 201 has a Location, and no job. --status N gives another status. --control leaves the header out."""
 
 import sys

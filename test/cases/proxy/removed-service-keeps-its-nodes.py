@@ -1,3 +1,4 @@
+# mark: open
 """An isolated service is removed, and then its nodes. --control leaves them running."""
 
 from rig import CONTROL, Api, Cluster, run, wait_for

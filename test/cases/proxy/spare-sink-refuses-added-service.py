@@ -1,3 +1,4 @@
+# mark: open
 """A shared sink holds no replica when a shared service is added. --control restarts it afterwards."""
 
 import json

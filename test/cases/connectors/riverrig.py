@@ -1,0 +1,163 @@
+"""A user's program on River and riverguard. Its job writes one row to the table `done`."""
+
+import json
+import subprocess
+
+from dbrig import Broken, wait
+
+SOURCE = r"""package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/riverqueue/river"
+	"github.com/riverqueue/river/riverdriver/riverpgxv5"
+	"github.com/riverqueue/river/rivermigrate"
+	"github.com/riverqueue/river/rivertype"
+
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/pgguard"
+	"github.com/rootfence/rootfence/guard/riverguard"
+)
+
+type invoice struct {
+	Customer string `json:"customer"`
+}
+
+func (invoice) Kind() string { return "invoice" }
+
+type invoicer struct {
+	river.WorkerDefaults[invoice]
+	db   *pgguard.DB
+	pool *pgxpool.Pool
+}
+
+func (w *invoicer) Work(ctx context.Context, job *river.Job[invoice]) error {
+	act := func() error {
+		return riverguard.Act(ctx, w.db.Transaction(pgx.TxOptions{}, func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
+			_, err := tx.Exec(ctx, "INSERT INTO done VALUES ($1)", job.Args.Customer)
+			//IN THE TRANSACTION
+			return guard.Result{}, err
+		}))
+	}
+	//BEFORE ACT
+	return act()
+}
+
+// envelope stands in for a plugin that encrypts arguments, and so gives each insert a nonce of its own.
+type envelope struct{ river.PluginDefaults }
+
+type sealed struct {
+	Nonce string `json:"nonce"`
+	Text  []byte `json:"text"`
+}
+
+func (envelope) InsertMany(ctx context.Context, jobs []*rivertype.JobInsertParams, next func(context.Context) ([]*rivertype.JobInsertResult, error)) ([]*rivertype.JobInsertResult, error) {
+	for _, job := range jobs {
+		job.EncodedArgs = must(json.Marshal(sealed{rand.Text(), job.EncodedArgs}))
+	}
+	return next(ctx)
+}
+
+func (envelope) WorkBegin(_ context.Context, job *rivertype.JobRow) error {
+	var s sealed
+	err := json.Unmarshal(job.EncodedArgs, &s)
+	job.EncodedArgs = s.Text
+	return err
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}
+
+func main() {
+	ctx := context.Background()
+	pool := must(pgxpool.New(ctx, os.Getenv("DATABASE_URL")))
+	driver := riverpgxv5.New(pool)
+	if os.Args[1] == "migrate" {
+		must(must(rivermigrate.New(driver, nil)).Migrate(ctx, rivermigrate.DirectionUp, nil))
+		must(0, pgguard.Migrate(ctx, pool))
+		return
+	}
+	c := must(client.New(ctx, client.Config{URLs: strings.Split(os.Getenv("URLS"), ","), Key: os.Getenv("KEY")}))
+	fence := &riverguard.Fence{Client: c, Service: "invoices", OnlyAct: []string{"invoice"}}
+	if os.Getenv("WHOLE") != "" {
+		fence.OnlyAct = nil
+	}
+	config := &river.Config{}
+	switch os.Getenv("ENVELOPE") {
+	case "plugin":
+		config.Plugins = []rivertype.Plugin{&envelope{}}
+	case "middleware":
+		config.Middleware, config.Hooks = []rivertype.Middleware{river.JobInsertMiddlewareFunc(envelope{}.InsertMany)}, []rivertype.Hook{river.HookWorkBeginFunc(envelope{}.WorkBegin)}
+	}
+	if os.Args[1] == "insert" {
+		queue := must(riverguard.NewClient(driver, config, nil, fence))
+		options := &river.InsertOpts{UniqueOpts: river.UniqueOpts{ByArgs: os.Getenv("UNIQUE") != ""}}
+		fmt.Sscan(os.Getenv("ATTEMPTS"), &options.MaxAttempts)
+		got := must(queue.Insert(riverguard.WithParent(ctx, os.Args[2], os.Args[3]), invoice{os.Args[4]}, options))
+		fmt.Printf(`{"job": %d, "duplicate": %t}`, got.Job.ID, got.UniqueSkippedAsDuplicate)
+		return
+	}
+	db := must(pgguard.Open(ctx, pool, c, "invoices"))
+	fence.Guard = db.Guard()
+	workers := riverguard.NewWorkers()
+	riverguard.AddWorker(workers, &invoicer{db: db, pool: pool})
+	config.Queues = map[string]river.QueueConfig{river.QueueDefault: {MaxWorkers: 10}}
+	must(0, must(riverguard.NewClient(driver, config, workers, fence)).Start(ctx))
+	time.Sleep(4 * time.Minute)
+}
+"""
+
+
+class Queue:
+    def __init__(self, rig, source=SOURCE):
+        self.rig, self.program, self.pg = rig, rig.build("queue", source), rig.postgres()
+        rig.cluster("--services", "invoices", "--partitions", "1", "--shards", "2")
+        key = rig.cli("key", "create", "queue", "--role", "service:invoices").split()[-1]
+        rig.env.update(URLS=",".join(n["url"] for n in rig.nodes), KEY=key)
+        self.run("migrate")
+        self.pg.sql("CREATE TABLE done (customer text)")
+
+    def run(self, *args, **env):
+        done = subprocess.run(
+            [self.program, *args], capture_output=True, text=True, env={**self.rig.env, **env}, timeout=60
+        )
+        if done.returncode:
+            raise Broken(f"{args[0]}: {done.stderr[-400:]}")
+        return done.stdout
+
+    def root(self, name):
+        return self.rig.cli("root", "create", name, "--service", "invoices")
+
+    def spawn(self, parent, name):
+        got = json.loads(self.rig.cli("spawn", name, "--service", "invoices", "--token", parent, "--json"))
+        return (got["carriers"] if "carriers" in got else got)[0]
+
+    def insert(self, token, key, customer, **env):
+        return json.loads(self.run("insert", token, key, customer, **env))
+
+    def work(self, seconds=30, **env):
+        """Starts a worker, and returns the jobs' states once all have ended, or after that time."""
+        self.worker = self.rig.launch([self.program, "work"], "worker", env)
+        return self.drain(seconds)
+
+    def drain(self, seconds=30):
+        wait(lambda: self.pg.sql("SELECT count(*) FROM river_job WHERE finalized_at IS NULL") == "0", seconds)
+        return self.pg.sql("SELECT state FROM river_job ORDER BY id").split()
+
+    def done(self):
+        return self.pg.sql("SELECT customer FROM done").split()

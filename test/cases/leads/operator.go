@@ -1,0 +1,1 @@
+../edges/operator.go

@@ -1,0 +1,1 @@
+../disks/links.py
