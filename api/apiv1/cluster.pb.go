@@ -885,7 +885,10 @@ type Group struct {
 	// The tenants of a log have the same members and the same leader. It never changes.
 	Log uint32 `protobuf:"varint,72,opt,name=log,proto3" json:"log,omitempty"`
 	// From cluster version 6. Of a shared log, only the first tenant has any.
-	Standbys      []*Standby `protobuf:"bytes,300,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	Standbys []*Standby `protobuf:"bytes,300,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	// From cluster version 7. The former members that may still vote, or have the only whole copy. Each stays here until
+	// every member has checkpointed its removal. Of a shared log, only the first tenant has any.
+	Leaving       []uint64 `protobuf:"varint,301,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1003,13 @@ func (x *Group) GetLog() uint32 {
 func (x *Group) GetStandbys() []*Standby {
 	if x != nil {
 		return x.Standbys
+	}
+	return nil
+}
+
+func (x *Group) GetLeaving() []uint64 {
+	if x != nil {
+		return x.Leaving
 	}
 	return nil
 }
@@ -1601,7 +1611,9 @@ type ReplicaStatus struct {
 	// Set while it waits for entries that it has lost: the last one that its log is known to have had.
 	Lost *LogPosition `protobuf:"bytes,22,opt,name=lost,proto3" json:"lost,omitempty"`
 	// With lost: its log may have had later entries too.
-	LostUnknown   bool `protobuf:"varint,23,opt,name=lost_unknown,json=lostUnknown,proto3" json:"lost_unknown,omitempty"`
+	LostUnknown bool `protobuf:"varint,23,opt,name=lost_unknown,json=lostUnknown,proto3" json:"lost_unknown,omitempty"`
+	// Its checkpoint has these voters and learners, and its log has no later change of them.
+	MembersSaved  bool `protobuf:"varint,24,opt,name=members_saved,json=membersSaved,proto3" json:"members_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1737,6 +1749,13 @@ func (x *ReplicaStatus) GetLost() *LogPosition {
 func (x *ReplicaStatus) GetLostUnknown() bool {
 	if x != nil {
 		return x.LostUnknown
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetMembersSaved() bool {
+	if x != nil {
+		return x.MembersSaved
 	}
 	return false
 }
@@ -2779,7 +2798,10 @@ type VouchRequest struct {
 	Note string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
 	// Silent nodes that the operator knows to have stopped, and not only to be cut off. A vouch that needs one is INVALID
 	// without it, and names it.
-	Stopped       []string `protobuf:"bytes,3,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped []string `protobuf:"bytes,3,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	// Also lets an empty replica go on without the silent members, which stopped must all name. What only they and the
+	// lost disk had is lost.
+	AcceptLoss    bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2833,6 +2855,13 @@ func (x *VouchRequest) GetStopped() []string {
 		return x.Stopped
 	}
 	return nil
+}
+
+func (x *VouchRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
 }
 
 type VouchResponse struct {
@@ -4085,7 +4114,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\bexternal\x18\x02 \x01(\bR\bexternal\x12>\n" +
 	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x14\n" +
 	"\x05allow\x18\x04 \x03(\tR\x05allow\x12\x18\n" +
-	"\aremoved\x18H \x01(\bR\aremoved\"\xce\x02\n" +
+	"\aremoved\x18H \x01(\bR\aremoved\"\xe9\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4099,7 +4128,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x05added\x18F \x01(\bR\x05added\x12\x1a\n" +
 	"\bfounders\x18G \x03(\x04R\bfounders\x12\x10\n" +
 	"\x03log\x18H \x01(\rR\x03log\x122\n" +
-	"\bstandbys\x18\xac\x02 \x03(\v2\x15.rootfence.v1.StandbyR\bstandbys\"3\n" +
+	"\bstandbys\x18\xac\x02 \x03(\v2\x15.rootfence.v1.StandbyR\bstandbys\x12\x19\n" +
+	"\aleaving\x18\xad\x02 \x03(\x04R\aleaving\"3\n" +
 	"\aStandby\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\bR\x05known\"\x83\x01\n" +
@@ -4154,7 +4184,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x15UnfencedRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
-	"\x0f_disk_days_left\"\xab\x03\n" +
+	"\x0f_disk_days_left\"\xd0\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -4172,7 +4202,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x14 \x01(\rR\aversion\x12-\n" +
 	"\x04last\x18\x15 \x01(\v2\x19.rootfence.v1.LogPositionR\x04last\x12-\n" +
 	"\x04lost\x18\x16 \x01(\v2\x19.rootfence.v1.LogPositionR\x04lost\x12!\n" +
-	"\flost_unknown\x18\x17 \x01(\bR\vlostUnknown\"7\n" +
+	"\flost_unknown\x18\x17 \x01(\bR\vlostUnknown\x12#\n" +
+	"\rmembers_saved\x18\x18 \x01(\bR\fmembersSaved\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x12\n" +
@@ -4266,11 +4297,13 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"H\n" +
 	"\x14CheckRestartResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x1c\n" +
-	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"P\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"q\n" +
 	"\fVouchRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\x12\x18\n" +
-	"\astopped\x18\x03 \x03(\tR\astopped\"G\n" +
+	"\astopped\x18\x03 \x03(\tR\astopped\x12\x1f\n" +
+	"\vaccept_loss\x18\x04 \x01(\bR\n" +
+	"acceptLoss\"G\n" +
 	"\rVouchResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12\x1e\n" +
 	"\n" +

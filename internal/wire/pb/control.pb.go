@@ -1727,10 +1727,12 @@ func (x *RaiseVersion) GetMapVersion() uint64 {
 
 // From version 6. Makes the moves that an authority node has chosen against one map. Reply: ControlState.
 type Repair struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	Moves         []*RepairMove          `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
-	Standbys      []*SetStandbys         `protobuf:"bytes,3,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	MapVersion uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Moves      []*RepairMove          `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	Standbys   []*SetStandbys         `protobuf:"bytes,3,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	// From version 7. The logs whose members have all checkpointed the removal of the nodes that were leaving.
+	FinishedMoves []uint32 `protobuf:"varint,4,rep,packed,name=finished_moves,json=finishedMoves,proto3" json:"finished_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,6 +1784,13 @@ func (x *Repair) GetMoves() []*RepairMove {
 func (x *Repair) GetStandbys() []*SetStandbys {
 	if x != nil {
 		return x.Standbys
+	}
+	return nil
+}
+
+func (x *Repair) GetFinishedMoves() []uint32 {
+	if x != nil {
+		return x.FinishedMoves
 	}
 	return nil
 }
@@ -2662,12 +2671,13 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fRaiseVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"\xa2\x01\n" +
+	"mapVersion\"\xc9\x01\n" +
 	"\x06Repair\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x127\n" +
 	"\x05moves\x18\x02 \x03(\v2!.rootfence.internal.v1.RepairMoveR\x05moves\x12>\n" +
-	"\bstandbys\x18\x03 \x03(\v2\".rootfence.internal.v1.SetStandbysR\bstandbys\"R\n" +
+	"\bstandbys\x18\x03 \x03(\v2\".rootfence.internal.v1.SetStandbysR\bstandbys\x12%\n" +
+	"\x0efinished_moves\x18\x04 \x03(\rR\rfinishedMoves\"R\n" +
 	"\vSetStandbys\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x121\n" +
 	"\bstandbys\x18\x02 \x03(\v2\x15.rootfence.v1.StandbyR\bstandbys\"\xcd\x01\n" +
