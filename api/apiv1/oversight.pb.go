@@ -827,7 +827,7 @@ type StopReport struct {
 	// Each carrier that one of those shares or shared with another epoch, once.
 	Shared []*SharedCarrier `protobuf:"bytes,2,rep,name=shared,proto3" json:"shared,omitempty"`
 	// Some are missing from shared: there are too many, or a shard or the archive did not answer, or the cluster
-	// is below version 4.
+	// is below version 4. It is also set if a stopped carrier may have descendants that its stops do not list.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The rest is for people, in the words of the command line. The summary counts what has stopped.
 	Summary string `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
@@ -1008,7 +1008,9 @@ type Holder struct {
 	// It is suspended, but that is not known to have taken hold, so a call of the carrier may still land.
 	Suspending bool `protobuf:"varint,4,opt,name=suspending,proto3" json:"suspending,omitempty"`
 	// What its revoke or suspension waits for. The permits of other carriers are left out.
-	WaitingOn     []*commonv1.Wait `protobuf:"bytes,5,rep,name=waiting_on,json=waitingOn,proto3" json:"waiting_on,omitempty"`
+	WaitingOn []*commonv1.Wait `protobuf:"bytes,5,rep,name=waiting_on,json=waitingOn,proto3" json:"waiting_on,omitempty"`
+	// Set if the epoch has stopped the carrier: the id of that stop, whose state and waits these are.
+	Stop          string `protobuf:"bytes,6,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1078,13 @@ func (x *Holder) GetWaitingOn() []*commonv1.Wait {
 		return x.WaitingOn
 	}
 	return nil
+}
+
+func (x *Holder) GetStop() string {
+	if x != nil {
+		return x.Stop
+	}
+	return ""
 }
 
 // Something that an operator can do. Words in capitals are theirs to fill in.
@@ -1301,7 +1310,7 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\tlisted_by\x18\x03 \x03(\v2\x17.rootfence.v1.RootEpochR\blistedBy\x12.\n" +
 	"\aholders\x18\x04 \x03(\v2\x14.rootfence.v1.HolderR\aholders\x12,\n" +
 	"\x06keeper\x18\x05 \x01(\v2\x14.rootfence.v1.HolderR\x06keeper\x12\x1c\n" +
-	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\x9b\x01\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\xaf\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1310,7 +1319,8 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"suspending\x18\x04 \x01(\bR\n" +
 	"suspending\x121\n" +
 	"\n" +
-	"waiting_on\x18\x05 \x03(\v2\x12.rootfence.v1.WaitR\twaitingOn\"@\n" +
+	"waiting_on\x18\x05 \x03(\v2\x12.rootfence.v1.WaitR\twaitingOn\x12\x12\n" +
+	"\x04stop\x18\x06 \x01(\tR\x04stop\"@\n" +
 	"\bNextStep\x12\x18\n" +
 	"\apurpose\x18\x01 \x01(\tR\apurpose\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\tR\bcommands\"(\n" +

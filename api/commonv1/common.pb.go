@@ -655,7 +655,7 @@ func (x *Survivor) GetWhy() string {
 // One thing that a revoke waits for.
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fence", "permit" or "release".
+	// "fence", "permit" or "release", or "archive" while a partition reads a stop's rows from there.
 	Step string `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
 	// Empty for a release, which waits for an authority shard.
 	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`

@@ -619,12 +619,14 @@ func (x *Adopts) GetAdopts() []*Adopt {
 }
 
 type Adopt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Carriers      []*Adoption            `protobuf:"bytes,2,rep,name=carriers,proto3" json:"carriers,omitempty"`
-	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
-	Rights        *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
-	Tie           Tie                    `protobuf:"varint,5,opt,name=tie,proto3,enum=rootfence.internal.v1.Tie" json:"tie,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Root     []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Carriers []*Adoption            `protobuf:"bytes,2,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	Actor    string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Rights   *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
+	Tie      Tie                    `protobuf:"varint,5,opt,name=tie,proto3,enum=rootfence.internal.v1.Tie" json:"tie,omitempty"`
+	// The carriers' ancestors, up to the first that was born under the root, ascending. Since version 7.
+	Ancestors     []*Descent `protobuf:"bytes,430,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +694,13 @@ func (x *Adopt) GetTie() Tie {
 		return x.Tie
 	}
 	return Tie_TIE_UNSPECIFIED
+}
+
+func (x *Adopt) GetAncestors() []*Descent {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 // A revoked root's shard to the carriers' home shard. Reply: Releases, with those that have an answer yet.
@@ -867,13 +876,14 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x125\n" +
 	"\bchildren\x18\x03 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bchildren\">\n" +
 	"\x06Adopts\x124\n" +
-	"\x06adopts\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.AdoptR\x06adopts\"\xd3\x01\n" +
+	"\x06adopts\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.AdoptR\x06adopts\"\x92\x02\n" +
 	"\x05Adopt\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12;\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.AdoptionR\bcarriers\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
 	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12,\n" +
-	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\"\x98\x01\n" +
+	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\x12=\n" +
+	"\tancestors\x18\xae\x03 \x03(\v2\x1e.rootfence.internal.v1.DescentR\tancestors\"\x98\x01\n" +
 	"\bReleases\x12>\n" +
 	"\breleases\x18\x01 \x03(\v2\".rootfence.internal.v1.RootReleaseR\breleases\x12\x12\n" +
 	"\x04live\x18\x02 \x03(\fR\x04live\x128\n" +
@@ -918,7 +928,8 @@ var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*Adoption)(nil),          // 17: rootfence.internal.v1.Adoption
 	(*Rights)(nil),            // 18: rootfence.internal.v1.Rights
 	(Tie)(0),                  // 19: rootfence.internal.v1.Tie
-	(*Release)(nil),           // 20: rootfence.internal.v1.Release
+	(*Descent)(nil),           // 20: rootfence.internal.v1.Descent
+	(*Release)(nil),           // 21: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
@@ -934,14 +945,15 @@ var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	17, // 10: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
 	18, // 11: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
 	19, // 12: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
-	11, // 13: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	13, // 14: rootfence.internal.v1.Releases.stopped:type_name -> rootfence.internal.v1.Subset
-	20, // 15: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 13: rootfence.internal.v1.Adopt.ancestors:type_name -> rootfence.internal.v1.Descent
+	11, // 14: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	13, // 15: rootfence.internal.v1.Releases.stopped:type_name -> rootfence.internal.v1.Subset
+	21, // 16: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }

@@ -506,7 +506,11 @@ type SharedEntry struct {
 	Carrier []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Only for a carrier that was born under the epoch: those that have not let go of it, oldest first.
-	Holders       [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Likewise: the other roots under which it may have had children.
+	SpawnedUnder [][]byte `protobuf:"bytes,4,rep,name=spawned_under,json=spawnedUnder,proto3" json:"spawned_under,omitempty"`
+	// The id of the stop that has taken it under the epoch, if one has.
+	Stop          []byte `protobuf:"bytes,5,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +562,20 @@ func (x *SharedEntry) GetName() string {
 func (x *SharedEntry) GetHolders() [][]byte {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *SharedEntry) GetSpawnedUnder() [][]byte {
+	if x != nil {
+		return x.SpawnedUnder
+	}
+	return nil
+}
+
+func (x *SharedEntry) GetStop() []byte {
+	if x != nil {
+		return x.Stop
 	}
 	return nil
 }
@@ -746,11 +764,13 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"\bcarriers\x18\x01 \x03(\v2\".rootfence.internal.v1.SharedEntryR\bcarriers\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x1a\n" +
 	"\barchived\x18\x03 \x01(\bR\barchived\x12\x1c\n" +
-	"\tabandoned\x18\x04 \x03(\rR\tabandoned\"U\n" +
+	"\tabandoned\x18\x04 \x03(\rR\tabandoned\"\x8e\x01\n" +
 	"\vSharedEntry\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\fR\aholders\":\n" +
+	"\aholders\x18\x03 \x03(\fR\aholders\x12#\n" +
+	"\rspawned_under\x18\x04 \x03(\fR\fspawnedUnder\x12\x12\n" +
+	"\x04stop\x18\x05 \x01(\fR\x04stop\":\n" +
 	"\tGetOwners\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\">\n" +
 	"\x06Owners\x124\n" +

@@ -1423,8 +1423,14 @@ type RootRecord struct {
 	Stopped  *CarrierSet `protobuf:"bytes,402,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Finished *CarrierSet `protobuf:"bytes,403,opt,name=finished,proto3" json:"finished,omitempty"`
 	// Sealed carriers are in neither of those sets. A stop has no sealed, and the last_seal that its root had at its cut.
-	Sealed        *Sealed   `protobuf:"bytes,420,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	LastSeal      *SealLink `protobuf:"bytes,421,opt,name=last_seal,json=lastSeal,proto3" json:"last_seal,omitempty"`
+	Sealed   *Sealed   `protobuf:"bytes,420,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	LastSeal *SealLink `protobuf:"bytes,421,opt,name=last_seal,json=lastSeal,proto3" json:"last_seal,omitempty"`
+	// The ancestors of adopted carriers that were not in the manifest themselves, ascending. Since version 7.
+	Ancestors []*Descent `protobuf:"bytes,430,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// In a tombstone: the whole record has stops. Since version 7.
+	HadStops bool `protobuf:"varint,431,opt,name=had_stops,json=hadStops,proto3" json:"had_stops,omitempty"`
+	// Of an epoch that a restore ended: its stops, each with the carriers that it still answers for. Since version 7.
+	RestoredStops []*StopRef `protobuf:"bytes,432,rep,name=restored_stops,json=restoredStops,proto3" json:"restored_stops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1725,6 +1731,27 @@ func (x *RootRecord) GetLastSeal() *SealLink {
 	return nil
 }
 
+func (x *RootRecord) GetAncestors() []*Descent {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *RootRecord) GetHadStops() bool {
+	if x != nil {
+		return x.HadStops
+	}
+	return false
+}
+
+func (x *RootRecord) GetRestoredStops() []*StopRef {
+	if x != nil {
+		return x.RestoredStops
+	}
+	return nil
+}
+
 // As in Revocation.
 type Survivors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1801,12 +1828,15 @@ type Holding struct {
 	// released it, and its birth root. They give no authority, and only answer a repeated rebind.
 	ReboundTo [][]byte `protobuf:"bytes,6,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
 	// Of a step: the roots that its parent had before the step's birth root. Since version 6.
+	// Since version 7, also those that held any other carrier when it was rebound to its birth root.
 	OlderRoots [][]byte `protobuf:"bytes,7,rep,name=older_roots,json=olderRoots,proto3" json:"older_roots,omitempty"`
 	Anchor     Anchor   `protobuf:"varint,8,opt,name=anchor,proto3,enum=rootfence.internal.v1.Anchor" json:"anchor,omitempty"`
 	// The answer that its birth root will get when it lets go.
 	Named *Release `protobuf:"bytes,85,opt,name=named,proto3" json:"named,omitempty"`
 	// Set once a stop has named the carrier. Every holder is to stop it too, and it gets no other. Since version 6.
-	StopOrder     *StopOrder `protobuf:"bytes,400,opt,name=stop_order,json=stopOrder,proto3" json:"stop_order,omitempty"`
+	StopOrder *StopOrder `protobuf:"bytes,400,opt,name=stop_order,json=stopOrder,proto3" json:"stop_order,omitempty"`
+	// The other roots under which it has had children. Since version 7.
+	SpawnedUnder  [][]byte `protobuf:"bytes,401,rep,name=spawned_under,json=spawnedUnder,proto3" json:"spawned_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1907,6 +1937,13 @@ func (x *Holding) GetNamed() *Release {
 func (x *Holding) GetStopOrder() *StopOrder {
 	if x != nil {
 		return x.StopOrder
+	}
+	return nil
+}
+
+func (x *Holding) GetSpawnedUnder() [][]byte {
+	if x != nil {
+		return x.SpawnedUnder
 	}
 	return nil
 }
@@ -2722,7 +2759,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\x9d\x0e\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xc2\x0f\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2771,7 +2808,10 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\astopped\x18\x92\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12>\n" +
 	"\bfinished\x18\x93\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bfinished\x126\n" +
 	"\x06sealed\x18\xa4\x03 \x01(\v2\x1d.rootfence.internal.v1.SealedR\x06sealed\x12=\n" +
-	"\tlast_seal\x18\xa5\x03 \x01(\v2\x1f.rootfence.internal.v1.SealLinkR\blastSeal\x1a9\n" +
+	"\tlast_seal\x18\xa5\x03 \x01(\v2\x1f.rootfence.internal.v1.SealLinkR\blastSeal\x12=\n" +
+	"\tancestors\x18\xae\x03 \x03(\v2\x1e.rootfence.internal.v1.DescentR\tancestors\x12\x1c\n" +
+	"\thad_stops\x18\xaf\x03 \x01(\bR\bhadStops\x12F\n" +
+	"\x0erestored_stops\x18\xb0\x03 \x03(\v2\x1e.rootfence.internal.v1.StopRefR\rrestoredStops\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -2781,7 +2821,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\tSurvivors\x12\x18\n" +
 	"\arebound\x18\x01 \x01(\rR\arebound\x12$\n" +
 	"\rindeterminate\x18\x02 \x01(\rR\rindeterminate\x12,\n" +
-	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xa2\x03\n" +
+	"\x05first\x18\x03 \x03(\v2\x16.rootfence.v1.SurvivorR\x05first\"\xc8\x03\n" +
 	"\aHolding\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\fR\aholders\x12\x16\n" +
@@ -2795,7 +2835,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x06anchor\x18\b \x01(\x0e2\x1d.rootfence.internal.v1.AnchorR\x06anchor\x124\n" +
 	"\x05named\x18U \x01(\v2\x1e.rootfence.internal.v1.ReleaseR\x05named\x12@\n" +
 	"\n" +
-	"stop_order\x18\x90\x03 \x01(\v2 .rootfence.internal.v1.StopOrderR\tstopOrder\"U\n" +
+	"stop_order\x18\x90\x03 \x01(\v2 .rootfence.internal.v1.StopOrderR\tstopOrder\x12$\n" +
+	"\rspawned_under\x18\x91\x03 \x03(\fR\fspawnedUnder\"U\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x125\n" +
 	"\x05items\x18\x02 \x03(\v2\x1f.rootfence.internal.v1.FeedItemR\x05items\"\xc0\x01\n" +
@@ -2954,14 +2995,15 @@ var file_rootfence_internal_v1_records_proto_goTypes = []any{
 	(*CarrierSet)(nil),        // 70: rootfence.internal.v1.CarrierSet
 	(*Sealed)(nil),            // 71: rootfence.internal.v1.Sealed
 	(*SealLink)(nil),          // 72: rootfence.internal.v1.SealLink
-	(*commonv1.Survivor)(nil), // 73: rootfence.v1.Survivor
-	(*Release)(nil),           // 74: rootfence.internal.v1.Release
-	(*StopOrder)(nil),         // 75: rootfence.internal.v1.StopOrder
-	(*FeedItem)(nil),          // 76: rootfence.internal.v1.FeedItem
-	(*Extent)(nil),            // 77: rootfence.internal.v1.Extent
-	(*RowIndex)(nil),          // 78: rootfence.internal.v1.RowIndex
-	(*Moved)(nil),             // 79: rootfence.internal.v1.Moved
-	(*ServiceStep)(nil),       // 80: rootfence.internal.v1.ServiceStep
+	(*Descent)(nil),           // 73: rootfence.internal.v1.Descent
+	(*commonv1.Survivor)(nil), // 74: rootfence.v1.Survivor
+	(*Release)(nil),           // 75: rootfence.internal.v1.Release
+	(*StopOrder)(nil),         // 76: rootfence.internal.v1.StopOrder
+	(*FeedItem)(nil),          // 77: rootfence.internal.v1.FeedItem
+	(*Extent)(nil),            // 78: rootfence.internal.v1.Extent
+	(*RowIndex)(nil),          // 79: rootfence.internal.v1.RowIndex
+	(*Moved)(nil),             // 80: rootfence.internal.v1.Moved
+	(*ServiceStep)(nil),       // 81: rootfence.internal.v1.ServiceStep
 }
 var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	3,  // 0: rootfence.internal.v1.ShardEntry.routes:type_name -> rootfence.internal.v1.Route
@@ -3023,33 +3065,35 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	70, // 56: rootfence.internal.v1.RootRecord.finished:type_name -> rootfence.internal.v1.CarrierSet
 	71, // 57: rootfence.internal.v1.RootRecord.sealed:type_name -> rootfence.internal.v1.Sealed
 	72, // 58: rootfence.internal.v1.RootRecord.last_seal:type_name -> rootfence.internal.v1.SealLink
-	73, // 59: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	61, // 60: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	0,  // 61: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
-	74, // 62: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	75, // 63: rootfence.internal.v1.Holding.stop_order:type_name -> rootfence.internal.v1.StopOrder
-	76, // 64: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	30, // 65: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	20, // 66: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
-	18, // 67: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
-	13, // 68: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
-	31, // 69: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	77, // 70: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	78, // 71: rootfence.internal.v1.SinkRoot.index:type_name -> rootfence.internal.v1.RowIndex
-	79, // 72: rootfence.internal.v1.SinkRoot.moved:type_name -> rootfence.internal.v1.Moved
-	59, // 73: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
-	70, // 74: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
-	71, // 75: rootfence.internal.v1.SinkRoot.sealed:type_name -> rootfence.internal.v1.Sealed
-	32, // 76: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	25, // 77: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	33, // 78: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	80, // 79: rootfence.internal.v1.PartitionRecord.service_step:type_name -> rootfence.internal.v1.ServiceStep
-	23, // 80: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	73, // 59: rootfence.internal.v1.RootRecord.ancestors:type_name -> rootfence.internal.v1.Descent
+	69, // 60: rootfence.internal.v1.RootRecord.restored_stops:type_name -> rootfence.internal.v1.StopRef
+	74, // 61: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	61, // 62: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	0,  // 63: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
+	75, // 64: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	76, // 65: rootfence.internal.v1.Holding.stop_order:type_name -> rootfence.internal.v1.StopOrder
+	77, // 66: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	30, // 67: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	20, // 68: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	18, // 69: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	13, // 70: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	31, // 71: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	78, // 72: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	79, // 73: rootfence.internal.v1.SinkRoot.index:type_name -> rootfence.internal.v1.RowIndex
+	80, // 74: rootfence.internal.v1.SinkRoot.moved:type_name -> rootfence.internal.v1.Moved
+	59, // 75: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
+	70, // 76: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	71, // 77: rootfence.internal.v1.SinkRoot.sealed:type_name -> rootfence.internal.v1.Sealed
+	32, // 78: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	25, // 79: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	33, // 80: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	81, // 81: rootfence.internal.v1.PartitionRecord.service_step:type_name -> rootfence.internal.v1.ServiceStep
+	23, // 82: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }

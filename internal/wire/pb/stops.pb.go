@@ -381,6 +381,59 @@ func (x *StopRecord) GetOrdinals() []uint32 {
 	return nil
 }
 
+// A carrier and its parent. Since version 7.
+type Descent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Carrier       []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	Parent        []byte                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Descent) Reset() {
+	*x = Descent{}
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Descent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Descent) ProtoMessage() {}
+
+func (x *Descent) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Descent.ProtoReflect.Descriptor instead.
+func (*Descent) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Descent) GetCarrier() []byte {
+	if x != nil {
+		return x.Carrier
+	}
+	return nil
+}
+
+func (x *Descent) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
 // What a root keeps of one of its stops.
 type StopRef struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -394,7 +447,7 @@ type StopRef struct {
 
 func (x *StopRef) Reset() {
 	*x = StopRef{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +459,7 @@ func (x *StopRef) String() string {
 func (*StopRef) ProtoMessage() {}
 
 func (x *StopRef) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +472,7 @@ func (x *StopRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRef.ProtoReflect.Descriptor instead.
 func (*StopRef) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StopRef) GetId() []byte {
@@ -459,7 +512,7 @@ type StopCarrier struct {
 
 func (x *StopCarrier) Reset() {
 	*x = StopCarrier{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +524,7 @@ func (x *StopCarrier) String() string {
 func (*StopCarrier) ProtoMessage() {}
 
 func (x *StopCarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +537,7 @@ func (x *StopCarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCarrier.ProtoReflect.Descriptor instead.
 func (*StopCarrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StopCarrier) GetRoot() []byte {
@@ -539,7 +592,7 @@ type StopOrder struct {
 
 func (x *StopOrder) Reset() {
 	*x = StopOrder{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +604,7 @@ func (x *StopOrder) String() string {
 func (*StopOrder) ProtoMessage() {}
 
 func (x *StopOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +617,7 @@ func (x *StopOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopOrder.ProtoReflect.Descriptor instead.
 func (*StopOrder) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StopOrder) GetActor() string {
@@ -586,14 +639,16 @@ type StopState struct {
 	// Of the first stop that has the carrier or, without one, of the root's own revoke.
 	Revocation *commonv1.Revocation `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	// As in OtherRoots. After a stop the list never grows.
-	OtherRoots    [][]byte `protobuf:"bytes,2,rep,name=other_roots,json=otherRoots,proto3" json:"other_roots,omitempty"`
+	OtherRoots [][]byte `protobuf:"bytes,2,rep,name=other_roots,json=otherRoots,proto3" json:"other_roots,omitempty"`
+	// From the birth root: a call of the carrier may still land, perhaps under a root that a restore has forgotten.
+	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopState) Reset() {
 	*x = StopState{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +660,7 @@ func (x *StopState) String() string {
 func (*StopState) ProtoMessage() {}
 
 func (x *StopState) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +673,7 @@ func (x *StopState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopState.ProtoReflect.Descriptor instead.
 func (*StopState) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StopState) GetRevocation() *commonv1.Revocation {
@@ -635,6 +690,13 @@ func (x *StopState) GetOtherRoots() [][]byte {
 	return nil
 }
 
+func (x *StopState) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 // To the root's shard, from one who has shown the carrier's token. Reply: OtherRoots.
 type FinishCarrier struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -646,7 +708,7 @@ type FinishCarrier struct {
 
 func (x *FinishCarrier) Reset() {
 	*x = FinishCarrier{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +720,7 @@ func (x *FinishCarrier) String() string {
 func (*FinishCarrier) ProtoMessage() {}
 
 func (x *FinishCarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +733,7 @@ func (x *FinishCarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCarrier.ProtoReflect.Descriptor instead.
 func (*FinishCarrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinishCarrier) GetRoot() []byte {
@@ -698,7 +760,7 @@ type OtherRoots struct {
 
 func (x *OtherRoots) Reset() {
 	*x = OtherRoots{}
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +772,7 @@ func (x *OtherRoots) String() string {
 func (*OtherRoots) ProtoMessage() {}
 
 func (x *OtherRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_stops_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +785,7 @@ func (x *OtherRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherRoots.ProtoReflect.Descriptor instead.
 func (*OtherRoots) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_stops_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OtherRoots) GetRoots() [][]byte {
@@ -761,7 +823,10 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
-	"\bordinals\x18\x04 \x03(\rR\bordinals\"l\n" +
+	"\bordinals\x18\x04 \x03(\rR\bordinals\";\n" +
+	"\aDescent\x12\x18\n" +
+	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\fR\x06parent\"l\n" +
 	"\aStopRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12=\n" +
 	"\bcarriers\x18\x02 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bcarriers\x12\x12\n" +
@@ -775,13 +840,14 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\rallowed_roots\x18\x06 \x03(\fR\fallowedRoots\"9\n" +
 	"\tStopOrder\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"f\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x84\x01\n" +
 	"\tStopState\x128\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\v2\x18.rootfence.v1.RevocationR\n" +
 	"revocation\x12\x1f\n" +
 	"\vother_roots\x18\x02 \x03(\fR\n" +
-	"otherRoots\"=\n" +
+	"otherRoots\x12\x1c\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"=\n" +
 	"\rFinishCarrier\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\"\"\n" +
@@ -801,7 +867,7 @@ func file_rootfence_internal_v1_stops_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_stops_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_stops_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_rootfence_internal_v1_stops_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rootfence_internal_v1_stops_proto_goTypes = []any{
 	(*CarrierSet)(nil),          // 0: rootfence.internal.v1.CarrierSet
 	(*Siblings)(nil),            // 1: rootfence.internal.v1.Siblings
@@ -809,20 +875,21 @@ var file_rootfence_internal_v1_stops_proto_goTypes = []any{
 	(*Sealed)(nil),              // 3: rootfence.internal.v1.Sealed
 	(*SealLink)(nil),            // 4: rootfence.internal.v1.SealLink
 	(*StopRecord)(nil),          // 5: rootfence.internal.v1.StopRecord
-	(*StopRef)(nil),             // 6: rootfence.internal.v1.StopRef
-	(*StopCarrier)(nil),         // 7: rootfence.internal.v1.StopCarrier
-	(*StopOrder)(nil),           // 8: rootfence.internal.v1.StopOrder
-	(*StopState)(nil),           // 9: rootfence.internal.v1.StopState
-	(*FinishCarrier)(nil),       // 10: rootfence.internal.v1.FinishCarrier
-	(*OtherRoots)(nil),          // 11: rootfence.internal.v1.OtherRoots
-	(*commonv1.Revocation)(nil), // 12: rootfence.v1.Revocation
+	(*Descent)(nil),             // 6: rootfence.internal.v1.Descent
+	(*StopRef)(nil),             // 7: rootfence.internal.v1.StopRef
+	(*StopCarrier)(nil),         // 8: rootfence.internal.v1.StopCarrier
+	(*StopOrder)(nil),           // 9: rootfence.internal.v1.StopOrder
+	(*StopState)(nil),           // 10: rootfence.internal.v1.StopState
+	(*FinishCarrier)(nil),       // 11: rootfence.internal.v1.FinishCarrier
+	(*OtherRoots)(nil),          // 12: rootfence.internal.v1.OtherRoots
+	(*commonv1.Revocation)(nil), // 13: rootfence.v1.Revocation
 }
 var file_rootfence_internal_v1_stops_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.CarrierSet.births:type_name -> rootfence.internal.v1.Siblings
 	0,  // 1: rootfence.internal.v1.Subset.carriers:type_name -> rootfence.internal.v1.CarrierSet
 	0,  // 2: rootfence.internal.v1.StopRef.carriers:type_name -> rootfence.internal.v1.CarrierSet
-	8,  // 3: rootfence.internal.v1.StopCarrier.order:type_name -> rootfence.internal.v1.StopOrder
-	12, // 4: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
+	9,  // 3: rootfence.internal.v1.StopCarrier.order:type_name -> rootfence.internal.v1.StopOrder
+	13, // 4: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -841,7 +908,7 @@ func file_rootfence_internal_v1_stops_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_stops_proto_rawDesc), len(file_rootfence_internal_v1_stops_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
