@@ -23,8 +23,10 @@ const (
 )
 
 type EndSecretsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -62,6 +64,13 @@ func (*EndSecretsRequest) Descriptor() ([]byte, []int) {
 func (x *EndSecretsRequest) GetService() string {
 	if x != nil {
 		return x.Service
+	}
+	return ""
+}
+
+func (x *EndSecretsRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
 	}
 	return ""
 }
@@ -443,8 +452,10 @@ func (x *RepairSettings) GetAfterMs() uint32 {
 
 // Replaces the settings.
 type SetRepairRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repair        *RepairSettings        `protobuf:"bytes,1,opt,name=repair,proto3" json:"repair,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Repair *RepairSettings        `protobuf:"bytes,1,opt,name=repair,proto3" json:"repair,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +495,13 @@ func (x *SetRepairRequest) GetRepair() *RepairSettings {
 		return x.Repair
 	}
 	return nil
+}
+
+func (x *SetRepairRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
 }
 
 // What a restore knew to be missing of a lost generation's rows.
@@ -2163,8 +2181,10 @@ func (x *KeyListFingerprints) GetKeys() map[uint32][]byte {
 type RegisterKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the caller saw none.
-	Before        *KeyFingerprints `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
-	After         *KeyFingerprints `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Before *KeyFingerprints `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	After  *KeyFingerprints `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2211,6 +2231,13 @@ func (x *RegisterKeysRequest) GetAfter() *KeyFingerprints {
 		return x.After
 	}
 	return nil
+}
+
+func (x *RegisterKeysRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
 }
 
 // Describes the newest restore point that a node has read back and checked.
@@ -2921,7 +2948,9 @@ func (x *VouchResponse) GetIncomplete() []string {
 type AddNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without an id; the cluster gives it one.
-	Node          *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2963,11 +2992,20 @@ func (x *AddNodeRequest) GetNode() *Node {
 	return nil
 }
 
+func (x *AddNodeRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 type MoveReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3023,13 +3061,22 @@ func (x *MoveReplicaRequest) GetTo() string {
 	return ""
 }
 
+func (x *MoveReplicaRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 // Moves every replica of one node to another.
 type ReplaceNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// The old node is gone for good. It is removed at once, so that nothing waits for it.
-	Dead          bool `protobuf:"varint,3,opt,name=dead,proto3" json:"dead,omitempty"`
+	Dead bool `protobuf:"varint,3,opt,name=dead,proto3" json:"dead,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3085,10 +3132,19 @@ func (x *ReplaceNodeRequest) GetDead() bool {
 	return false
 }
 
+func (x *ReplaceNodeRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 // Replaces the map's leader zones. With none, the leaders are spread over all zones.
 type SetLeaderZonesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Zones         []string               `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zones []string               `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3130,13 +3186,22 @@ func (x *SetLeaderZonesRequest) GetZones() []string {
 	return nil
 }
 
+func (x *SetLeaderZonesRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 // Gives a node new addresses. It keeps its id and its data, and its zone unless another is given.
 type SetAddressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its name and its addresses.
 	Node *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// As in RemoveNodeRequest.
-	Stopped       bool `protobuf:"varint,300,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,300,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3185,9 +3250,18 @@ func (x *SetAddressRequest) GetStopped() bool {
 	return false
 }
 
+func (x *SetAddressRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 type RetireSecretsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Retire        *RetiredSecrets        `protobuf:"bytes,1,opt,name=retire,proto3" json:"retire,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Retire *RetiredSecrets        `protobuf:"bytes,1,opt,name=retire,proto3" json:"retire,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3229,12 +3303,21 @@ func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
 	return nil
 }
 
+func (x *RetireSecretsRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The operator knows that the node, if it is silent, has stopped and is not only paused or cut off.
 	// Otherwise the change is refused while a permit is open that one of its proxies may hold.
-	Stopped       bool `protobuf:"varint,300,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,300,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3283,6 +3366,13 @@ func (x *RemoveNodeRequest) GetStopped() bool {
 	return false
 }
 
+func (x *RemoveNodeRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 // Adds a service and its partitions. They start once their nodes have been bootstrapped for them.
 type AddServiceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3295,7 +3385,9 @@ type AddServiceRequest struct {
 	// the caller has made their configuration and keys for this service, and starts them afterwards.
 	NewNodes bool `protobuf:"varint,4,opt,name=new_nodes,json=newNodes,proto3" json:"new_nodes,omitempty"`
 	// In place of nodes and partitions: another service, whose nodes, slots and logs this one shares.
-	Beside        string `protobuf:"bytes,5,opt,name=beside,proto3" json:"beside,omitempty"`
+	Beside string `protobuf:"bytes,5,opt,name=beside,proto3" json:"beside,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3365,9 +3457,18 @@ func (x *AddServiceRequest) GetBeside() string {
 	return ""
 }
 
+func (x *AddServiceRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 type RemoveServiceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3409,6 +3510,13 @@ func (x *RemoveServiceRequest) GetService() string {
 	return ""
 }
 
+func (x *RemoveServiceRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 // Adds partitions to a service. They take only roots that are created afterwards.
 type GrowServiceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3416,7 +3524,9 @@ type GrowServiceRequest struct {
 	// How many it should have in all.
 	Partitions uint32 `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// None, or at least as many as a group has members. Without any, those that hold the service are used.
-	Nodes         []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3472,13 +3582,22 @@ func (x *GrowServiceRequest) GetNodes() []string {
 	return nil
 }
 
+func (x *GrowServiceRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 // Changes the declarations of an external service.
 type DeclareRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Service      string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Declarations *commonv1.Declarations `protobuf:"bytes,2,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	// Keep those that it has, except for a time that is given anew. Otherwise these replace them all.
-	Add           bool `protobuf:"varint,3,opt,name=add,proto3" json:"add,omitempty"`
+	Add bool `protobuf:"varint,3,opt,name=add,proto3" json:"add,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3534,12 +3653,21 @@ func (x *DeclareRequest) GetAdd() bool {
 	return false
 }
 
+func (x *DeclareRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 // In observe mode, a service's proxy or gateway lets requests without a token through.
 type ObserveRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Absent to only look.
-	On            *bool `protobuf:"varint,2,opt,name=on,proto3,oneof" json:"on,omitempty"`
+	On *bool `protobuf:"varint,2,opt,name=on,proto3,oneof" json:"on,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3586,6 +3714,13 @@ func (x *ObserveRequest) GetOn() bool {
 		return *x.On
 	}
 	return false
+}
+
+func (x *ObserveRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
 }
 
 type ObserveResponse struct {
@@ -3998,8 +4133,10 @@ func (x *ListKeysResponse) GetKeys() []*Key {
 }
 
 type RevokeKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4041,13 +4178,21 @@ func (x *RevokeKeyRequest) GetName() string {
 	return ""
 }
 
+func (x *RevokeKeyRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 var File_rootfence_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x18rootfence/v1/fleet.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"-\n" +
+	"\x1arootfence/v1/cluster.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\x1a\x18rootfence/v1/fleet.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x1brootfence/v1/webhooks.proto\"K\n" +
 	"\x11EndSecretsRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\x14\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"\x14\n" +
 	"\x12EndSecretsResponse\"4\n" +
 	"\rGetMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa5\x02\n" +
@@ -4081,9 +4226,10 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\tsuspended\x18\xf4\x03 \x01(\v2\x1f.rootfence.v1.SuspendedServicesR\tsuspended\"=\n" +
 	"\x0eRepairSettings\x12\x10\n" +
 	"\x03off\x18\x01 \x01(\bR\x03off\x12\x19\n" +
-	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"H\n" +
+	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"f\n" +
 	"\x10SetRepairRequest\x124\n" +
-	"\x06repair\x18\x01 \x01(\v2\x1c.rootfence.v1.RepairSettingsR\x06repair\"p\n" +
+	"\x06repair\x18\x01 \x01(\v2\x1c.rootfence.v1.RepairSettingsR\x06repair\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"p\n" +
 	"\bRestored\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -4239,10 +4385,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\v2+.rootfence.v1.KeyListFingerprints.KeysEntryR\x04keys\x1a7\n" +
 	"\tKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x01\n" +
 	"\x13RegisterKeysRequest\x125\n" +
 	"\x06before\x18\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\x06before\x123\n" +
-	"\x05after\x18\x02 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\x05after\"s\n" +
+	"\x05after\x18\x02 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\x05after\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"s\n" +
 	"\x12RestorePointHealth\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x14\n" +
@@ -4308,27 +4455,34 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x02 \x03(\tR\n" +
-	"incomplete\"8\n" +
+	"incomplete\"V\n" +
 	"\x0eAddNodeRequest\x12&\n" +
-	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\"N\n" +
+	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"l\n" +
 	"\x12MoveReplicaRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"L\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"j\n" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04dead\x18\x03 \x01(\bR\x04dead\"-\n" +
+	"\x04dead\x18\x03 \x01(\bR\x04dead\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"K\n" +
 	"\x15SetLeaderZonesRequest\x12\x14\n" +
-	"\x05zones\x18\x01 \x03(\tR\x05zones\"V\n" +
+	"\x05zones\x18\x01 \x03(\tR\x05zones\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"t\n" +
 	"\x11SetAddressRequest\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.rootfence.v1.NodeR\x04node\x12\x19\n" +
-	"\astopped\x18\xac\x02 \x01(\bR\astopped\"L\n" +
+	"\astopped\x18\xac\x02 \x01(\bR\astopped\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"j\n" +
 	"\x14RetireSecretsRequest\x124\n" +
-	"\x06retire\x18\x01 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\x06retire\"B\n" +
+	"\x06retire\x18\x01 \x01(\v2\x1c.rootfence.v1.RetiredSecretsR\x06retire\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"`\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x19\n" +
-	"\astopped\x18\xac\x02 \x01(\bR\astopped\"\xaf\x01\n" +
+	"\astopped\x18\xac\x02 \x01(\bR\astopped\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"\xcd\x01\n" +
 	"\x11AddServiceRequest\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.rootfence.v1.ServiceR\aservice\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1e\n" +
@@ -4336,22 +4490,27 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
 	"\tnew_nodes\x18\x04 \x01(\bR\bnewNodes\x12\x16\n" +
-	"\x06beside\x18\x05 \x01(\tR\x06beside\"0\n" +
+	"\x06beside\x18\x05 \x01(\tR\x06beside\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"N\n" +
 	"\x14RemoveServiceRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"d\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"\x82\x01\n" +
 	"\x12GrowServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x01(\rR\n" +
 	"partitions\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"|\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"\x9a\x01\n" +
 	"\x0eDeclareRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12>\n" +
 	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\x12\x10\n" +
-	"\x03add\x18\x03 \x01(\bR\x03add\"F\n" +
+	"\x03add\x18\x03 \x01(\bR\x03add\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"d\n" +
 	"\x0eObserveRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x13\n" +
-	"\x02on\x18\x02 \x01(\bH\x00R\x02on\x88\x01\x01B\x05\n" +
+	"\x02on\x18\x02 \x01(\bH\x00R\x02on\x88\x01\x01\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeIdB\x05\n" +
 	"\x03_on\"e\n" +
 	"\x0fObserveResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x1a\n" +
@@ -4381,9 +4540,10 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x03 \x03(\tR\vunconfirmed\"\x11\n" +
 	"\x0fListKeysRequest\"9\n" +
 	"\x10ListKeysResponse\x12%\n" +
-	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"&\n" +
+	"\x04keys\x18\x01 \x03(\v2\x11.rootfence.v1.KeyR\x04keys\"D\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xbf\x15\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId2\xbf\x15\n" +
 	"\aCluster\x12C\n" +
 	"\x06GetMap\x12\x1b.rootfence.v1.GetMapRequest\x1a\x1c.rootfence.v1.GetMapResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".rootfence.v1.GetNodeStatusRequest\x1a\x18.rootfence.v1.NodeStatus\x12A\n" +

@@ -109,8 +109,10 @@ type ResumeServicesRequest struct {
 	// Required. A retry with the same id does not end a later suspension.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// End the suspensions that the key with this name made, in place of the caller's own.
-	SuspendedBy   string  `protobuf:"bytes,4,opt,name=suspended_by,json=suspendedBy,proto3" json:"suspended_by,omitempty"`
-	WaitMs        *uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	SuspendedBy string  `protobuf:"bytes,4,opt,name=suspended_by,json=suspendedBy,proto3" json:"suspended_by,omitempty"`
+	WaitMs      *uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	// If set, no suspension with a higher number ends. If the request names one, the answer is INVALID.
+	Suspension    uint64 `protobuf:"varint,700,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *ResumeServicesRequest) GetSuspendedBy() string {
 func (x *ResumeServicesRequest) GetWaitMs() uint32 {
 	if x != nil && x.WaitMs != nil {
 		return *x.WaitMs
+	}
+	return 0
+}
+
+func (x *ResumeServicesRequest) GetSuspension() uint64 {
+	if x != nil {
+		return x.Suspension
 	}
 	return 0
 }
@@ -388,7 +397,9 @@ type ServiceSuspension struct {
 	// Those whose calls nobody has confirmed to have ended.
 	AbandonedPermits uint32 `protobuf:"varint,9,opt,name=abandoned_permits,json=abandonedPermits,proto3" json:"abandoned_permits,omitempty"`
 	// Its services that are in observe mode. A request without a token that has passed there may still land.
-	Observed      []string `protobuf:"bytes,10,rep,name=observed,proto3" json:"observed,omitempty"`
+	Observed []string `protobuf:"bytes,10,rep,name=observed,proto3" json:"observed,omitempty"`
+	// A later suspension has a higher number. It is 0 until the cluster has version 7.
+	Number        uint64 `protobuf:"varint,700,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +504,13 @@ func (x *ServiceSuspension) GetObserved() []string {
 	return nil
 }
 
+func (x *ServiceSuspension) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // What the map says of the suspensions. Agents may read it, so it has no names of keys and no reasons.
 type SuspendedServices struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -569,14 +587,17 @@ const file_rootfence_v1_fleet_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1c\n" +
 	"\await_ms\x18\x05 \x01(\rH\x00R\x06waitMs\x88\x01\x01B\n" +
 	"\n" +
-	"\b_wait_ms\"\xb1\x01\n" +
+	"\b_wait_ms\"\xd2\x01\n" +
 	"\x15ResumeServicesRequest\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12!\n" +
 	"\fsuspended_by\x18\x04 \x01(\tR\vsuspendedBy\x12\x1c\n" +
-	"\await_ms\x18\x05 \x01(\rH\x00R\x06waitMs\x88\x01\x01B\n" +
+	"\await_ms\x18\x05 \x01(\rH\x00R\x06waitMs\x88\x01\x01\x12\x1f\n" +
+	"\n" +
+	"suspension\x18\xbc\x05 \x01(\x04R\n" +
+	"suspensionB\n" +
 	"\n" +
 	"\b_wait_ms\"~\n" +
 	"\x13ConfirmEndedRequest\x12\x1f\n" +
@@ -588,7 +609,7 @@ const file_rootfence_v1_fleet_proto_rawDesc = "" +
 	"\x14ConfirmEndedResponse\"\x1f\n" +
 	"\x1dListServiceSuspensionsRequest\"W\n" +
 	"\x12ServiceSuspensions\x12A\n" +
-	"\vsuspensions\x18\x01 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\"\xd2\x02\n" +
+	"\vsuspensions\x18\x01 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\"\xeb\x02\n" +
 	"\x11ServiceSuspension\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12!\n" +
@@ -601,7 +622,8 @@ const file_rootfence_v1_fleet_proto_rawDesc = "" +
 	"\fopen_permits\x18\b \x01(\rR\vopenPermits\x12+\n" +
 	"\x11abandoned_permits\x18\t \x01(\rR\x10abandonedPermits\x12\x1a\n" +
 	"\bobserved\x18\n" +
-	" \x03(\tR\bobserved\"U\n" +
+	" \x03(\tR\bobserved\x12\x17\n" +
+	"\x06number\x18\xbc\x05 \x01(\x04R\x06number\"U\n" +
 	"\x11SuspendedServices\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x1a\n" +

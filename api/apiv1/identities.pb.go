@@ -178,8 +178,10 @@ func (x *Trust) GetScopes() []string {
 
 // Adds a trust, or replaces all of its settings.
 type SetTrustRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Trust         *Trust                 `protobuf:"bytes,1,opt,name=trust,proto3" json:"trust,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Trust *Trust                 `protobuf:"bytes,1,opt,name=trust,proto3" json:"trust,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,9 +223,18 @@ func (x *SetTrustRequest) GetTrust() *Trust {
 	return nil
 }
 
+func (x *SetTrustRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 type RemoveTrustRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +272,13 @@ func (*RemoveTrustRequest) Descriptor() ([]byte, []int) {
 func (x *RemoveTrustRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveTrustRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
 	}
 	return ""
 }
@@ -681,11 +699,13 @@ const file_rootfence_v1_identities_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Z\n" +
 	"\x0fSetTrustRequest\x12)\n" +
-	"\x05trust\x18\x01 \x01(\v2\x13.rootfence.v1.TrustR\x05trust\"(\n" +
+	"\x05trust\x18\x01 \x01(\v2\x13.rootfence.v1.TrustR\x05trust\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"F\n" +
 	"\x12RemoveTrustRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"/\n" +
 	"\vTrustChange\x12 \n" +
 	"\vunconfirmed\x18\x01 \x03(\tR\vunconfirmed\"\x13\n" +
 	"\x11ListTrustsRequest\"A\n" +

@@ -28,7 +28,11 @@ type RenewRequest struct {
 	// 0 means the newest.
 	Epoch uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How long from now the epoch lives. 0 means as long as CreateRoot said.
-	TtlMs         uint32 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint32 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// A random id that the client keeps, and a number that it raises for each renewal but not for a retry.
+	// A renewal changes nothing if the epoch has had one from that sender with the same number or a higher one.
+	Sender        string `protobuf:"bytes,700,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sequence      uint64 `protobuf:"varint,701,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +84,20 @@ func (x *RenewRequest) GetEpoch() uint32 {
 func (x *RenewRequest) GetTtlMs() uint32 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *RenewRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -500,11 +518,13 @@ func (x *ResumeResponse) GetRevoked() []*commonv1.RootEpoch {
 
 // While it stands, no root that has all of its labels can be created or reauthorized.
 type Block struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	BlockedBy     string                 `protobuf:"bytes,2,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	BlockedAt     string                 `protobuf:"bytes,4,opt,name=blocked_at,json=blockedAt,proto3" json:"blocked_at,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Labels    map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	BlockedBy string                 `protobuf:"bytes,2,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
+	Reason    string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	BlockedAt string                 `protobuf:"bytes,4,opt,name=blocked_at,json=blockedAt,proto3" json:"blocked_at,omitempty"`
+	// It rises each time that the labels are blocked. It is 0 until the cluster has version 7.
+	Revision      uint64 `protobuf:"varint,700,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,12 +587,21 @@ func (x *Block) GetBlockedAt() string {
 	return ""
 }
 
+func (x *Block) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type UnblockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly those of the block.
 	Labels map[string]string `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A retry with the same id does not lift a block that was set since.
-	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If set, only the block with this revision is lifted. If a newer one has replaced it, the answer is INVALID.
+	Revision      uint64 `protobuf:"varint,700,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +648,13 @@ func (x *UnblockRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *UnblockRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type UnblockResponse struct {
@@ -918,11 +954,13 @@ var File_rootfence_v1_lifecycle_proto protoreflect.FileDescriptor
 
 const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
 	"\n" +
-	"\x1crootfence/v1/lifecycle.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\"O\n" +
+	"\x1crootfence/v1/lifecycle.proto\x12\frootfence.v1\x1a\x19rootfence/v1/common.proto\"\x85\x01\n" +
 	"\fRenewRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\"X\n" +
+	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x17\n" +
+	"\x06sender\x18\xbc\x05 \x01(\tR\x06sender\x12\x1b\n" +
+	"\bsequence\x18\xbd\x05 \x01(\x04R\bsequence\"X\n" +
 	"\rRenewResponse\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +
@@ -968,21 +1006,23 @@ const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
 	"\b_wait_ms\"v\n" +
 	"\x0eResumeResponse\x121\n" +
 	"\aresumed\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\aresumed\x121\n" +
-	"\arevoked\x18\x02 \x03(\v2\x17.rootfence.v1.RootEpochR\arevoked\"\xd1\x01\n" +
+	"\arevoked\x18\x02 \x03(\v2\x17.rootfence.v1.RootEpochR\arevoked\"\xee\x01\n" +
 	"\x05Block\x127\n" +
 	"\x06labels\x18\x01 \x03(\v2\x1f.rootfence.v1.Block.LabelsEntryR\x06labels\x12\x1d\n" +
 	"\n" +
 	"blocked_by\x18\x02 \x01(\tR\tblockedBy\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"blocked_at\x18\x04 \x01(\tR\tblockedAt\x1a9\n" +
+	"blocked_at\x18\x04 \x01(\tR\tblockedAt\x12\x1b\n" +
+	"\brevision\x18\xbc\x05 \x01(\x04R\brevision\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x01\n" +
 	"\x0eUnblockRequest\x12@\n" +
 	"\x06labels\x18\x01 \x03(\v2(.rootfence.v1.UnblockRequest.LabelsEntryR\x06labels\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\x1a9\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1b\n" +
+	"\brevision\x18\xbc\x05 \x01(\x04R\brevision\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +

@@ -138,8 +138,10 @@ func (x *Provider) GetPollUrl() string {
 
 // Adds a provider, or replaces all of its settings.
 type SetProviderRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Provider      *Provider              `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Provider *Provider              `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,9 +183,18 @@ func (x *SetProviderRequest) GetProvider() *Provider {
 	return nil
 }
 
+func (x *SetProviderRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 type RemoveProviderRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +232,13 @@ func (*RemoveProviderRequest) Descriptor() ([]byte, []int) {
 func (x *RemoveProviderRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveProviderRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
 	}
 	return ""
 }
@@ -356,11 +374,13 @@ const file_rootfence_v1_providers_proto_rawDesc = "" +
 	"\rsubject_label\x18\x06 \x01(\tR\fsubjectLabel\x12#\n" +
 	"\rsession_label\x18\a \x01(\tR\fsessionLabel\x12\x16\n" +
 	"\x06events\x18\b \x03(\tR\x06events\x12\x19\n" +
-	"\bpoll_url\x18\t \x01(\tR\apollUrl\"H\n" +
+	"\bpoll_url\x18\t \x01(\tR\apollUrl\"f\n" +
 	"\x12SetProviderRequest\x122\n" +
-	"\bprovider\x18\x01 \x01(\v2\x16.rootfence.v1.ProviderR\bprovider\"+\n" +
+	"\bprovider\x18\x01 \x01(\v2\x16.rootfence.v1.ProviderR\bprovider\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"I\n" +
 	"\x15RemoveProviderRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x10\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"\x10\n" +
 	"\x0eProviderChange\"\x16\n" +
 	"\x14ListProvidersRequest\"M\n" +
 	"\x15ListProvidersResponse\x124\n" +

@@ -269,7 +269,9 @@ type SetServiceRequest struct {
 	// Lists are added to what was set before, and jobs is replaced whole. Absent to only look.
 	Settings *ProxySettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Withdraw all that was set before.
-	Replace       bool `protobuf:"varint,3,opt,name=replace,proto3" json:"replace,omitempty"`
+	Replace bool `protobuf:"varint,3,opt,name=replace,proto3" json:"replace,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *SetServiceRequest) GetReplace() bool {
 		return x.Replace
 	}
 	return false
+}
+
+func (x *SetServiceRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
 }
 
 type SetServiceResponse struct {
@@ -406,11 +415,12 @@ const file_rootfence_v1_settings_proto_rawDesc = "" +
 	"\tcommitted\x18\x03 \x03(\tR\tcommitted\x12\x18\n" +
 	"\arefused\x18\x04 \x03(\tR\arefused\x12\x18\n" +
 	"\aunknown\x18\x05 \x03(\tR\aunknown\x12\x14\n" +
-	"\x05never\x18\x06 \x03(\tR\x05never\"\x80\x01\n" +
+	"\x05never\x18\x06 \x03(\tR\x05never\"\x9e\x01\n" +
 	"\x11SetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\x12\x18\n" +
-	"\areplace\x18\x03 \x01(\bR\areplace\"o\n" +
+	"\areplace\x18\x03 \x01(\bR\areplace\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"o\n" +
 	"\x12SetServiceResponse\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\x12 \n" +
 	"\vunconfirmed\x18\x02 \x03(\tR\vunconfirmedB*Z(github.com/rootfence/rootfence/api/apiv1b\x06proto3"

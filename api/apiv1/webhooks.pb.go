@@ -95,9 +95,11 @@ func (x *Webhook) GetUndelivered() uint64 {
 
 // Adds a webhook, or changes its URL.
 type SetWebhookRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Url   string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,10 +148,19 @@ func (x *SetWebhookRequest) GetUrl() string {
 	return ""
 }
 
+func (x *SetWebhookRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
 // Removes a webhook, and drops its undelivered events.
 type RemoveWebhookRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Of the attempts that have the same id, only one takes effect.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +198,13 @@ func (*RemoveWebhookRequest) Descriptor() ([]byte, []int) {
 func (x *RemoveWebhookRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveWebhookRequest) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
 	}
 	return ""
 }
@@ -325,12 +343,14 @@ const file_rootfence_v1_webhooks_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12 \n" +
-	"\vundelivered\x18\x04 \x01(\x04R\vundelivered\"9\n" +
+	"\vundelivered\x18\x04 \x01(\x04R\vundelivered\"W\n" +
 	"\x11SetWebhookRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\"*\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"H\n" +
 	"\x14RemoveWebhookRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x0f\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"\x0f\n" +
 	"\rWebhookChange\"\x15\n" +
 	"\x13ListWebhooksRequest\"k\n" +
 	"\x14ListWebhooksResponse\x121\n" +

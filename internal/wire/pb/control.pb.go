@@ -1169,7 +1169,9 @@ type ChangeControl struct {
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// From version 6, in place of the secret. Only an authority node may send it.
-	Operator      *VerifiedOperator `protobuf:"bytes,602,opt,name=operator,proto3" json:"operator,omitempty"`
+	Operator *VerifiedOperator `protobuf:"bytes,602,opt,name=operator,proto3" json:"operator,omitempty"`
+	// From version 7: the change_id of the request, which then has none.
+	ChangeId      string `protobuf:"bytes,700,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1462,6 +1464,13 @@ func (x *ChangeControl) GetOperator() *VerifiedOperator {
 		return x.Operator
 	}
 	return nil
+}
+
+func (x *ChangeControl) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
 }
 
 type isChangeControl_Change interface {
@@ -2623,7 +2632,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x125\n" +
-	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xf2\x0e\n" +
+	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\x90\x0f\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -2663,7 +2672,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\ahold_id\x18\x98\x01 \x01(\tR\x06holdId\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersion\x12D\n" +
-	"\boperator\x18\xda\x04 \x01(\v2'.rootfence.internal.v1.VerifiedOperatorR\boperatorB\b\n" +
+	"\boperator\x18\xda\x04 \x01(\v2'.rootfence.internal.v1.VerifiedOperatorR\boperator\x12\x1c\n" +
+	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeIdB\b\n" +
 	"\x06change\"Q\n" +
 	"\x10VerifiedOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +

@@ -30,7 +30,10 @@ type RenewRoot struct {
 	Actor  string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
 	Rights *Rights                `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
 	// Only in the shard's own log, as in Authorize.
-	ClockMs       int64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// From version 7, as in RenewRequest.
+	Sender        string `protobuf:"bytes,700,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sequence      uint64 `protobuf:"varint,701,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +99,20 @@ func (x *RenewRoot) GetRights() *Rights {
 func (x *RenewRoot) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *RenewRoot) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *RenewRoot) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -297,8 +314,10 @@ func (x *BlockRecord) GetTimeMs() int64 {
 type SetBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It has no revision and no time.
-	Block         *BlockRecord `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	RequestId     string       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Block     *BlockRecord `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	RequestId string       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// From version 7, as in UnblockRequest.
+	Revision      uint64 `protobuf:"varint,700,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +364,13 @@ func (x *SetBlock) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *SetBlock) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // A linearizable read of the blocks that stand. Reply: Blocks.
@@ -1104,13 +1130,15 @@ var File_rootfence_internal_v1_lifecycle_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_lifecycle_proto_rawDesc = "" +
 	"\n" +
-	"%rootfence/internal/v1/lifecycle.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/shard.proto\x1a\x19rootfence/v1/common.proto\"\xb7\x01\n" +
+	"%rootfence/internal/v1/lifecycle.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/shard.proto\x1a\x19rootfence/v1/common.proto\"\xed\x01\n" +
 	"\tRenewRoot\x12+\n" +
 	"\x04root\x18\x01 \x01(\v2\x17.rootfence.v1.RootEpochR\x04root\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x125\n" +
 	"\x06rights\x18\x04 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12\x19\n" +
-	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\"9\n" +
+	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\x12\x17\n" +
+	"\x06sender\x18\xbc\x05 \x01(\tR\x06sender\x12\x1b\n" +
+	"\bsequence\x18\xbd\x05 \x01(\x04R\bsequence\"9\n" +
 	"\x06Expire\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"5\n" +
@@ -1126,11 +1154,12 @@ const file_rootfence_internal_v1_lifecycle_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"c\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x01\n" +
 	"\bSetBlock\x128\n" +
 	"\x05block\x18\x01 \x01(\v2\".rootfence.internal.v1.BlockRecordR\x05block\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\f\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1b\n" +
+	"\brevision\x18\xbc\x05 \x01(\x04R\brevision\"\f\n" +
 	"\n" +
 	"ListBlocks\"D\n" +
 	"\x06Blocks\x12:\n" +

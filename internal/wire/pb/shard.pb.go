@@ -135,7 +135,9 @@ type Authorize struct {
 	Layouts map[string]uint32 `protobuf:"bytes,70,rep,name=layouts,proto3" json:"layouts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	TtlMs   uint32            `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Only in the shard's own log, for an epoch that expires: the time on the shard's clock.
-	ClockMs       int64 `protobuf:"varint,101,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,101,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// From version 7, with after_epoch: the labels that the caller's identity fixes.
+	CallersLabels map[string]string `protobuf:"bytes,700,rep,name=callers_labels,json=callersLabels,proto3" json:"callers_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *Authorize) GetClockMs() int64 {
 		return x.ClockMs
 	}
 	return 0
+}
+
+func (x *Authorize) GetCallersLabels() map[string]string {
+	if x != nil {
+		return x.CallersLabels
+	}
+	return nil
 }
 
 // Whose roots a key may use, besides its own.
@@ -1146,8 +1155,12 @@ type Pin struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A digest of what the caller asked for.
-	Selector      []byte   `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
-	Roots         [][]byte `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
+	Selector []byte   `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
+	Roots    [][]byte `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
+	// From version 7: the only key that may use the id. If it is empty, any may.
+	Actor string `protobuf:"bytes,700,opt,name=actor,proto3" json:"actor,omitempty"`
+	// From version 7, in the pin of an epoch's renewals by one sender: the highest sequence so far.
+	Sequence      uint64 `protobuf:"varint,701,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1214,20 @@ func (x *Pin) GetRoots() [][]byte {
 		return x.Roots
 	}
 	return nil
+}
+
+func (x *Pin) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Pin) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // Finds the epochs that match and whose revoke has not ended. Reply: RootPage.
@@ -2391,7 +2418,7 @@ var File_rootfence_internal_v1_shard_proto protoreflect.FileDescriptor
 const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"!rootfence/internal/v1/shard.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/archive.proto\x1a&rootfence/internal/v1/signatures.proto\x1a!rootfence/internal/v1/stops.proto\x1a\x1crootfence/leaf/v1/leaf.proto\x1a\x1crootfence/v1/authority.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x19rootfence/v1/common.proto\"\a\n" +
-	"\x05Empty\"\xe1\x03\n" +
+	"\x05Empty\"\x80\x05\n" +
 	"\tAuthorize\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1f\n" +
 	"\vafter_epoch\x18\x02 \x01(\rR\n" +
@@ -2402,13 +2429,17 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x06rights\x18\x06 \x01(\v2\x1d.rootfence.internal.v1.RightsR\x06rights\x12G\n" +
 	"\alayouts\x18F \x03(\v2-.rootfence.internal.v1.Authorize.LayoutsEntryR\alayouts\x12\x15\n" +
 	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x12\x19\n" +
-	"\bclock_ms\x18e \x01(\x03R\aclockMs\x1a9\n" +
+	"\bclock_ms\x18e \x01(\x03R\aclockMs\x12[\n" +
+	"\x0ecallers_labels\x18\xbc\x05 \x03(\v23.rootfence.internal.v1.Authorize.CallersLabelsEntryR\rcallersLabels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
+	"\x12CallersLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
 	"\x06Rights\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\bR\boperator\x12\x18\n" +
 	"\aissuers\x18\x02 \x03(\tR\aissuers\"_\n" +
@@ -2472,12 +2503,14 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x05Ended\x12\x14\n" +
 	"\x05ended\x18\x01 \x03(\bR\x05ended\x12\x1c\n" +
 	"\tsuspended\x18d \x03(\rR\tsuspended\x128\n" +
-	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\"V\n" +
+	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\"\x8a\x01\n" +
 	"\x03Pin\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bselector\x18\x02 \x01(\fR\bselector\x12\x14\n" +
-	"\x05roots\x18\x03 \x03(\fR\x05roots\"\xbe\x01\n" +
+	"\x05roots\x18\x03 \x03(\fR\x05roots\x12\x15\n" +
+	"\x05actor\x18\xbc\x05 \x01(\tR\x05actor\x12\x1b\n" +
+	"\bsequence\x18\xbd\x05 \x01(\x04R\bsequence\"\xbe\x01\n" +
 	"\vSelectRoots\x12F\n" +
 	"\x06labels\x18\x01 \x03(\v2..rootfence.internal.v1.SelectRoots.LabelsEntryR\x06labels\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x14\n" +
@@ -2605,7 +2638,7 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_rootfence_internal_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(Tie)(0),                       // 0: rootfence.internal.v1.Tie
 	(*Empty)(nil),                  // 1: rootfence.internal.v1.Empty
@@ -2644,76 +2677,78 @@ var file_rootfence_internal_v1_shard_proto_goTypes = []any{
 	(*AuditPage)(nil),              // 34: rootfence.internal.v1.AuditPage
 	nil,                            // 35: rootfence.internal.v1.Authorize.LabelsEntry
 	nil,                            // 36: rootfence.internal.v1.Authorize.LayoutsEntry
-	nil,                            // 37: rootfence.internal.v1.RootLayouts.LayoutsEntry
-	nil,                            // 38: rootfence.internal.v1.SelectRoots.LabelsEntry
-	nil,                            // 39: rootfence.internal.v1.RootDetail.LayoutsEntry
-	nil,                            // 40: rootfence.internal.v1.Adoption.LayoutsEntry
-	(*apiv1.CarrierSpec)(nil),      // 41: rootfence.v1.CarrierSpec
-	(*commonv1.Error)(nil),         // 42: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),     // 43: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),    // 44: rootfence.v1.Revocation
-	(*Subset)(nil),                 // 45: rootfence.internal.v1.Subset
-	(*apiv1.ListRootsRequest)(nil), // 46: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 47: rootfence.v1.Root
-	(*Revision)(nil),               // 48: rootfence.internal.v1.Revision
-	(*Loss)(nil),                   // 49: rootfence.internal.v1.Loss
-	(*StopRecord)(nil),             // 50: rootfence.internal.v1.StopRecord
-	(*StopRef)(nil),                // 51: rootfence.internal.v1.StopRef
-	(*CarrierSet)(nil),             // 52: rootfence.internal.v1.CarrierSet
-	(*Sealed)(nil),                 // 53: rootfence.internal.v1.Sealed
-	(*SealLink)(nil),               // 54: rootfence.internal.v1.SealLink
-	(*leafv1.OpenPermit)(nil),      // 55: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 56: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 57: rootfence.v1.AuditEvent
+	nil,                            // 37: rootfence.internal.v1.Authorize.CallersLabelsEntry
+	nil,                            // 38: rootfence.internal.v1.RootLayouts.LayoutsEntry
+	nil,                            // 39: rootfence.internal.v1.SelectRoots.LabelsEntry
+	nil,                            // 40: rootfence.internal.v1.RootDetail.LayoutsEntry
+	nil,                            // 41: rootfence.internal.v1.Adoption.LayoutsEntry
+	(*apiv1.CarrierSpec)(nil),      // 42: rootfence.v1.CarrierSpec
+	(*commonv1.Error)(nil),         // 43: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),     // 44: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),    // 45: rootfence.v1.Revocation
+	(*Subset)(nil),                 // 46: rootfence.internal.v1.Subset
+	(*apiv1.ListRootsRequest)(nil), // 47: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),             // 48: rootfence.v1.Root
+	(*Revision)(nil),               // 49: rootfence.internal.v1.Revision
+	(*Loss)(nil),                   // 50: rootfence.internal.v1.Loss
+	(*StopRecord)(nil),             // 51: rootfence.internal.v1.StopRecord
+	(*StopRef)(nil),                // 52: rootfence.internal.v1.StopRef
+	(*CarrierSet)(nil),             // 53: rootfence.internal.v1.CarrierSet
+	(*Sealed)(nil),                 // 54: rootfence.internal.v1.Sealed
+	(*SealLink)(nil),               // 55: rootfence.internal.v1.SealLink
+	(*leafv1.OpenPermit)(nil),      // 56: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),        // 57: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),       // 58: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	35, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
 	3,  // 1: rootfence.internal.v1.Authorize.rights:type_name -> rootfence.internal.v1.Rights
 	36, // 2: rootfence.internal.v1.Authorize.layouts:type_name -> rootfence.internal.v1.Authorize.LayoutsEntry
-	5,  // 3: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
-	41, // 4: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
-	7,  // 5: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
-	42, // 6: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
-	8,  // 7: rootfence.internal.v1.SpawnReply.layouts:type_name -> rootfence.internal.v1.RootLayouts
-	37, // 8: rootfence.internal.v1.RootLayouts.layouts:type_name -> rootfence.internal.v1.RootLayouts.LayoutsEntry
-	10, // 9: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
-	3,  // 10: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
-	0,  // 11: rootfence.internal.v1.Rebind.tie:type_name -> rootfence.internal.v1.Tie
-	12, // 12: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
-	42, // 13: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
-	43, // 14: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
-	44, // 15: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
-	45, // 16: rootfence.internal.v1.Ended.stopped:type_name -> rootfence.internal.v1.Subset
-	38, // 17: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	46, // 18: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	47, // 19: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	43, // 20: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	47, // 21: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
-	27, // 22: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
-	28, // 23: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
-	29, // 24: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
-	48, // 25: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
-	39, // 26: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
-	49, // 27: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
-	50, // 28: rootfence.internal.v1.RootDetail.stop:type_name -> rootfence.internal.v1.StopRecord
-	51, // 29: rootfence.internal.v1.RootDetail.stops:type_name -> rootfence.internal.v1.StopRef
-	52, // 30: rootfence.internal.v1.RootDetail.stopped:type_name -> rootfence.internal.v1.CarrierSet
-	52, // 31: rootfence.internal.v1.RootDetail.finished:type_name -> rootfence.internal.v1.CarrierSet
-	53, // 32: rootfence.internal.v1.RootDetail.sealed:type_name -> rootfence.internal.v1.Sealed
-	54, // 33: rootfence.internal.v1.RootDetail.last_seal:type_name -> rootfence.internal.v1.SealLink
-	24, // 34: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
-	41, // 35: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	40, // 36: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
-	31, // 37: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	32, // 38: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	55, // 39: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	56, // 40: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	57, // 41: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	37, // 3: rootfence.internal.v1.Authorize.callers_labels:type_name -> rootfence.internal.v1.Authorize.CallersLabelsEntry
+	5,  // 4: rootfence.internal.v1.Spawns.spawns:type_name -> rootfence.internal.v1.Spawn
+	42, // 5: rootfence.internal.v1.Spawn.children:type_name -> rootfence.v1.CarrierSpec
+	7,  // 6: rootfence.internal.v1.SpawnReplies.replies:type_name -> rootfence.internal.v1.SpawnReply
+	43, // 7: rootfence.internal.v1.SpawnReply.error:type_name -> rootfence.v1.Error
+	8,  // 8: rootfence.internal.v1.SpawnReply.layouts:type_name -> rootfence.internal.v1.RootLayouts
+	38, // 9: rootfence.internal.v1.RootLayouts.layouts:type_name -> rootfence.internal.v1.RootLayouts.LayoutsEntry
+	10, // 10: rootfence.internal.v1.Rebinds.rebinds:type_name -> rootfence.internal.v1.Rebind
+	3,  // 11: rootfence.internal.v1.Rebind.rights:type_name -> rootfence.internal.v1.Rights
+	0,  // 12: rootfence.internal.v1.Rebind.tie:type_name -> rootfence.internal.v1.Tie
+	12, // 13: rootfence.internal.v1.CarrierResultsList.results:type_name -> rootfence.internal.v1.CarrierResults
+	43, // 14: rootfence.internal.v1.CarrierResults.errors:type_name -> rootfence.v1.Error
+	44, // 15: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
+	45, // 16: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
+	46, // 17: rootfence.internal.v1.Ended.stopped:type_name -> rootfence.internal.v1.Subset
+	39, // 18: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	47, // 19: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	48, // 20: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	44, // 21: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	48, // 22: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	27, // 23: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	28, // 24: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	29, // 25: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	49, // 26: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
+	40, // 27: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
+	50, // 28: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
+	51, // 29: rootfence.internal.v1.RootDetail.stop:type_name -> rootfence.internal.v1.StopRecord
+	52, // 30: rootfence.internal.v1.RootDetail.stops:type_name -> rootfence.internal.v1.StopRef
+	53, // 31: rootfence.internal.v1.RootDetail.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	53, // 32: rootfence.internal.v1.RootDetail.finished:type_name -> rootfence.internal.v1.CarrierSet
+	54, // 33: rootfence.internal.v1.RootDetail.sealed:type_name -> rootfence.internal.v1.Sealed
+	55, // 34: rootfence.internal.v1.RootDetail.last_seal:type_name -> rootfence.internal.v1.SealLink
+	24, // 35: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
+	42, // 36: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	41, // 37: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
+	31, // 38: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	32, // 39: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	56, // 40: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	57, // 41: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	58, // 42: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }
@@ -2730,7 +2765,7 @@ func file_rootfence_internal_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_shard_proto_rawDesc), len(file_rootfence_internal_v1_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
