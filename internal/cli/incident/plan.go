@@ -65,7 +65,7 @@ type Plan struct {
 	Epochs Epochs
 	// ConfirmedAt is set if the set is that of an earlier run.
 	ConfirmedAt time.Time
-	// Resumes says that the earlier run is recent and unfinished, and has the same reason.
+	// Resumes says that the earlier run is recent, has the same reason, and has an epoch that is not yet final.
 	// Otherwise the operator may well believe that the newest epochs are being revoked.
 	Resumes bool
 	// LeftOut has the live epochs that the selection names now, and that the earlier run's set lacks.
@@ -179,6 +179,10 @@ func (p *Plan) adopt(ctx context.Context, s *search, earlier record, unreached [
 	p.record, p.ConfirmedAt = earlier, earlier.ConfirmedAt
 	if p.Epochs, err = s.states(ctx, p.path, earlier.Epochs); err != nil {
 		return err
+	}
+	// The cluster may have finished a revoke whose end no command has seen.
+	if len(earlier.Unreached) == 0 && len(p.Epochs.Where(IsFinal)) == len(p.Epochs) {
+		p.Resumes = false
 	}
 	p.LeftOut = now.Where(IsLive)
 	return p.add(ctx, s, now, unreached)

@@ -26,14 +26,14 @@ type row struct {
 	Epoch                                uint32
 }
 
-// ParseRows reads JSON Lines, or a table that has a column "key" or "carrier". It also returns the epochs whose
-// ledgers have the rows. For any other text it returns nothing.
+// ParseRows reads JSON Lines, or a table with a column that describes an effect. It also returns the epochs
+// whose ledgers have the rows. For any other text it returns nothing.
 func ParseRows(source string, content []byte) (*Rows, *List, error) {
 	r, epochs, lines := &Rows{source: source}, &List{source: source}, textfile.Lines(content)
 	switch {
 	case slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(trimBlanks(line), `{"`) }):
 		r.readJSON(lines, epochs)
-	case findHeader(lines, "key") != nil || findHeader(lines, "carrier") != nil:
+	case describesEffects(lines):
 		if err := r.readTable(content, epochs); err != nil {
 			return nil, nil, err
 		}
@@ -49,6 +49,20 @@ func ParseRows(source string, content []byte) (*Rows, *List, error) {
 		epochs.entries = append(epochs.entries, e)
 	}
 	return r, epochs, nil
+}
+
+// effectColumns are those of a ledger export that tell one effect of a root from another.
+// A list of roots may well have a note, and may head its roots "id".
+var effectColumns = []string{
+	"carrier", "service", "key", "outcome", "time", "payloadDigest", "attemptId", "operation", "externalRef", "result",
+	"declaration", "settledBy",
+}
+
+func describesEffects(lines []string) bool {
+	if h := findHeader(lines, "id"); h != nil && slices.ContainsFunc(h.names, isRootName) {
+		return true
+	}
+	return slices.ContainsFunc(effectColumns, func(column string) bool { return findHeader(lines, column) != nil })
 }
 
 func (r *Rows) readJSON(lines []string, epochs *List) {
@@ -71,8 +85,8 @@ func (r *Rows) readTable(content []byte, epochs *List) error {
 	for _, heading := range []string{"carrier", "service", "key", "root", "outcome"} {
 		list, err := ParseList(r.source, content, heading)
 		if err != nil && heading != "root" && heading != "outcome" {
-			return fmt.Errorf(`%s names single effects, so it needs the columns "service", "carrier" and "key"`,
-				r.source)
+			return fmt.Errorf(`%s names single effects, so it needs the columns "service", "carrier" and "key"; `+
+				`to mean whole roots, keep only "root" and "epoch"`, r.source)
 		} else if err != nil {
 			continue
 		}

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """One row of `ledger export`, without its columns "carrier" and "key", amends every unknown effect of its root.
 
 The control keeps all the columns.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A revoke that once ended as pending makes a later one of the same root exit 0, and stop nothing.
 
 In the control the first revoke has no call to wait for.
