@@ -22,25 +22,28 @@ func (m *machine) roomFor(n, weight int, root ident.Root, record *pb.RootRecord)
 
 func (m *machine) roomWithin(limit, n, weight int, root ident.Root, record *pb.RootRecord) error {
 	f := m.manifests.Get(root, record)
+	// Only the leader knows whether a seal can help, so that must choose among refusals, and never cause one.
+	var untilSealed error
 	// A step that follows its parent waits for no seal, since another root's revoke may be waiting for the step.
 	if limit == m.manifestLimit && (record.Finished != nil || record.Stopped != nil) {
-		if err := m.makeRoom(root, record, spareRoom(limit-n, limits.Evidence-weight, record, f)); err != nil {
-			return err
-		}
+		untilSealed = m.makeRoom(root, record, spareRoom(limit-n, limits.Evidence-weight, record, f))
 	}
 	switch has := f.Len() + len(record.Adopted); {
+	case has+n <= limit && f.Weight()+weight <= limits.Evidence:
+		return nil
+	case untilSealed != nil:
+		return untilSealed
 	case has+n > limit:
 		return reason.TooLarge.Errorf(
 			"the manifest of root %q has %d of at most %d carriers, and no room for %d more; use a new root, "+
 				"or finish the carriers whose work is over",
 			root.Name(), has, limit, n)
-	case f.Weight()+weight > limits.Evidence:
+	default:
 		return reason.TooLarge.Errorf(
 			"the %d carriers of root %q reach so many services that with %d more its evidence could pass %d "+
 				"MiB; use a new root, and give carriers fewer services",
 			has, root.Name(), n, limits.Evidence>>20)
 	}
-	return nil
 }
 
 // crowding is the last count of the roots that are nearly full. A count looks at every live root.

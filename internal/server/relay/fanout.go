@@ -3,18 +3,23 @@ package relay
 import (
 	"sync"
 
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
 
 // Concurrently does n things at once, the last on the caller's goroutine, and returns the error of each.
 func Concurrently(n int, do func(i int) error) []error {
 	failures := make([]error, n)
+	run := func(i int) {
+		defer rpc.Survive(&failures[i])
+		failures[i] = do(i)
+	}
 	var others sync.WaitGroup
 	for i := range n {
 		if i == n-1 {
-			failures[i] = do(i)
+			run(i)
 		} else {
-			others.Go(func() { failures[i] = do(i) })
+			others.Go(func() { run(i) })
 		}
 	}
 	others.Wait()

@@ -37,3 +37,16 @@ func TestOnlyWhatAPartitionHadNoRoomForIsRefusedAndOnlyForAMoment(t *testing.T) 
 		}
 	})
 }
+
+func TestANodeThatDoesNotHostAServicePassesOnItsOverload(t *testing.T) {
+	authority := &Server{services: &services{}}
+	authority.services.current.Store(&serviceList{})
+	for _, result := range []sink.Result{{Status: sink.RootFull}, {Status: sink.PartitionFull}} {
+		r := authority.newRequest(&topology.Group{Service: "crm"}, classOf(sink.Settle), keptRoom())
+		r.add(0, &sink.Op{Kind: sink.Settle, Carrier: ident.Carrier{Birth: ident.NewRoot("run", 1)}}, true)
+		r.finishDraft()
+		if answer := r.answer(0, &result, nil); answer.Error.GetReason() != string(reason.Overloaded) {
+			t.Errorf("got %v", answer)
+		}
+	}
+}

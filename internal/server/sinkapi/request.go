@@ -191,7 +191,10 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 		err = control.ErrUnleased
 	}
 	if result.Status == sink.RootFull || result.Status == sink.PartitionFull {
-		r.server.hosted()[r.partition.Service].excess.note(result.Status, r.sent(position).Carrier.Birth, r.partition)
+		// The authority sends a person's settlement to services that it does not host.
+		if h := r.server.hosted()[r.partition.Service]; h != nil {
+			h.excess.note(result.Status, r.sent(position).Carrier.Birth, r.partition)
+		}
 	}
 	switch {
 	case err != nil:

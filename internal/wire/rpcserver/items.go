@@ -52,7 +52,27 @@ var errTooManyItems = reason.TooLarge.Errorf("the request has more than %d field
 
 func (q *decodeQueue) unmarshalBinary(encoded []byte, into proto.Message) error {
 	count := func() int { return binaryItems(encoded, into.ProtoReflect().Descriptor()) }
-	return q.bounded(len(encoded), count, func() error { return proto.Unmarshal(encoded, into) })
+	return q.bounded(len(encoded), count, func() error { return unmarshalKnown(encoded, into) })
+}
+
+var errUnknownField = reason.Invalid.Errorf("nothing was changed, since the request has a field " +
+	"that this node does not know; upgrade every node and edge first")
+
+// unmarshalKnown refuses an unknown field at any depth. Requests travel inside the messages and entries of groups,
+// whose members refuse such a field, or stop at it.
+func unmarshalKnown(encoded []byte, into proto.Message) error {
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, into); err != nil {
+		return err
+	}
+	known := proto.Size(into)
+	if known == len(encoded) {
+		return nil
+	}
+	// The caller's encoder may only have been wasteful, as by writing a field that is zero.
+	if err := proto.Unmarshal(encoded, into); err != nil || proto.Size(into) == known {
+		return err
+	}
+	return errUnknownField
 }
 
 func (q *decodeQueue) unmarshalJSON(text []byte, into proto.Message) error {

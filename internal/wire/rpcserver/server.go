@@ -97,16 +97,34 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) 
 		if m := singles[prefix+method.MethodName]; m != nil {
 			method.Handler = s.throughDoor(m, method.Handler)
 		}
+		method.Handler = survivingUnary(method.Handler)
 		s.methods[prefix+method.MethodName] = unaryFrameMethod(method.Handler, implementation)
 	}
 	for i, stream := range own.Streams {
+		stream.Handler = survivingStream(stream.Handler)
 		s.methods[prefix+stream.StreamName] = streamFrameMethod(stream, implementation)
 		if kind, batched := batchStreams[prefix+stream.StreamName]; batched {
-			own.Streams[i].Handler = func(_ any, stream grpc.ServerStream) error { return s.serveBatches(kind, stream) }
+			stream.Handler = func(_ any, stream grpc.ServerStream) error { return s.serveBatches(kind, stream) }
 		}
+		own.Streams[i] = stream
 	}
 	s.calls.RegisterService(&own, implementation)
 	s.web.RegisterService(&own, implementation)
+}
+
+func survivingUnary(handle grpc.MethodHandler) grpc.MethodHandler {
+	//nolint:revive // grpc-go fixes the order
+	return func(s any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (_ any, err error) {
+		defer rpc.Survive(&err)
+		return handle(s, ctx, receive, nil)
+	}
+}
+
+func survivingStream(handle grpc.StreamHandler) grpc.StreamHandler {
+	return func(s any, stream grpc.ServerStream) (err error) {
+		defer rpc.Survive(&err)
+		return handle(s, stream)
+	}
 }
 
 func (s *Server) take(batch *intake.Batch) {

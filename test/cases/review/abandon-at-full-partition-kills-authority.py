@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """An operator abandons permits of an overloaded service. The authority node that takes the call must stay up.
 
 With --control the service has the same load, and the operator only lists permits.
