@@ -14,7 +14,9 @@ import (
 
 func forEachArchive(t *testing.T, test func(*site)) {
 	t.Parallel()
-	for _, fixture := range []string{"d3020d9e-archive-stopped", "d3020d9e-archive-killed"} {
+	for _, fixture := range []string{
+		"d3020d9e-archive-stopped", "d3020d9e-archive-killed", "879eaaa3-archive-stopped", "879eaaa3-archive-killed",
+	} {
 		t.Run(fixture, func(t *testing.T) {
 			t.Parallel()
 			test(unpackSite(t, fixture))
@@ -24,6 +26,14 @@ func forEachArchive(t *testing.T, test func(*site)) {
 
 func (s *site) checkArchive() {
 	must.Get(s.Run("archive", "check", s.archiveDir(), "--trust", "trust.json"))
+}
+
+// restore copies the archive, so nothing is asked at the old nodes' addresses, which are not this test's.
+func (s *site) restore() *site {
+	next := localtest.Start(s.t, local.Spec{
+		RestoreFrom: s.archiveDir(), RestoreTrust: filepath.Join(s.Dir, "trust.json"), Archive: s.t.TempDir(),
+	})
+	return &site{Cluster: &upgrade.Cluster{File: next.File}, t: s.t, record: s.record}
 }
 
 func TestAClusterGoesOnWithItsArchive(t *testing.T) {
@@ -45,11 +55,7 @@ func TestAClusterGoesOnWithItsArchive(t *testing.T) {
 
 func TestAReleasesArchiveIsRestored(t *testing.T) {
 	forEachArchive(t, func(s *site) {
-		// It is restored into a copy, so nothing is asked at the old nodes' addresses, which are not this test's.
-		next := localtest.Start(s.t, local.Spec{
-			RestoreFrom: s.archiveDir(), RestoreTrust: filepath.Join(s.Dir, "trust.json"), Archive: s.t.TempDir(),
-		})
-		restored := &site{Cluster: &upgrade.Cluster{File: next.File}, t: s.t, record: s.record}
+		restored := s.restore()
 		restored.repeatCertificates()
 		pages := 0
 		for _, exchange := range s.record.Exchanges {

@@ -117,6 +117,11 @@ func (c *Cluster) Stop(signal syscall.Signal) {
 	c.running = nil
 }
 
+// Kill sends one node SIGKILL.
+func (c *Cluster) Kill(node string) error {
+	return c.running[slices.Index(c.Names(), node)].Process.Kill()
+}
+
 // Eventually calls try until it succeeds, or returns its last error after two minutes.
 func Eventually(try func() error) error {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(20 * time.Millisecond) {
@@ -190,6 +195,20 @@ func (c *Cluster) AskOnce(call Call) (Answer, error) {
 		return Answer{}, fmt.Errorf("%s %s: %v", call.Method, body, content)
 	}
 	return Answer{Reason: string(refusal), Message: Text(content, "message")}, nil
+}
+
+// SpawnWhenThereIsRoom spawns one carrier, and waits for a seal if the root is full.
+func (c *Cluster) SpawnWhenThereIsRoom(parent, name string) (carrier Carrier, err error) {
+	err = Eventually(func() error {
+		answer, err := c.AskOnce(Spawn(parent, name))
+		if answer.Reason != "" {
+			return fmt.Errorf("the spawn of %s got %s: %s", name, answer.Reason, answer.Message)
+		}
+		spawned := Find(answer.Reply, "carriers", 0)
+		carrier = Carrier{ID: Text(spawned, "id"), Token: Text(spawned, "token")}
+		return err
+	})
+	return carrier, err
 }
 
 // Find follows names and positions into a JSON value. It returns nil for what is not there.

@@ -27,6 +27,39 @@ type Record struct {
 	BusyToken string `json:"busyToken,omitempty"`
 	// BusyKeys has every key that it sent, answered or not.
 	BusyKeys []string `json:"busyKeys,omitempty"`
+	// History is set in place of Rounds by the generator's -history.
+	History *History `json:"history,omitempty"`
+}
+
+// What a cluster with a History has.
+const (
+	// SealedJobs is the number of jobs of the root "long". Each paid one cent and finished, and most are sealed.
+	SealedJobs = 40
+	// MovedPayments is the number of payments of one cent under the root "aged". Most have moved to the archive.
+	MovedPayments = 4500
+	// MovingGroup was on its way from MovingFrom to MovingTo.
+	MovingGroup = "payments.0"
+	MovingFrom  = "sink-0"
+	MovingTo    = "sink-3"
+)
+
+// Carrier is a carrier's id and token.
+type Carrier struct {
+	ID    string `json:"id"`
+	Token string `json:"token"`
+}
+
+// History is the carriers and permits that the generator's -history left in use.
+type History struct {
+	// LongRoot is the token of the root "long".
+	LongRoot string `json:"longRoot"`
+	// Aged made the payments of the root "aged".
+	Aged Carrier `json:"aged"`
+	// Held belongs to the root "stops". Its stop waits for HeldPermit, which its child holds.
+	Held       Carrier `json:"held"`
+	HeldPermit string  `json:"heldPermit"`
+	// Spared was rebound with its parent from "birth" to "heir". Release 0.6.0 left it out of its parent's stop.
+	Spared Carrier `json:"spared"`
 }
 
 // Exchange is a call and its answer.
@@ -92,6 +125,25 @@ func Revoke(root string, epoch, waitMs int) Call {
 	return AtAuthority("Revoke", Object{"roots": []any{Epoch(root, epoch)}, "reason": "upgrade test", "waitMs": waitMs})
 }
 
+// StopCarrier stops a carrier, and waits that long for the acknowledgement.
+func StopCarrier(id string, waitMs int) Call {
+	return AtAuthority("RevokeCarrier", Object{"carrier": id, "reason": "upgrade test", "waitMs": waitMs})
+}
+
+// Health asks for the state of every group.
+func Health() Call { return Call{To: Authority, Method: "Cluster/GetHealth", Request: Object{}} }
+
+// Group finds one group in the answer to Health.
+func Group(health Object, name string) any {
+	groups, _ := health["groups"].([]any)
+	for _, group := range groups {
+		if Text(group, "name") == name {
+			return group
+		}
+	}
+	return nil
+}
+
 // AtAuthority is a call of the Authority service.
 func AtAuthority(method string, request Object) Call {
 	return Call{To: Authority, Method: "Authority/" + method, Request: request}
@@ -99,3 +151,12 @@ func AtAuthority(method string, request Object) Call {
 
 // Epoch names one epoch of a root.
 func Epoch(root string, epoch int) Object { return Object{"root": root, "epoch": epoch} }
+
+// StopsIn returns the ids of the stops in the answer to StopCarrier.
+func StopsIn(reply Object) (ids []string) {
+	stops, _ := reply["revocations"].([]any)
+	for _, stop := range stops {
+		ids = append(ids, Text(stop, "root"))
+	}
+	return ids
+}

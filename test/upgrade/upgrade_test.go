@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,12 +29,19 @@ type release struct {
 	needsAdoption bool
 	// partlyChecked counts those of a root's three old rows whose certificate does not cover all fields.
 	partlyChecked uint64
+	// statesCover is set if a bundle's index says how its roots were chosen.
+	statesCover bool
 }
 
 func TestEachReleaseIsTakenOver(t *testing.T) {
 	t.Parallel()
 	for _, r := range []release{
-		{"378a15c", true, 3}, {"0c5f1f9", true, 0}, {"6d30ab2", true, 0}, {"d385cbd3", true, 0}, {"d3020d9e", false, 0},
+		{name: "378a15c", needsAdoption: true, partlyChecked: 3},
+		{name: "0c5f1f9", needsAdoption: true},
+		{name: "6d30ab2", needsAdoption: true},
+		{name: "d385cbd3", needsAdoption: true},
+		{name: "d3020d9e"},
+		{name: "879eaaa3", statesCover: true},
 	} {
 		for _, end := range []string{"stopped", "killed"} {
 			t.Run(r.name+"-"+end, func(t *testing.T) { takeOver(t, r, end) })
@@ -98,10 +106,19 @@ func takeOver(t *testing.T, r release, end string) {
 	}
 }
 
-// verifyOldBundle wants the status 0, once the fields that version 1 did not sign are gone.
+// verifyOldBundle wants a valid bundle, once the fields that version 1 did not sign are gone.
 func (s *site) verifyOldBundle(name string, r release) {
 	s.t.Helper()
 	said, err := s.Run("verify", name, "--trust", "trust.json", "--strip", "signed-"+name)
+	if r.statesCover {
+		// The bundle has two chosen roots, which are not one incident.
+		exit, failed := errors.AsType[*exec.ExitError](err)
+		if !failed || exit.ExitCode() != 3 || !strings.Contains(said, "a list chosen by") ||
+			!strings.Contains(said, "2 of 2 quiescent") || strings.Contains(said, "NOT checked") {
+			s.t.Errorf("verify says: %s (%v)", said, err)
+		}
+		return
+	}
 	if (err != nil) != (r.partlyChecked > 0) {
 		s.t.Errorf("verify says: %s (%v)", said, err)
 	}
@@ -128,7 +145,7 @@ func (s *site) checkExport(root string, rows, partlyChecked uint64) {
 // destroySigningKeys waits until no certificate needs a key, and restarts the nodes with other ones.
 func (s *site) destroySigningKeys() {
 	must.Do(s.t, upgrade.Eventually(func() error {
-		health := s.do(upgrade.Call{To: upgrade.Authority, Method: "Cluster/GetHealth", Request: upgrade.Object{}})
+		health := s.do(upgrade.Health())
 		for _, group := range health["groups"].([]any) {
 			needed, _ := upgrade.Find(group, "signingKeysNeeded").([]any)
 			known := upgrade.Find(group, "signingKeysKnown") == true
@@ -173,7 +190,7 @@ func (s *site) restart() {
 }
 
 func (s *site) repeatExchanges() {
-	if len(s.record.Exchanges) == 0 || len(s.record.Rounds) == 0 {
+	if len(s.record.Exchanges) == 0 || len(s.record.Rounds) == 0 && s.record.History == nil {
 		s.t.Fatal("the record is empty")
 	}
 	for _, exchange := range s.record.Exchanges {
@@ -222,10 +239,11 @@ func missing(method string, old, now any) string {
 	return ""
 }
 
-// mayChange excuses a permit's age, and an outside service's answer in an export. Replays still check that answer.
+// mayChange excuses a permit's age and silence, and an outside service's answer in an export.
+// Replays still check that answer.
 func mayChange(method string, object upgrade.Object, field string) bool {
 	exportedAnswer := method == "Authority/ListAcceptances" && field == "result" && object["service"] == upgrade.Jobs
-	return field == "ageMs" || field == "overdue" || exportedAnswer
+	return field == "ageMs" || field == "silenceMs" || field == "overdue" || exportedAnswer
 }
 
 func (s *site) expect(call upgrade.Call, reason string) upgrade.Object {

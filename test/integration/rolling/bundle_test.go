@@ -18,7 +18,7 @@ import (
 
 func TestAnIncidentIsBundledThroughTheUpgrade(t *testing.T) { fromEachRelease(t, bundlesThroughout) }
 
-func bundlesThroughout(t *testing.T, release string, _ topology.Version) {
+func bundlesThroughout(t *testing.T, release string, released topology.Version) {
 	old, current, file := buildRelease(t, release), localtest.Binary(t), filepath.Join(t.TempDir(), "bundle.zip")
 	f := fleet.Start(t, local.Spec{Release: old, Shards: 1, Services: fleet.StandIns("payments")})
 	f.Root("run", 1, "payments")
@@ -32,17 +32,22 @@ func bundlesThroughout(t *testing.T, release string, _ topology.Version) {
 			t.Fatalf("bundle ended with %v, and did not say %q:\n%s", err, want, output)
 		}
 	}
+	const whole = "every epoch that operator revoked"
+	heldBack := whole
+	if released < topology.SixthVersion {
+		heldBack = "completeness not stated"
+	}
 	// The sink's old nodes hold the version back.
 	for _, node := range f.Nodes("authority") {
 		f.Must(f.Cluster.Upgrade(node))
 		f.Must(f.Cluster.WaitReady(f.Ctx))
 		bundle(old, "1 of 1 quiescent")
-		bundle(current, "completeness not stated")
+		bundle(current, heldBack)
 	}
 	for _, node := range f.Nodes("payments") {
 		f.Must(f.Cluster.Upgrade(node))
 		f.Must(f.Cluster.WaitReady(f.Ctx))
 	}
 	awaitNewVersion(f)
-	bundle(current, "every epoch that operator revoked")
+	bundle(current, whole)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/fleet"
 )
 
@@ -34,8 +35,12 @@ func TestAnEdgeServesTheFifthReleasesNodesAndCallers(t *testing.T) {
 }
 
 func TestNoEffectFailsThroughEdgesWhileTheNodesAreUpgraded(t *testing.T) {
+	fromEachRelease(t, noEffectFailsThroughEdges)
+}
+
+func noEffectFailsThroughEdges(t *testing.T, release string, _ topology.Version) {
 	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, fifthRelease), Shards: 1, Edges: 2, Colocate: true,
+		Release: buildRelease(t, release), Shards: 1, Edges: 2, Colocate: true,
 		Services: fleet.StandIns(fleet.Services...),
 	})
 	traffic := f.TrafficThrough(f.EdgeClient(), len(allNodes(f))+1, time.Millisecond)

@@ -15,17 +15,19 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// The commits of earlier releases. A cluster of the last one upgrades one node at a time.
+// The commits of earlier releases. A cluster of the last two upgrades one node at a time.
 const (
 	secondRelease = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
 	thirdRelease  = "6d30ab2fda43c042e534d952045ce48b4ba59df7"
 	fourthRelease = "d385cbd38c28af9a156e9399e45e574ea7ad92e2"
 	fifthRelease  = "d3020d9e975b64ac1be7d45be51ca9c8436a1310"
+	sixthRelease  = "879eaaa3d3680892be2f0aa03056e8994de93251"
 )
 
 // fromEachRelease runs a test for each release from which a cluster upgrades one node at a time.
 func fromEachRelease(t *testing.T, test func(t *testing.T, release string, version topology.Version)) {
 	t.Run("version 5", func(t *testing.T) { test(t, fifthRelease, topology.FifthVersion) })
+	t.Run("version 6", func(t *testing.T) { test(t, sixthRelease, topology.SixthVersion) })
 }
 
 func run(t *testing.T, dir string, argv ...string) {

@@ -14,7 +14,7 @@ import (
 
 func TestAnUpgradedClusterTakesSharedServices(t *testing.T) { fromEachRelease(t, takesSharedServices) }
 
-func takesSharedServices(t *testing.T, release string, _ topology.Version) {
+func takesSharedServices(t *testing.T, release string, released topology.Version) {
 	f := fleet.Start(t, local.Spec{Release: buildRelease(t, release), Shards: 1, Services: fleet.StandIns("payments")})
 	old := f.Root("old", 1, "payments")[0]
 	for _, node := range f.Cluster.File.Processes() {
@@ -30,7 +30,12 @@ func takesSharedServices(t *testing.T, release string, _ topology.Version) {
 	}
 	f.Commit("payments", fleet.Effect(old, "key"))
 	m := must.Get(topology.New(localtest.Connect(t, f.Cluster.File).Map()))
-	if m.Partitions("payments")[0].SharesLog() || len(m.Partitions("credits")[0].Tenants()) != 2 {
-		t.Error("the added services should share new logs, beside those of the first")
+	// A service from before version 6 keeps logs of its own, so the added services share new logs.
+	firstShares, tenants := false, 2
+	if released >= topology.SixthVersion {
+		firstShares, tenants = true, 3
+	}
+	if m.Partitions("payments")[0].SharesLog() != firstShares || len(m.Partitions("credits")[0].Tenants()) != tenants {
+		t.Errorf("the added services should be in logs of %d services", tenants)
 	}
 }

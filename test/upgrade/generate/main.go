@@ -5,6 +5,9 @@
 // It writes OUT-stopped.tar.gz, where the work is checkpointed and the nodes got SIGTERM, and OUT-killed.tar.gz,
 // where more work is only in the log and the nodes got SIGKILL under load. With -archive the cluster has an archive,
 // which is packed too, and its ended roots have left the nodes.
+//
+// With -history it writes only OUT.tar.gz: a killed cluster with an archive, stops, seals, moved rows and a move under
+// way. That needs release 0.6.0 or later.
 package main
 
 import (
@@ -31,7 +34,7 @@ const checkpointAge = 40 * time.Second
 // archiveAge is several times what an ended root takes to leave the nodes.
 const archiveAge = 30 * time.Second
 
-const description = `{"version": 1, "dataDir": "data", "firstPort": %d, "shards": 2, "archive": %s,
+const description = `{"version": 1, "dataDir": "data", "firstPort": %d, "shards": 2, %s
  "machines": [{"host": "127.0.0.1", "cores": 2}],
  "services": [{"name": "payments", "handler": "payments", "partitions": 2},
               {"name": "jobs", "external": true, "partitions": 1}]}`
@@ -40,11 +43,12 @@ func main() {
 	program := flag.String("program", "", "the released `program`")
 	out := flag.String("out", "", "the `prefix` of the files to write")
 	archives := flag.Bool("archive", false, "give the cluster an archive")
+	history := flag.Bool("history", false, "pack stops, seals, moved rows and a move under way")
 	flag.Parse()
 	if *program == "" || *out == "" {
 		log.Fatal("give -program and -out")
 	}
-	generate(must.Get(filepath.Abs(*program)), *out, *archives)
+	generate(must.Get(filepath.Abs(*program)), *out, *archives || *history, *history)
 }
 
 func check(err error) {
@@ -53,17 +57,20 @@ func check(err error) {
 	}
 }
 
-func generate(program, out string, archives bool) {
+func generate(program, out string, archives, history bool) {
 	scratch := must.Get(os.MkdirTemp("", "rootfence-upgrade"))
 	defer os.RemoveAll(scratch)
 	ports, claim, err := local.ClaimPorts(64)
 	check(err)
 	defer claim.Close()
-	archive, setting := filepath.Join(scratch, upgrade.ArchiveDir), "null"
+	archive, settings := filepath.Join(scratch, upgrade.ArchiveDir), ""
 	if archives {
-		setting = fmt.Sprintf(`{"location": %q, "afterMs": 1000}`, archive)
+		settings = fmt.Sprintf(`"archive": {"location": %q, "afterMs": 1000},`, archive)
 	}
-	described := fmt.Appendf(nil, description, ports.First, setting)
+	if history {
+		settings += fmt.Sprintf(`"manifestLimit": %d,`, manifestLimit)
+	}
+	described := fmt.Appendf(nil, description, ports.First, settings)
 	check(os.WriteFile(filepath.Join(scratch, "description.json"), described, 0o600))
 	must.Get((&upgrade.Cluster{Dir: scratch, Program: program}).Run("init", "description.json", "--out", "cluster"))
 	cluster := must.Get(upgrade.Open(filepath.Join(scratch, "cluster"), program))
@@ -77,6 +84,11 @@ func generate(program, out string, archives bool) {
 	}
 
 	check(cluster.Start())
+	if history {
+		w.history()
+		check(w.pack(out + ".tar.gz"))
+		return
+	}
 	w.round("early")
 	w.awaitArchive()
 	time.Sleep(checkpointAge)
