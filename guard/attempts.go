@@ -55,9 +55,9 @@ func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 	}, err
 }
 
-// isQuiet reports that the permit's holder has let more than one heartbeat pass.
+// isQuiet reports that the permit's holder has missed a heartbeat. Its first check is due only at the second beat.
 func isQuiet(permit *apiv1.Permit) bool {
-	return time.Duration(permit.SilenceMs)*time.Millisecond >= heartbeatInterval*4/3
+	return time.Duration(permit.SilenceMs)*time.Millisecond >= 2*heartbeatInterval+heartbeatInterval/3
 }
 
 // upstream returns where the attempt's request goes, as the sink will see it.

@@ -47,7 +47,7 @@ type Attempt struct {
 	Traits traits.Traits
 	// HolderState is for a Resolver: ident.HolderAlive, ident.HolderSilent or ident.HolderStopped.
 	HolderState string
-	// Quiet says that its holder has not been heard for 0.4 s. That proves nothing: the holder may still be at work.
+	// Quiet says that its holder has not been heard for 0.7 s. That proves nothing: the holder may still be at work.
 	Quiet bool
 	// Awaited is for a Resolver: the root is fenced, and its revoke waits for this attempt.
 	Awaited bool

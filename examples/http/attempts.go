@@ -14,7 +14,14 @@ type finding struct {
 	Body        string `json:"body,omitempty"`
 	// Finished declares that the handler has returned, so that no revoke need wait for a proxy that has died.
 	Finished bool `json:"finished,omitempty"`
+	// JobURL is where the status of the request's job is. NoJob declares that no job of the request runs.
+	// With neither, the proxy keeps the permit of a request that may have started a job open.
+	JobURL string `json:"jobUrl,omitempty"`
+	NoJob  bool   `json:"noJob,omitempty"`
 }
+
+// jobHeader is the header in which the API names a job, as in the service's --job-url.
+const jobHeader = "Operation-Location"
 
 // attempts records each attempt from before its handler's first write until after its last.
 // A real API keeps this in its database, as durable as its data.
@@ -45,7 +52,7 @@ func (a *attempts) finish(id string, ended finding) {
 
 // track runs a request unless its attempt is void. The attempt is "open" until the handler has returned,
 // since "committed" lets a revoke be acknowledged, and no write may follow that.
-// An API that works on after its answer must say "open" until that work has ended too.
+// A handler that has returned may have left a job running, so only startsNoJob denies one.
 func (a *attempts) track(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		id := r.Header.Get("Rootfence-Attempt")
@@ -57,19 +64,37 @@ func (a *attempts) track(next http.Handler) http.Handler {
 			http.Error(w, "the attempt is void", http.StatusServiceUnavailable)
 			return
 		}
+		answer := &recorder{ResponseWriter: w, status: http.StatusOK}
 		// A handler that panics or fails has finished, with some of its writes perhaps made.
 		ended := finding{Outcome: "unknown"}
-		defer func() { a.finish(id, ended) }()
-		answer := &recorder{ResponseWriter: w, status: http.StatusOK}
+		defer func() {
+			ended.JobURL, ended.NoJob = w.Header().Get(jobHeader), answer.noJob
+			a.finish(id, ended)
+		}()
 		next.ServeHTTP(answer, r)
 		if answer.status >= http.StatusInternalServerError {
 			return
 		}
-		ended = finding{"committed", answer.status, w.Header().Get("Content-Type"), answer.body.String(), true}
-		if answer.status > http.StatusSeeOther { // A handler that has acted may redirect with 301 to 303.
+		ended = finding{
+			Outcome: "committed", Status: answer.status, ContentType: w.Header().Get("Content-Type"),
+			Body: answer.body.String(), Finished: true,
+		}
+		// A handler that has acted may redirect with 301 to 303.
+		// The proxy records a status that proves no refusal, such as 406, as unknown.
+		if answer.status > http.StatusSeeOther {
 			ended.Outcome = "refused"
 		}
 	})
+}
+
+// startsNoJob marks a handler that has done all of its work when it returns.
+func startsNoJob(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if answer, isTracked := w.(*recorder); isTracked {
+			answer.noJob = true
+		}
+		next(w, r)
+	}
 }
 
 // resolve tells what became of an attempt. If it has not begun, it makes sure that it never does.
@@ -88,6 +113,7 @@ type recorder struct {
 	http.ResponseWriter
 	status int
 	body   strings.Builder
+	noJob  bool
 }
 
 func (r *recorder) WriteHeader(status int) {

@@ -38,3 +38,22 @@ func TestAnAttemptIsFoundOnlyOnceItsHandlerHasReturned(t *testing.T) {
 	}
 	expect("b", "failed")
 }
+
+func TestOnlyAMarkedHandlerDeniesAJob(t *testing.T) {
+	record := newAttempts()
+	plain := func(http.ResponseWriter, *http.Request) {}
+	for attempt, c := range map[string]struct {
+		handler http.HandlerFunc
+		jobURL  string
+		noJob   bool
+	}{
+		"marked":   {startsNoJob(plain), "", true},
+		"unmarked": {plain, "", false},
+		"job":      {func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(jobHeader, "/7") }, "/7", false},
+	} {
+		call(record.track(c.handler), "Rootfence-Attempt", attempt)
+		if got, _ := record.claim(attempt, "failed"); got.JobURL != c.jobURL || got.NoJob != c.noJob {
+			t.Errorf("the %s handler is found as %+v", attempt, got)
+		}
+	}
+}

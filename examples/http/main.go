@@ -78,8 +78,8 @@ func main() {
 		log.Fatal("ORDERS_KEY is not set; set it to the key that callers must have")
 	}
 	s, api := &shop{orders: []order{}}, http.NewServeMux()
-	api.HandleFunc("POST /orders", s.create)
-	api.HandleFunc("GET /orders", s.list)
+	api.HandleFunc("POST /orders", startsNoJob(s.create))
+	api.HandleFunc("GET /orders", startsNoJob(s.list))
 
 	record, routes := newAttempts(), http.NewServeMux()
 	routes.Handle("/", crashOnRequest(record.track(api)))

@@ -23,7 +23,7 @@ import (
 // any proxy of the service can follow it. A path is all that is kept, so the credential goes only to the upstream.
 
 const (
-	// startedRef is the reference of a 202 at a service that follows no jobs, if its permit keeps the answer.
+	// startedRef is the reference of a 202 at a service that follows no jobs.
 	startedRef = externalref.Started
 	// presumedMark begins the private part of a presumed job's reference. Release 0.4.0 would end such a job at a 404.
 	// It takes this for a bad escape in the path, and so leaves the job to an upgraded leader.
@@ -136,9 +136,21 @@ func (r *rules) jobTarget(path string) (*url.URL, error) {
 	return below(r.upstream.URL, u)
 }
 
-// followJob asks once, with the tenant's headers.
+// followJob returns the outcome of the job that an attempt waits for, or ident.Open.
+func (r *rules) followJob(ctx context.Context, j job, attempt string, to addressee) (ident.Outcome, error) {
+	name := j.path + " " + url.Values(to.tenant).Encode()
+	outcome, err := r.jobEnds.await(name, attempt, func() (ident.Outcome, error) {
+		return r.pollJob(ctx, j, to.tenant.Clone())
+	})
+	if j.presumed && outcome == ident.Refused {
+		return ident.Unknown, nil // That may be another job with the same id.
+	}
+	return outcome, err
+}
+
+// pollJob asks once, with the tenant's headers.
 // Only a 200 with a status that the owner has named as final ends a job.
-func (r *rules) followJob(ctx context.Context, j job, header http.Header) (ident.Outcome, error) {
+func (r *rules) pollJob(ctx context.Context, j job, header http.Header) (ident.Outcome, error) {
 	target, err := r.jobTarget(j.path)
 	if err != nil {
 		return ident.Open, err
@@ -165,11 +177,7 @@ func (r *rules) followJob(ctx context.Context, j job, header http.Header) (ident
 		return ident.Open, fmt.Errorf("the job's URL did not answer with JSON of up to %d bytes with the field %q%s",
 			outbound.MaxAnswer, r.jobs.Field, j.advice())
 	}
-	outcome := r.outcomeOf(found)
-	if j.presumed && outcome == ident.Refused {
-		return ident.Unknown, nil // That may be another job with the same id.
-	}
-	return outcome, nil
+	return r.outcomeOf(found), nil
 }
 
 func (j job) advice() string {
@@ -183,8 +191,11 @@ func (j job) advice() string {
 // Missing fields prove nothing, since the agent may have chosen the answer's format and its fields.
 // No question can tell a plain resource from a job that is not listed yet, so none is asked.
 func (r *rules) mayHideJob(seen fields) bool {
-	return strings.Contains(r.jobs.Url, "{") && r.outcomeOf(seen) == ident.Open
+	return r.fieldsNameJob() && r.outcomeOf(seen) == ident.Open
 }
+
+// fieldsNameJob is false where a header names a job, and where no job is followed.
+func (r *rules) fieldsNameJob() bool { return strings.Contains(r.jobs.GetUrl(), "{") }
 
 // startsNoJob reports a call of which the owner has said that.
 func (r *rules) startsNoJob(call string) bool { return callpattern.Find(r.jobs.Never, call) != "" }
@@ -205,31 +216,6 @@ func (r *rules) startedNoJob(attempt guard.Attempt) bool {
 	})
 }
 
-// followFound returns the outcome of an attempt that a resolver calls committed. That may only mean that
-// its handler has returned, so a job that the found answer shows must have ended too.
-func (r *rules) followFound(
-	ctx context.Context, found finding, attempt guard.Attempt, header http.Header,
-) (ident.Outcome, error) {
-	seen, _ := readFields(strings.NewReader(found.Body), "", r.jobFields())
-	path, missing := r.pathIn(seen, r.upstream.URL)
-	method, _, _ := strings.Cut(attempt.Operation, " ")
-	// Where fields name a job, an answer that would do without one is no proof of one.
-	onlyPresumed := strings.Contains(r.jobs.Url, "{") && outcomeWithoutJob(attempt.ExternalRef) != ident.Open
-	certain := found.Status == http.StatusAccepted || externalref.IsUnfollowed(attempt.ExternalRef) && !onlyPresumed
-	// A finding with no answer is the resolver's own word that any job has ended.
-	hasAnswer := found.Status != 0 || found.Body != ""
-	presumed := hasAnswer && r.mayHideJob(seen) && !guard.IsReadMethod(method) && !r.startedNoJob(attempt)
-	switch final := r.outcomeOf(seen); {
-	case certain && final != ident.Open:
-		return final, nil
-	case !certain && !presumed:
-		return ident.Committed, nil
-	case missing != nil:
-		return ident.Open, fmt.Errorf("the resolver's answer shows a job that cannot be followed: %w", missing)
-	}
-	return r.followJob(ctx, job{path: path, presumed: !certain, done: !certain}, header)
-}
-
 // jobFields returns the names of the status's field and of those in the job's URL.
 func (r *rules) jobFields() []string {
 	names := []string{r.jobs.Field}
@@ -242,7 +228,7 @@ func (r *rules) jobFields() []string {
 // pathIn returns the path and query of the status of the job that an answer's fields name.
 func (r *rules) pathIn(found fields, request *url.URL) (path string, err error) {
 	where := r.jobs.Url
-	if !strings.Contains(where, "{") {
+	if !r.fieldsNameJob() {
 		return "", fmt.Errorf("only its %s header could name the job", where)
 	}
 	path = jobField.ReplaceAllStringFunc(where, func(field string) string {

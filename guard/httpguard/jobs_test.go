@@ -277,7 +277,8 @@ func TestAResolverCannotDenyASuccessThatTheProxySaw(t *testing.T) {
 	settings.Jobs.Refused = []string{"rejected"}
 	r.set(t, settings)
 	for last, want := range map[string]string{
-		`{"outcome": "committed"}`: "committed", `{"outcome": "committed", "body": "{\"id\": 1}"}`: "unknown",
+		`{"outcome": "committed", "noJob": true}`:         "committed",
+		`{"outcome": "committed", "body": "{\"id\": 1}"}`: "unknown",
 	} {
 		found.Store(`{"outcome": "failed"}`)
 		root := r.root(t)
@@ -516,7 +517,10 @@ func TestAnAnswerThatTheResolverFindsStillStartsItsJob(t *testing.T) {
 			t.Errorf("the retry got %v", a)
 		}
 	}
-	r.checkLedger(t, lose("/jobs/{id}", 0, ""), "committed")
+	bare := lose("/jobs/{id}", 0, "")
+	isHeld(bare)
+	found.Store(`{"outcome": "committed", "noJob": true}`)
+	r.checkLedger(t, bare, "committed")
 	root := lose("/jobs/{id}", http.StatusCreated, "made")
 	isHeld(root)
 	plain := followingJobs("/jobs/{id}")

@@ -67,16 +67,11 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 		if x.outcomeOf(x.seen.fields) != ident.Open && x.answer.status == http.StatusOK {
 			return result // It shows a job that is over.
 		}
-		// Without the list, the read counts as a job.
+		// A poll is followed like any job, since nothing shows that it did not start the next one.
+		// The list only helps to find the URL of a job that the answer does not name.
 		open, _ = x.guard.OpenAttempts(ctx, attempt.Carrier.Birth.Name())
 	}
 	started, err := x.findJob(attempt.Carrier, slices.Concat(open, x.openBefore))
-	if x.isPoll(attempt, started.path, open) {
-		if result.Kind == guard.Started {
-			result.Kind = guard.Done
-		}
-		return result
-	}
 	alone := guard.Classify(guard.Observation{Kind: result.Kind, Status: result.Status, Read: x.call.effect.Read}, nil)
 	started.presumed, started.done = !certain, alone.Outcome == ident.Committed && x.ended
 	started.redirected = result.Kind == guard.Done && alone.Outcome == ident.Unknown && x.ended
@@ -101,25 +96,15 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 	return result
 }
 
-// hasJobHeader leaves out a Location that only says where to send the same request.
 func (x *exchange) hasJobHeader() bool {
-	status := x.answer.status
-	movesRequest := status == http.StatusTemporaryRedirect || status == http.StatusPermanentRedirect ||
-		x.call.effect.Read && status/100 == 3
-	return len(x.seen.jobHeader) > 0 && (!movesRequest || !strings.EqualFold(x.jobs.Url, "Location"))
+	return len(x.seen.jobHeader) > 0 && x.headerMayNameJob(x.answer.status, x.call.effect.Read)
 }
 
-// isPoll reports a read that asked for the status of a job whose open permit holds the same revoke. named is the path
-// of the job in its answer, or "". A rebound carrier's read is none: its own attempt is not among its birth root's.
-// The answer must name that very job, since one with a parameter more may be another.
-func (x *exchange) isPoll(own guard.Attempt, named string, open []guard.Attempt) bool {
-	answered, err := url.ParseRequestURI(cmp.Or(named, x.hop.asked.RequestURI()))
-	return err == nil && hasAttempt(open, own) &&
-		slices.ContainsFunc(open, func(a guard.Attempt) bool {
-			started, isJob := jobOf(a.ExternalRef)
-			return isJob && a.Carrier.Birth == own.Carrier.Birth && isSameTenant(a.VoidScope, own.VoidScope) &&
-				started.isAskedBy(x.hop.asked) && isSameTarget(started.path, answered)
-		})
+// headerMayNameJob is false for a Location that only says where to send the same request.
+func (r *rules) headerMayNameJob(status int, read bool) bool {
+	movesRequest := status == http.StatusTemporaryRedirect || status == http.StatusPermanentRedirect ||
+		read && status/100 == 3
+	return !movesRequest || !strings.EqualFold(r.jobs.Url, "Location")
 }
 
 // isAskedBy lets the request have more parameters, such as how long to wait.
@@ -173,7 +158,7 @@ func (x *exchange) findJob(carrier ident.Carrier, open []guard.Attempt) (job, er
 // namedPath returns the path and query of the job's status, below the upstream's base URL.
 func (x *exchange) namedPath() (path string, err error) {
 	where := x.jobs.Url
-	if !strings.Contains(where, "{") {
+	if !x.fieldsNameJob() {
 		if len(x.seen.jobHeader) != 1 {
 			return "", fmt.Errorf("the answer does not have one %s header", where)
 		}

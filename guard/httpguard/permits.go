@@ -47,6 +47,8 @@ type addressee struct {
 	tenant                http.Header
 	// rest is the call from its byte surelyKept on, if its operation may have been shortened, or "".
 	rest string
+	// ranged says that the request had a Range.
+	ranged bool
 }
 
 // upstreamField stands beside the tenant's headers, whose names are never in lower case. An earlier release would
@@ -58,12 +60,17 @@ const (
 	surelyKept = limits.Operation - utf8.UTFMax
 	// restMark begins the value of upstreamField that has the rest.
 	restMark = "rest:"
+	// rangedValue comes after the rest, where release 0.6.0 does not look.
+	rangedValue = "range"
 )
 
 func (a addressee) String() string {
 	fields := url.Values{upstreamField: {a.fingerprint, a.identity}}
 	if a.rest != "" {
 		fields.Add(upstreamField, restMark+a.rest)
+	}
+	if a.ranged {
+		fields.Add(upstreamField, rangedValue)
 	}
 	maps.Copy(fields, a.tenant)
 	return fields.Encode()
@@ -77,6 +84,7 @@ func addresseeOf(voidScope string) (addressee, error) {
 	if rest, isRest := strings.CutPrefix(at[2], restMark); isRest {
 		a.rest = rest
 	}
+	a.ranged = slices.Contains(at[2:], rangedValue)
 	return a, err
 }
 
@@ -85,8 +93,7 @@ func isSameTenant(voidScope, other string) bool {
 	own := func(scope string) string {
 		a, _ := addresseeOf(scope)
 		maps.DeleteFunc(a.tenant, func(name string, _ []string) bool { return choosesVersion(name) })
-		a.rest = ""
-		return a.String()
+		return addressee{fingerprint: a.fingerprint, identity: a.identity, tenant: a.tenant}.String()
 	}
 	return own(voidScope) == own(other)
 }
@@ -108,6 +115,7 @@ func (r *rules) bind(e *guard.Effect, c *call) {
 		e.Traits.Outlasts = traits.Job
 	}
 	private := addressee{fingerprint: r.fingerprint, identity: r.identity, tenant: r.headers.ofQuestions(c.header)}
+	private.ranged = c.header.Get("Range") != ""
 	if r.jobs != nil && len(e.Operation) > surelyKept {
 		private.rest = e.Operation[surelyKept:]
 	}
@@ -174,8 +182,11 @@ func (r *rules) decide(
 	if answered != ident.Open && r.jobs != nil && r.startedNoJob(attempt) {
 		return guard.Resolution{Outcome: answered}, nil
 	}
-	if started, isJob := jobOf(attempt.ExternalRef); isJob && r.jobs != nil {
-		outcome, err := r.followJob(ctx, started, to.tenant.Clone())
+	if started, isJob := jobOf(attempt.ExternalRef); isJob {
+		if r.jobs == nil {
+			return guard.Resolution{}, errNoJobRules
+		}
+		outcome, err := r.followJob(ctx, started, attempt.ID, to)
 		return guard.Resolution{Outcome: outcome}, err
 	}
 	// A permit with no scope may be that of the service's own guard, which the upstream's resolver cannot stop.
@@ -187,13 +198,13 @@ func (r *rules) decide(
 	if err != nil {
 		return guard.Resolution{}, err
 	}
-	resolution := r.resolver.resolution(found, attempt, !keepsAnswer)
+	resolution := r.resolver.resolution(found, attempt, to, !keepsAnswer)
 	didNothing := slices.Contains([]ident.Outcome{ident.Failed, ident.Refused, ident.NotProcessed}, resolution.Outcome)
 	if answered != ident.Open && didNothing {
 		return guard.Resolution{}, errDenied
 	}
-	if resolution.Outcome == ident.Committed && r.jobs != nil {
-		resolution.Outcome, err = r.followFound(ctx, found, attempt, to.tenant.Clone())
+	if resolution.Outcome != ident.Failed && resolution.Outcome != ident.Open {
+		resolution.Outcome, err = r.followFound(ctx, found, resolution.Outcome, attempt, to)
 	}
 	return resolution, err
 }

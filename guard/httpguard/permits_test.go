@@ -209,10 +209,14 @@ func TestWhatStartsAJob(t *testing.T) {
 				t.Fatalf("got %v, want %s", a, c.first)
 			}
 			if c.end != "" {
-				// The agent's own polls, at any proxy, are no jobs.
+				// The agent's own polls, at any proxy, may have started jobs, and end as the job does.
+				polled := "committed"
+				if c.end == "rejected" {
+					polled = "refused"
+				}
 				for _, proxy := range r.proxies {
 					a := request{line: "GET /jobs/7?code=sesame&wait=1", token: root.Token}.send(t, proxy, "")
-					if want = append(want, "committed"); a.status != http.StatusAccepted || a.outcome() != "committed" {
+					if want = append(want, polled); a.status != http.StatusAccepted || a.outcome() != "open" {
 						t.Errorf("a poll got %v", a)
 					}
 				}

@@ -2,11 +2,12 @@ package httpguard
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
@@ -36,8 +37,12 @@ type finding struct {
 	Status      int    `json:"status"`
 	ContentType string `json:"contentType"`
 	Body        string `json:"body"`
-	// Finished is the resolver's declaration that it finds a request only once all of its work has ended.
+	// Finished is the resolver's declaration that it finds a request only once its handler has made its last write.
+	// It says nothing about a job.
 	Finished bool `json:"finished"`
+	// JobURL is where the status of the request's job is. NoJob says that it started none, or that its job has ended.
+	JobURL string `json:"jobUrl"`
+	NoJob  bool   `json:"noJob"`
 }
 
 // mustAwaitHolder reports that a finding does not count yet, since the attempt's holder may be reading the answer.
@@ -54,33 +59,54 @@ func (f finding) mustAwaitHolder(attempt guard.Attempt) bool {
 	return true
 }
 
-// resolution returns what a finding means. With needsAnswer, replays get the answer that it has.
-func (r *resolver) resolution(found finding, attempt guard.Attempt, needsAnswer bool) guard.Resolution {
-	resolution := guard.Resolution{Outcome: ident.ParseOutcome(found.Outcome)}
+// outcome is the resolver's word, unless the same answer would have left the outcome in doubt had it arrived.
+func (f finding) outcome(attempt guard.Attempt) ident.Outcome {
+	said, kind := ident.ParseOutcome(f.Outcome), guard.KindOfStatus(f.Status)
+	if said != ident.Committed && said != ident.Refused {
+		return said
+	}
+	arrived := guard.Classify(guard.Observation{Kind: kind, Status: f.Status, Read: isRead(attempt)}, nil)
+	if arrived.Outcome == ident.Unknown || said == ident.Refused && kind == guard.DoubtfulFailure {
+		return ident.Unknown
+	}
+	return said
+}
+
+// resolution returns what a finding means if no job runs. With needsAnswer, replays get the answer that it has.
+func (r *resolver) resolution(found finding, attempt guard.Attempt, to addressee, needsAnswer bool) guard.Resolution {
 	if found.mustAwaitHolder(attempt) {
 		return guard.Resolution{Outcome: ident.Open}
 	}
-	if !needsAnswer {
-		return resolution
-	}
-	if resolution.Outcome == ident.Refused && guard.KindOfStatus(found.Status) == guard.SendAgain {
+	resolution := guard.Resolution{Outcome: found.outcome(attempt)}
+	switch said := ident.ParseOutcome(found.Outcome); {
+	case !needsAnswer:
+	case said == ident.Refused && guard.KindOfStatus(found.Status) == guard.SendAgain:
 		// Had this answer arrived, it would have freed the key. A replay of a 307 would not even have its location.
-		return guard.Resolution{Outcome: ident.NotProcessed}
-	}
-	if resolution.Outcome == ident.Committed || resolution.Outcome == ident.Refused && found.Status != 0 {
-		lost := answer{
-			status: cmp.Or(found.Status, http.StatusOK), header: http.Header{}, body: spool.Of([]byte(found.Body)),
-		}
-		if r.listsHaveChanged {
-			lost.listChanges = unknownChanges
-		}
-		if found.ContentType != "" {
-			lost.header.Set("Content-Type", found.ContentType)
-		}
-		lost.withheld = r.credential.MaskSecrets(lost.body.Head())
-		resolution.Result.Body = lost.kept()
+		resolution.Outcome = ident.NotProcessed
+	case said == ident.Committed, said == ident.Refused:
+		resolution.Result.Body = r.kept(found, to)
 	}
 	return resolution
+}
+
+// kept returns what a receipt keeps of a found answer, or nil if a replay could be wrong or show a secret.
+func (r *resolver) kept(found finding, to addressee) []byte {
+	lost := answer{status: found.Status, header: http.Header{}, body: spool.Of([]byte(found.Body))}
+	if r.listsHaveChanged {
+		lost.listChanges = unknownChanges
+	}
+	if found.ContentType != "" {
+		lost.header.Set("Content-Type", found.ContentType)
+	}
+	// The API may have been asked for a wider range than the agent's, and a finding does not say which bytes it has.
+	isPart := found.Status == http.StatusPartialContent || to.ranged && found.Status < http.StatusMultipleChoices
+	// JSON carries only text. Other bytes, such as a compressed body's, arrive as replacement characters.
+	isMangled := strings.ContainsRune(found.Body, utf8.RuneError)
+	if found.Status == 0 || isPart || isMangled || needsDecoding(lost.header) {
+		return nil
+	}
+	lost.withheld = r.credential.MaskSecrets(lost.body.Head())
+	return lost.kept()
 }
 
 // ask asks with the tenant's headers.

@@ -44,6 +44,7 @@ type rules struct {
 	// resolver and jobs may be nil.
 	resolver *resolver
 	jobs     *apiv1.Jobs
+	jobEnds  jobEnds
 	// place stands for the upstream. It is empty for the one that the service's configuration began with.
 	place string
 	// moved says that the service has had an upstream at another place.

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 )
 
 // maxHead is longer than the start of an S3 error, up to its code.
@@ -35,7 +34,7 @@ func (x *exchange) watch(response *http.Response) *sighting {
 	s.jobHeader = slices.Clone(response.Header.Values(x.jobs.Url))
 	names := x.jobFields()
 	// A read's answer describes a job only with a 202, and the job's header is all that another answer is judged by.
-	isJobs := strings.Contains(x.jobs.Url, "{") && (!x.call.effect.Read || response.StatusCode == http.StatusAccepted)
+	isJobs := x.fieldsNameJob() && (!x.call.effect.Read || response.StatusCode == http.StatusAccepted)
 	if !isJobs && (s.jobHeader == nil || !x.call.effect.Read) {
 		return s
 	}

@@ -177,7 +177,7 @@ func (s *tenants) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case !isFirst:
 		fmt.Fprint(w, `{"outcome": "failed", "state": "done"}`)
 	case s.finished.Load():
-		fmt.Fprint(w, `{"outcome": "committed", "state": "done"}`)
+		fmt.Fprint(w, `{"outcome": "committed", "noJob": true, "state": "done"}`)
 	default:
 		fmt.Fprint(w, `{"outcome": "open", "state": "running"}`)
 	}
