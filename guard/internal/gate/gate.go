@@ -146,8 +146,29 @@ func Key(header http.Header) (string, error) {
 			return "", reason.Invalid.Errorf(`%s starts with a quote but is not one quoted string; send "KEY" or KEY`,
 				KeyHeader)
 		}
+	} else if isRepeated(key) {
+		return "", reason.Invalid.Errorf("%s has one key several times, as when a repeated header is joined; "+
+			"send it once, or put the whole in quotes if the commas are a part of the key", KeyHeader)
 	}
 	return key, limits.Text(KeyHeader, key, limits.Key)
+}
+
+// isRepeated reports equal values that are joined by commas. HTTP gives those the meaning of several lines.
+func isRepeated(value string) bool {
+	if !strings.Contains(value, ",") || len(value) > limits.Key {
+		return false
+	}
+	parts := strings.Split(value, ",")
+	for i := range parts {
+		parts[i] = strings.TrimSpace(parts[i])
+	}
+	// The key itself may have commas, and so take several parts.
+	for width := 1; width <= len(parts)/2; width++ {
+		if len(parts)%width == 0 && slices.Equal(parts[width:], parts[:len(parts)-width]) {
+			return true
+		}
+	}
+	return false
 }
 
 // unquote reads what follows an opening quote. Only \" and \\ are escapes.

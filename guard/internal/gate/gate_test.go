@@ -2,6 +2,7 @@ package gate_test
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"testing/synctest"
 
@@ -49,4 +50,12 @@ func TestAbandonedCallsAreBoundedByTheirSize(t *testing.T) {
 		close(sink.closed)
 		g.Close()
 	})
+}
+
+func TestAKeyThatIsRepeatedOnOneLineIsRefused(t *testing.T) {
+	for value, want := range map[string]string{"k1, k1": "", "k,k, k": "", "a,b, a,b": "", "a,b": "a,b", `"1,1"`: "1,1"} {
+		if got, err := gate.Key(http.Header{gate.KeyHeader: {value}}); got != want || (err == nil) != (want != "") {
+			t.Errorf("%s gave %q, %v", value, got, err)
+		}
+	}
 }
