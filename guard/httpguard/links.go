@@ -25,7 +25,9 @@ var (
 	locationHeaders = []string{"Location", "Content-Location", "Operation-Location", "Azure-Asyncoperation"}
 	// linkTarget also takes what is inside a quoted parameter, as the parsers of many clients do.
 	linkTarget = regexp.MustCompile(`<[^>]*>`)
-	linkStart  = regexp.MustCompile(`^\s*(<|$)`)
+	// refreshTarget has the URL of a Refresh header between the text around it.
+	refreshTarget = regexp.MustCompile(`(?i)^([\d.\s]+[;,]\s*(?:url\s*=\s*)?['"]?)([^'"]+)(.*)$`)
+	linkStart     = regexp.MustCompile(`^\s*(<|$)`)
 )
 
 // bases are the URLs by which the upstream knows what the proxy serves at "/". The first is the upstream's own.
@@ -93,6 +95,38 @@ func (b bases) leadToProxy(header http.Header, request *url.URL) {
 	if refresh := header["Refresh"]; refresh != nil {
 		header["Rootfence-Refresh"] = refresh
 		delete(header, "Refresh")
+	}
+}
+
+// leadBaseToProxy is leadToProxy for a caller that has no token to lose. A URL outside the base leads where it did.
+func (b bases) leadBaseToProxy(header http.Header, request *url.URL) {
+	lead := func(reference string) string {
+		if path := b.pathAtProxy(reference, request); path != outsidePath {
+			return path
+		}
+		named, err := url.Parse(reference)
+		if err != nil || named.IsAbs() {
+			return reference
+		}
+		// The caller would resolve this against the proxy's URL.
+		whole := request.ResolveReference(named)
+		whole.User = nil
+		return whole.String()
+	}
+	for _, name := range locationHeaders {
+		for i, value := range header[name] {
+			header[name][i] = lead(value)
+		}
+	}
+	for i, value := range header["Link"] {
+		header["Link"][i] = linkTarget.ReplaceAllStringFunc(value, func(target string) string {
+			return "<" + lead(target[1:len(target)-1]) + ">"
+		})
+	}
+	for i, value := range header["Refresh"] {
+		if parts := refreshTarget.FindStringSubmatch(value); parts != nil {
+			header["Refresh"][i] = parts[1] + lead(parts[2]) + parts[3]
+		}
 	}
 }
 

@@ -47,6 +47,23 @@ type passing struct {
 	passage *gate.Passage
 	// refusal is why the request was not sent after all, or nil.
 	refusal error
+	// brokenOff is why the rest of its body was not sent, or nil.
+	brokenOff atomic.Pointer[error]
+}
+
+// confirmedBody gives out each part of a request, and its end, only while the request may still pass.
+// Its caller chooses how slowly the body comes, and so could otherwise act long after a suspension.
+type confirmedBody struct {
+	io.ReadCloser
+	confirm func() error
+}
+
+func (b confirmedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if refusal := b.confirm(); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
 }
 
 // RoundTrip bounds the time from the request's last byte until the answer begins.
@@ -63,6 +80,13 @@ func (u *passing) RoundTrip(request *http.Request) (*http.Response, error) {
 			if timeout.Reset(u.timeout); answered.Load() {
 				timeout.Stop()
 			}
+		}}
+		request.Body = confirmedBody{request.Body, func() error {
+			err := u.passage.Confirm(ctx)
+			if err != nil {
+				u.brokenOff.Store(&err)
+			}
+			return err
 		}}
 	}
 	response, err := u.upstream.RoundTripIf(request, func() error {
@@ -135,7 +159,7 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 			},
 			ModifyResponse: func(answer *http.Response) error {
 				removeOneHop(answer.Header)
-				h.bases.leadToProxy(answer.Header, target)
+				h.bases.leadBaseToProxy(answer.Header, target)
 				if withheld = h.maskUnfenced(answer, asked); withheld != nil {
 					return withheld
 				}
@@ -147,6 +171,9 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 				failure = reason.OutcomeUnknown.Errorf("the API gave no answer, and the request may have taken effect")
 				if transport.refusal != nil {
 					failure = transport.refusal
+				} else if why := transport.brokenOff.Load(); why != nil {
+					failure = reason.OutcomeUnknown.Errorf("the request was broken off, and the API may have acted "+
+						"on the part that it got: %v", *why)
 				} else if scan.found.Load() {
 					failure = errTokenInBody
 				} else if withheld != nil {

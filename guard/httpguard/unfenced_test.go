@@ -3,6 +3,7 @@ package httpguard_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -70,6 +71,52 @@ func TestObserveModeKeepsWhatAnS3ClientHasSigned(t *testing.T) {
 		response.Body.Close()
 		if !strings.Contains(string(body), c.want) {
 			t.Errorf("%v got %s", c, body)
+		}
+	}
+}
+
+func TestTheEndOfObserveModeBreaksOffAnUpload(t *testing.T) {
+	t.Parallel()
+	began, ended := make(chan struct{}), make(chan error, 1)
+	r := newRig(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			close(began)
+			_, err := io.Copy(io.Discard, r.Body)
+			ended <- err
+		}
+	}), false)
+	r.observe(t)
+	request{line: "GET /"}.send(t, r.proxies[0], "")
+	upload := request{line: "PUT /files/1", body: strings.Repeat("x", 100_000) + "."}.text()
+	conn := must.Get(net.Dial("tcp", strings.TrimPrefix(r.proxies[0], "http://")))
+	defer conn.Close()
+	must.Get(io.WriteString(conn, strings.TrimSuffix(upload, ".")))
+	<-began
+	r.endObserving(t)
+	must.Get(io.WriteString(conn, "."))
+	if err := <-ended; err == nil {
+		t.Error("the API got the whole upload")
+	}
+}
+
+func TestObserveModeLeavesAnOutsideURLAsItIs(t *testing.T) {
+	t.Parallel()
+	const file = "https://files.example/7?a=b"
+	r := newRig(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", file)
+		w.Header().Set("Content-Location", "/other/7")
+		w.Header().Set("Link", "</v1/next>, <"+file+">")
+		w.Header().Set("Refresh", "0; url=/v1/next")
+		w.WriteHeader(http.StatusFound)
+	}), false)
+	r.observe(t)
+	got := request{line: "GET /download"}.send(t, r.proxies[0], "")
+	for name, want := range map[string]string{
+		"Location": file, "Content-Location": r.upstream.URL + "/other/7",
+		"Link": "<http://proxy/next>, <" + file + ">", "Refresh": "0; url=/next",
+	} {
+		if got.header.Get(name) != want {
+			t.Errorf("%s is %q, want %q", name, got.header.Get(name), want)
 		}
 	}
 }
