@@ -2,9 +2,6 @@ package httpguard
 
 import (
 	"context"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,23 +14,28 @@ func TestAnUnwantedReadIsCutOffEarlyOnlyIfThatEndsItsPermit(t *testing.T) {
 	for owner, want := range map[*apiv1.Declarations]time.Duration{
 		nil: DefaultTimeout, {ReadsHaveNoEffects: true}: readGrace, {FinishedWithinMs: 1}: readGrace,
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			fenced, fence := context.WithCancel(t.Context())
-			fence()
-			flows, cut := context.WithCancel(t.Context())
-			x := &exchange{
-				handler: &handler{rules: &rules{timeout: time.Minute}}, call: &call{effect: guard.Effect{Read: true}},
-				relay: relay{r: httptest.NewRequest(http.MethodGet, "/", nil)}, began: time.Now(),
-				fenced: func() context.Context { return fenced }, timeout: time.AfterFunc(time.Minute, cut),
-			}
-			x.grace = graceOf(x.call.effect, owner, x.rules.timeout)
-			for flows.Err() == nil {
-				_, _ = io.WriteString(x, ".")
-				time.Sleep(time.Second)
-			}
-			if lasted := time.Since(x.began); lasted < want || lasted > want+10*time.Second {
-				t.Errorf("with the declarations %v it flowed for %v", owner, lasted)
-			}
-		})
+		for _, isQuiet := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				fenced, fence := context.WithCancel(t.Context())
+				fence()
+				flows, cut := context.WithCancel(t.Context())
+				timeout := time.Minute
+				if isQuiet {
+					timeout = DefaultTimeout
+				}
+				grace := graceOf(guard.Effect{Read: true}, owner, timeout)
+				began, limit := time.Now(), newTimeLimit(timeout, grace, 0, cut)
+				defer limit.watch(t.Context(), func() context.Context { return fenced })()
+				for received := int64(1); flows.Err() == nil; received++ {
+					if !isQuiet {
+						limit.flowed(received)
+					}
+					time.Sleep(time.Second)
+				}
+				if lasted := time.Since(began); lasted < want || lasted > want+10*time.Second {
+					t.Errorf("with the declarations %v, and quiet %v, it lasted %v", owner, isQuiet, lasted)
+				}
+			})
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -25,8 +26,10 @@ const maxRedirects = 20
 var (
 	errRedirectLoop = reason.Forbidden.Errorf("the API redirected this request more than %d times, and did not "+
 		"process it; the service's owner must correct its upstream's URL, or the API", maxRedirects)
-	errSecretInHop = reason.Forbidden.Errorf("that path quotes the service's credential, and would go into the ledger")
-	errOpenEnded   = errors.New("its redirect ended only with its connection, so its handler may still run")
+	errSecretInHop  = reason.Forbidden.Errorf("that path quotes the service's credential, and would go into the ledger")
+	errUncheckedHop = reason.Unavailable.Errorf("the API redirected this request, and did not process it. This proxy " +
+		"cannot learn the service's newest secrets, and so cannot check the new path for them; try again")
+	errOpenEnded = errors.New("its redirect ended only with its connection, so its handler may still run")
 )
 
 // hop is where one attempt goes.
@@ -36,7 +39,13 @@ type hop struct {
 }
 
 // operationOf leaves the query out of the ledger, since it may hold personal data.
-func operationOf(method string, asked *url.URL) string { return method + " " + encodedPath(asked) }
+// It names slashPath by what that stands for, since patterns are about the upstream's paths.
+func operationOf(method string, asked *url.URL) string {
+	if spelledPath(asked) == slashPath {
+		return method + " /"
+	}
+	return method + " " + encodedPath(asked)
+}
 
 // do runs the effect, at each location to which the API sends it.
 func (x *exchange) do(effect guard.Effect) (*apiv1.CommitResponse, error) {
@@ -52,7 +61,9 @@ func (x *exchange) do(effect guard.Effect) (*apiv1.CommitResponse, error) {
 		case redirects == maxRedirects:
 			return done, errRedirectLoop
 		}
-		if x.hop, err = x.hopTo(x.movedTo); err != nil {
+		if x.hop, err = x.hopTo(x.movedTo); outbound.LacksNews(err) {
+			return done, errUncheckedHop
+		} else if err != nil {
 			return done, refuseHop(err)
 		}
 		if err := x.live.checkUnchanged(x.rules); err != nil {
@@ -78,7 +89,9 @@ func (x *exchange) hopTo(location string) (next hop, err error) {
 		return next, errPath
 	}
 	path := []byte(encodedPath(next.asked))
-	if x.upstream.MaskSecrets(path) != nil || string(path) != encodedPath(next.asked) {
+	if err := x.upstream.MaskSecrets(path); outbound.LacksNews(err) {
+		return next, err
+	} else if err != nil || string(path) != encodedPath(next.asked) {
 		return next, errSecretInHop
 	}
 	line := &http.Request{Method: x.call.method, URL: next.asked, RequestURI: location}

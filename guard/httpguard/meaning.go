@@ -88,7 +88,7 @@ type digests struct {
 type partsDigest struct {
 	sum []byte
 	// isLate is for a Content-Type that names another type too. Its upstream key is made from its bytes for good,
-	// and so is the digest that it is admitted with before cluster version 5.
+	// and an earlier release may have admitted it with that digest too.
 	isLate bool
 }
 
@@ -107,10 +107,8 @@ func (h *headerRules) digests(header http.Header, ofBytes []byte, parts partsDig
 	case parts.sum == nil:
 	case !parts.isLate:
 		d.withoutHeaders, d.bodies[0] = parts.sum, parts.sum
-	case len(h.former) > 0: // Only a cluster of version 5 keeps any.
-		d.bodies = [][]byte{parts.sum, ofBytes}
 	default:
-		d.bodies = append(d.bodies, parts.sum)
+		d.bodies = [][]byte{parts.sum, ofBytes}
 	}
 	d.present = h.admitted(d.bodies[0], header)
 	d.lasting = withHeaders(d.withoutHeaders, header, func(name string) bool {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 )
 
 // relayAfter is how long an answer may take to end before the agent starts to get it. One that ends
@@ -25,6 +27,8 @@ type relay struct {
 	// grown has a value when the spool may have more. stopping and stopped end the goroutine.
 	grown             chan struct{}
 	stopping, stopped chan struct{}
+	// withheld is closed when the agent can have no more of the answer.
+	withheld chan struct{}
 	// progressed has a value when sent may have grown.
 	progressed chan struct{}
 	sent       atomic.Int64
@@ -43,7 +47,7 @@ func (y *relay) start(a *answer, attempt string) {
 		delay = 0
 	}
 	y.grown, y.stopping, y.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
-	y.progressed = make(chan struct{}, 1)
+	y.progressed, y.withheld = make(chan struct{}, 1), make(chan struct{})
 	y.timer = time.AfterFunc(delay, func() {
 		defer close(y.stopped)
 		y.run(a, attempt)
@@ -82,13 +86,40 @@ func (y *relay) run(a *answer, attempt string) {
 		y.sent.Add(n)
 		signal(y.progressed)
 		if err != nil || http.NewResponseController(y.w).Flush() != nil {
+			y.hangUp()
 			return
 		}
 		select {
 		case <-y.grown:
+		case <-y.withheld:
+			y.hangUp()
+			return
 		case <-y.stopping:
 			return
 		}
+	}
+}
+
+// breakOff has the relay hang up, now or when it would begin, and reports false if the answer is not relayed.
+// The rest of the answer may never end, and an agent must not take its stream for a quiet one meanwhile.
+func (y *relay) breakOff() bool {
+	if y.timer != nil {
+		close(y.withheld)
+	}
+	return y.timer != nil
+}
+
+// hangUp breaks the agent's connection, or its stream of HTTP/2, while the handler reads on for the permit.
+// If that fails, the handler breaks it when it returns.
+func (y *relay) hangUp() {
+	controller, pooled := http.NewResponseController(y.w), connlimit.FromContext(y.r.Context())
+	if y.r.ProtoMajor > 1 {
+		_ = controller.SetWriteDeadline(time.Now())
+	} else if pooled != nil {
+		// A server that shuts down still waits for this handler, as it would not after a Hijack.
+		_ = pooled.Close()
+	} else if conn, _, err := controller.Hijack(); err == nil {
+		_ = conn.Close()
 	}
 }
 

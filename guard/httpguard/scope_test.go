@@ -87,3 +87,19 @@ func TestACarriersScope(t *testing.T) {
 		}
 	}
 }
+
+func TestThePathForTheBaseWithASlashIsCheckedAsTheBase(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, http.HandlerFunc(echo), false)
+	r.observe(t)
+	r.set(t, &apiv1.ProxySettings{Allow: []string{"DELETE /*/*", "GET /"}})
+	token := r.root(t).Token
+	for _, q := range []request{
+		{line: "DELETE /.rootfence/slash", token: token},
+		{line: "DELETE /.rootfence/slash"},
+		{line: "DELETE /drafts/7?status=307&header=Location:/v1/", token: token, key: "k"},
+	} {
+		q.send(t, r.proxies[0], reason.Forbidden)
+	}
+	request{line: "GET /.rootfence/slash", token: token}.send(t, r.proxies[0], "")
+}

@@ -86,6 +86,9 @@ func (s *subscription) check(sendsToken bool) error {
 	return errCutOff
 }
 
+// LacksNews reports an error of masking that says nothing about the text, and passes once the peers can be reached.
+func LacksNews(err error) bool { return errors.Is(err, errNoNews) }
+
 // catchUp returns nil once the keeper knows every secret that had been sent when it was called.
 func (s *subscription) catchUp() error {
 	if s == nil || s.isDormant.Load() {

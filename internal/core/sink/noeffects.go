@@ -2,6 +2,7 @@ package sink
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
@@ -124,18 +125,23 @@ func (p *permit) laterNoEffects(owner *apiv1.Declarations) string {
 	return declared.NoEffects(owner, p.call())
 }
 
+// suspendedReadAge is the age at which a suspension no longer waits for a declared read.
+const suspendedReadAge = 6 * time.Second
+
 // readUnderWay returns the declaration by which a call has no effects, or "". That is safe to end while its holder may
 // still send. A read of a live holder is left to it, since its key would keep the end in place of the answer.
+// A suspension has no holder cut its call off, so it leaves a read only a few seconds: a subscription never ends.
 func (r *role) readUnderWay(p *permit, all *apiv1.Declarations) string {
 	owner := declared.At(all, p.admit().Upstream())
 	silent := r.holderState(p) == ident.HolderSilent
+	holdsSuspension := p.suspended && r.leader.WallTime().UnixMilli()-p.timeMs >= suspendedReadAge.Milliseconds()
 	switch later := p.laterNoEffects(owner); {
 	case p.hasNoEffects() && silent:
 		return string(p.admit().Declaration)
 	case p.hasNoEffects():
 	case later != "":
 		return later
-	case silent && p.admit().Read && owner.GetReadsHaveNoEffects():
+	case (silent || holdsSuspension) && p.admit().Read && owner.GetReadsHaveNoEffects():
 		return declared.Reads
 	}
 	return ""
