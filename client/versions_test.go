@@ -24,6 +24,7 @@ func TestASettingIsNotSentBeforeTheClusterKnowsIt(t *testing.T) {
 		since    uint32
 		settings *apiv1.ProxySettings
 	}{
+		"--job-allow":        {7, &apiv1.ProxySettings{Jobs: &apiv1.Jobs{Allow: []string{"GET /jobs/*"}}}},
 		"--job-never":        {5, &apiv1.ProxySettings{Jobs: &apiv1.Jobs{Never: []string{"POST /orders"}}}},
 		"former_headers":     {5, &apiv1.ProxySettings{FormerHeaders: lists}},
 		"configured_headers": {5, &apiv1.ProxySettings{ConfiguredHeaders: lists}},

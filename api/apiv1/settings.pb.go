@@ -186,7 +186,10 @@ type Jobs struct {
 	Refused   []string `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
 	Unknown   []string `protobuf:"bytes,5,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	// From version 5: patterns, such as "POST /orders", of the calls that start no job unless they get a 202.
-	Never         []string `protobuf:"bytes,6,rep,name=never,proto3" json:"never,omitempty"`
+	Never []string `protobuf:"bytes,6,rep,name=never,proto3" json:"never,omitempty"`
+	// From version 7: patterns, such as "GET /operations/*", of the URLs at which the proxy may poll a job
+	// although the carrier's scope or the service's allow does not cover them.
+	Allow         []string `protobuf:"bytes,7,rep,name=allow,proto3" json:"allow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +262,13 @@ func (x *Jobs) GetUnknown() []string {
 func (x *Jobs) GetNever() []string {
 	if x != nil {
 		return x.Never
+	}
+	return nil
+}
+
+func (x *Jobs) GetAllow() []string {
+	if x != nil {
+		return x.Allow
 	}
 	return nil
 }
@@ -408,14 +418,15 @@ const file_rootfence_v1_settings_proto_rawDesc = "" +
 	" \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x06former\x12\x14\n" +
 	"\x05allow\x18\v \x03(\tR\x05allow\x12B\n" +
 	"\x0eformer_headers\x18\f \x03(\v2\x1b.rootfence.v1.ProxySettingsR\rformerHeaders\x12J\n" +
-	"\x12configured_headers\x18\r \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x11configuredHeaders\"\x96\x01\n" +
+	"\x12configured_headers\x18\r \x03(\v2\x1b.rootfence.v1.ProxySettingsR\x11configuredHeaders\"\xac\x01\n" +
 	"\x04Jobs\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\tR\tcommitted\x12\x18\n" +
 	"\arefused\x18\x04 \x03(\tR\arefused\x12\x18\n" +
 	"\aunknown\x18\x05 \x03(\tR\aunknown\x12\x14\n" +
-	"\x05never\x18\x06 \x03(\tR\x05never\"\x9e\x01\n" +
+	"\x05never\x18\x06 \x03(\tR\x05never\x12\x14\n" +
+	"\x05allow\x18\a \x03(\tR\x05allow\"\x9e\x01\n" +
 	"\x11SetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\bsettings\x12\x18\n" +

@@ -29,6 +29,7 @@ var (
 type call struct {
 	effect guard.Effect
 	root   ident.Slot
+	scope  token.Caveats
 	// keyless says that the key was made up here, so that nobody will ask for a replay.
 	keyless bool
 	method  string
@@ -64,7 +65,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if err := checkSpelling(r.URL); err != nil && key != "" {
 		return nil, err
 	}
-	c := &call{root: parsed.Carrier.Home(), keyless: key == "", method: r.Method}
+	c := &call{root: parsed.Carrier.Home(), scope: parsed.Caveats, keyless: key == "", method: r.Method}
 	c.effect = guard.Effect{
 		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Distinct: c.keyless,
 		Operation: operationOf(r.Method, r.URL),

@@ -98,13 +98,8 @@ func (x *exchange) hopTo(location string) (next hop, err error) {
 	if err := checkRequestLine(line); err != nil {
 		return next, err
 	}
-	if err := x.parameters.checkQuery(next.asked.RawQuery); err != nil {
+	if err := x.checkNamedQuery(next.asked.RawQuery); err != nil {
 		return next, err
-	}
-	if x.secrets.Signs() {
-		if err := checkS3Query(next.asked.RawQuery); err != nil {
-			return next, err
-		}
 	}
 	next.target, err = below(x.upstream.URL, next.asked)
 	return next, err

@@ -138,6 +138,9 @@ func (r *rules) jobTarget(path string) (*url.URL, error) {
 
 // followJob returns the outcome of the job that an attempt waits for, or ident.Open.
 func (r *rules) followJob(ctx context.Context, j job, attempt string, to addressee) (ident.Outcome, error) {
+	if err := r.checkPoll(j.path, to); err != nil {
+		return ident.Open, fmt.Errorf("%w%s", err, j.advice())
+	}
 	name := j.path + " " + url.Values(to.tenant).Encode()
 	outcome, err := r.jobEnds.await(name, attempt, func() (ident.Outcome, error) {
 		return r.pollJob(ctx, j, to.tenant.Clone())

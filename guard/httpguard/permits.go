@@ -19,6 +19,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/traits"
+	"github.com/rootfence/rootfence/token"
 )
 
 // A permit belongs to the upstream that its request went to, and to the tenant that the request's headers chose there.
@@ -49,6 +50,10 @@ type addressee struct {
 	rest string
 	// ranged says that the request had a Range.
 	ranged bool
+	// scope is the carrier's, at a service with jobs.
+	scope token.Caveats
+	// allowed is the service's --allow at the time of a question. No permit keeps it.
+	allowed []string
 }
 
 // upstreamField stands beside the tenant's headers, whose names are never in lower case. An earlier release would
@@ -60,8 +65,8 @@ const (
 	surelyKept = limits.Operation - utf8.UTFMax
 	// restMark begins the value of upstreamField that has the rest.
 	restMark = "rest:"
-	// rangedValue comes after the rest, where release 0.6.0 does not look.
-	rangedValue = "range"
+	// These values come after the rest, where release 0.6.0 does not look.
+	rangedValue, scopeMark = "range", "scope:"
 )
 
 func (a addressee) String() string {
@@ -72,6 +77,9 @@ func (a addressee) String() string {
 	if a.ranged {
 		fields.Add(upstreamField, rangedValue)
 	}
+	if a.scope != "" {
+		fields.Add(upstreamField, scopeMark+string(a.scope))
+	}
 	maps.Copy(fields, a.tenant)
 	return fields.Encode()
 }
@@ -81,8 +89,12 @@ func addresseeOf(voidScope string) (addressee, error) {
 	at := slices.Concat(fields[upstreamField], []string{"", "", ""})
 	fields.Del(upstreamField)
 	a := addressee{fingerprint: at[0], identity: at[1], tenant: http.Header(fields)}
-	if rest, isRest := strings.CutPrefix(at[2], restMark); isRest {
-		a.rest = rest
+	for _, value := range at[2:] {
+		if rest, isRest := strings.CutPrefix(value, restMark); isRest {
+			a.rest = rest
+		} else if scope, isScope := strings.CutPrefix(value, scopeMark); isScope {
+			a.scope = token.Caveats(scope)
+		}
 	}
 	a.ranged = slices.Contains(at[2:], rangedValue)
 	return a, err
@@ -116,17 +128,23 @@ func (r *rules) bind(e *guard.Effect, c *call) {
 	}
 	private := addressee{fingerprint: r.fingerprint, identity: r.identity, tenant: r.headers.ofQuestions(c.header)}
 	private.ranged = c.header.Get("Range") != ""
-	if r.jobs != nil && len(e.Operation) > surelyKept {
-		private.rest = e.Operation[surelyKept:]
+	if r.jobs != nil {
+		private.scope, private.rest = c.scope, e.Operation[min(len(e.Operation), surelyKept):]
 	}
-	scope := externalref.WithPrivate(e.VoidScope, private.String())
-	if len(e.Traits.Spell(scope)) > limits.VoidScope {
+	scope := func() string { return externalref.WithPrivate(e.VoidScope, private.String()) }
+	fits := func(scope string) bool { return len(e.Traits.Spell(scope)) <= limits.VoidScope }
+	kept := scope()
+	if !fits(kept) {
 		private.rest = ""
-		scope = externalref.WithPrivate(e.VoidScope, private.String())
+		kept = scope()
+	}
+	if !fits(kept) && private.scope != "" {
+		private.scope = noCalls
+		kept = scope()
 	}
 	// Asking without the tenant's headers would get another tenant's answer, so then nobody asks.
-	if e.Voidable = len(e.Traits.Spell(scope)) <= limits.VoidScope; e.Voidable {
-		e.VoidScope = scope
+	if e.Voidable = fits(kept); e.Voidable {
+		e.VoidScope = kept
 	}
 }
 
@@ -149,6 +167,7 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 	if err = cmp.Or(err, malformed); err != nil {
 		return guard.Resolution{}, err
 	}
+	to.allowed = l.last.Load().settings.GetAllow()
 	if to.identity == "" || to.identity == r.identity {
 		return r.decide(ctx, attempt, scope, to)
 	}

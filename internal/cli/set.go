@@ -96,6 +96,8 @@ it needs --credential-file. --allow is for any external service.`,
 	flags.Var(listOf(&jobs.Committed), "job-committed", "the final `STATUSES` of a job that took effect")
 	flags.Var(listOf(&jobs.Refused), "job-refused", "the final `STATUSES` of a job that did nothing")
 	flags.Var(listOf(&jobs.Unknown), "job-unknown", "the final `STATUSES` of a job that may have done a part")
+	flags.Var(listOf(&jobs.Allow), "job-allow",
+		"a `PATTERN` of jobs' URLs to poll beyond an agent's scope and --allow, such as 'GET /jobs/*' (repeatable)")
 	flags.Var(listOf(&jobs.Never), "job-never",
 		"a `PATTERN` of calls that start no job though their answers look so, such as 'POST /orders' (repeatable)")
 	addDeclarationFlags(command, &declarations)

@@ -48,7 +48,7 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	for _, list := range []*[]string{&after.AllowHeaders, &after.VaryingHeaders, &after.AllowParameters} {
 		*list = slices.Compact(slices.Sorted(slices.Values(*list)))
 	}
-	if err := d.parseJobless(after.Jobs); err != nil {
+	if err := parseJobPatterns(after.Jobs); err != nil {
 		return nil, err
 	}
 	allowedBefore := service.Allow
@@ -85,12 +85,15 @@ func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent,
 	return &apiv1.AuditEvent{Action: "set-service", Target: name, Detail: detail}, nil
 }
 
-// parseJobless checks the patterns of the calls that start no job, and spells them as they are matched.
-func (d *draft) parseJobless(jobs *apiv1.Jobs) (err error) {
-	if len(jobs.GetNever()) == 0 {
+// parseJobPatterns checks the patterns of the jobs, which may be nil, and spells them as they are matched.
+func parseJobPatterns(jobs *apiv1.Jobs) (err error) {
+	if jobs == nil {
 		return nil
 	}
-	jobs.Never, err = callpattern.ParseAll(jobs.Never)
+	if jobs.Never, err = callpattern.ParseAll(jobs.Never); err != nil {
+		return err
+	}
+	jobs.Allow, err = callpattern.ParseAll(jobs.Allow)
 	return err
 }
 
@@ -176,6 +179,9 @@ func SpellSettings(s *apiv1.ProxySettings) string {
 	add("job-committed", s.GetJobs().GetCommitted()...)
 	add("job-refused", s.GetJobs().GetRefused()...)
 	add("job-unknown", s.GetJobs().GetUnknown()...)
+	for _, pattern := range s.GetJobs().GetAllow() {
+		add("job-allow", "'"+pattern+"'")
+	}
 	for _, pattern := range s.GetJobs().GetNever() {
 		add("job-never", "'"+pattern+"'")
 	}

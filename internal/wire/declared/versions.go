@@ -22,6 +22,7 @@ func CheckVersion(v topology.Version, request any) error {
 	case *apiv1.SetServiceRequest:
 		s := r.GetSettings()
 		return cmp.Or(
+			needs(topology.SeventhVersion, "--job-allow", len(s.GetJobs().GetAllow()) > 0),
 			needs(topology.FifthVersion, "--job-never", len(s.GetJobs().GetNever()) > 0),
 			needs(topology.FifthVersion, "former_headers", len(s.GetFormerHeaders()) > 0),
 			needs(topology.FifthVersion, "configured_headers", len(s.GetConfiguredHeaders()) > 0),
