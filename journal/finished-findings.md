@@ -15,8 +15,8 @@ A void already ended a permit at once. But `committed` counted only once the hol
 | An operator's declaration, beside `final-status` | Declarations belong to an upstream, so it would outlive `service set --resolver`, and a rollback of the resolver's code |
 | **The resolver declares it in each answer, with `"finished": true`** | Chosen. The statement comes from the code that it is about, and needs no cluster version |
 
-Even such a finding waits until the holder has been silent for 0.4 s. That is not for safety. A fence makes the resolver ask about every open permit, and a finding that overtook a healthy holder's settlement would leave replays without the real answer.
-A holder's first check comes 0.3 to 0.6 s after its admission, so a finding can still overtake the answer to a call that ends between 0.4 and 0.6 s.
+Even such a finding waits until the holder has been silent for 0.7 s. That is not for safety. A fence makes the resolver ask about every open permit, and a finding that overtook a healthy holder's settlement would leave replays without the real answer.
+A holder's first check comes 0.3 to 0.6 s after its admission, so the first choice of 0.4 s [was too short](bugs/proxy/finding-overtakes-healthy-answer.md). The figures below were measured with 0.4 s.
 
 ## Measured
 

@@ -53,7 +53,9 @@ func TestAbandonedCallsAreBoundedByTheirSize(t *testing.T) {
 }
 
 func TestAKeyThatIsRepeatedOnOneLineIsRefused(t *testing.T) {
-	for value, want := range map[string]string{"k1, k1": "", "k,k, k": "", "a,b, a,b": "", "a,b": "a,b", `"1,1"`: "1,1"} {
+	for value, want := range map[string]string{
+		"k1, k1": "", "k,k, k": "", "a,b, a,b": "", "a,b": "a,b", `"1,1"`: "1,1",
+	} {
 		if got, err := gate.Key(http.Header{gate.KeyHeader: {value}}); got != want || (err == nil) != (want != "") {
 			t.Errorf("%s gave %q, %v", value, got, err)
 		}

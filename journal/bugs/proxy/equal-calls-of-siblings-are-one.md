@@ -1,6 +1,6 @@
 # Two siblings that mean two equal effects get one
 
-Status: fixed.
+Status: open. [A later entry](siblings-share-one-payment.md) has its case.
 
 **Found by** reading the code. Siblings that send the same key and request share an upstream key, so an API that deduplicates does the work once.
 

@@ -14,6 +14,6 @@ Such a read is now followed at the remembered path. Without that it would wait f
 
 **Cost.** Each poll that gets a 202 lists the root's permits, unless reads are declared to have no effects. A rebound carrier's polls are each followed as a job.
 
-**Still open.** At such an API, a read that starts a new job in the moment between the proxy's last poll of the old one and that permit's settlement is taken for a poll.
+This left a race with the last poll. [A later fix](read-starts-job-unseen.md) follows every 202.
 
 **Test.** `TestAReadThatStartsAJobIsNoPollOfAnEarlierOne` in guard/httpguard.

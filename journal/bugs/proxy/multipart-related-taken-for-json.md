@@ -10,4 +10,6 @@ Found by a tester of the proxy. With `type="application/json"`, an upload with a
 From cluster version 5 the request is admitted with the digest of its parts, and its upstream key is still made from its bytes. A key that seems reused is tried with the other digest too, so earlier rows still replay.
 A body that does not begin with its boundary could be read as JSON, and keeps the digest of its bytes. `TestARelatedUploadIsRetriedWithAnyBoundary` shows it.
 
+**Fixed last:** a proxy took a noted list of headers as its sign of version 5, so in a new cluster's first seconds it still admitted the bytes, and the retry got 422. No cluster serves below version 5 any more, so the parts always come first. `TestARelatedUploadHasOneDigestBeforeAnyListOfHeadersIsNoted` shows it.
+
 **Cost.** As before, siblings that draw different boundaries for such a body have different upstream keys.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Cost.** One note for each such 303.
 
-**What remains.** A write's own 303 whose body is too long to keep is known only to its proxy.
+A write's own 303 whose body is too long to keep was [fixed later](long-303-gets-422-elsewhere.md).
 
 **Test.** `TestAReadAfterASecond303CanGoToAnotherProxy`.

@@ -11,6 +11,6 @@ The same goes for a job that the holder saw and could not follow.
 
 **Cost.** A finding has no headers. If a header names the job, a found 202 waits for a person unless its body has a final status.
 
-**What is left.** A finding with no status and no body, or at a service whose jobs are named by a header, is taken at its word, which is that all the attempt's work has finished.
+A finding with no answer, or at a service whose jobs are named by a header, was [fixed later](finding-ends-running-job.md).
 
 **Test.** `TestAnAnswerThatTheResolverFindsStillStartsItsJob` in guard/httpguard.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The manual's nginx configuration sends a proxied call to a second edge when the first one dies under it.
 
 The configuration is read from docs/edges.md. Only its addresses and its TLS lines are changed.

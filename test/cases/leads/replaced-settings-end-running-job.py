@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """No fault. A job of 25 s runs at a service with a resolver. `service set --replace` then leaves out the job flags, and
 the root is revoked. The resolver finds the request, with its 202. --control repeats the job flags.
 """

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A write starts a job of 8 s, and its answer is lost. The resolver finds the request, since its handler has returned.
 
 Its finding is a bare `committed`. With --header it has the lost 201 and its body, at an API that names jobs in

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """No fault. A root is revoked while the API takes 0.7 s to send the answer of a handler that has returned. The resolver
 says `"finished": true`, as the one in examples/http does.
 

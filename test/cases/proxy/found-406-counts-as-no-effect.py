@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A handler makes its order, and the framework then answers 406. That answer is lost, and the resolver reports it as
 the one in examples/http does: `refused`, with its status. --control lets the answer arrive."""
 

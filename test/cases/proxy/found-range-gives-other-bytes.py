@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A read of ten bytes loses its answer. The resolver gives that answer as the API wrote it, as the one in examples/http
 does, and the agent sends its key again. --secret asks for the bytes before a quoted key. --control loses nothing."""
 

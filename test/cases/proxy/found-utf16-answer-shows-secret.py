@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An export in UTF-16 quotes the API's key, and its answer is lost. The resolver gives that answer as the API wrote it,
 as the one in examples/http does, and the agent sends its key again. --control loses nothing."""
 

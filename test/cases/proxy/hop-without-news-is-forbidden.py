@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """At a service with OAuth, the authority's nodes pause while the API prepares a 307 to a plain path.
 --control has the API answer 201 at that moment."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The API redirects a write to the path in its `next` parameter, and names its jobs in Location. The agent's scope and the
 service's --allow have only POST /comments. The agent names a path outside both. --control follows no jobs."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A write gets a 303 with a page of 100 KB, and a balancer sends the client's next request, with the same key, to another
 proxy. --control has a short page."""
 

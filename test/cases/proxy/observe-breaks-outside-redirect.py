@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """In observe mode, an old caller with no token downloads a file, and the API redirects it to another server.
 --control calls the API directly."""
 

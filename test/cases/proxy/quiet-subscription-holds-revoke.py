@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """An agent listens to a stream that has nothing to tell, at a service whose reads are declared to have no effects.
 Its root is revoked. --control sends a comment every second."""
 

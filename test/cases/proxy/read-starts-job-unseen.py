@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A GET starts a report and names its own URL. The agent asks for a second report while the answer to the proxy's
 last poll of the first is on its way. --control asks once the first report's permit has ended."""
 

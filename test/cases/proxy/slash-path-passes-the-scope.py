@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The upstream is one store. The agent's scope and the service's --allow let it delete only what is inside a folder.
 It asks for /.rootfence/slash, which stands for the store itself. --control asks for / in its place."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """At this API, GET /sync?add=NAME queues a piece of work, and GET /sync tells whether the queue is empty. Two siblings
 each queue a piece, and the second is stopped. --control leaves the first sibling's piece out."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent listens to a stream of events, at a service whose reads are declared to have no effects. The operator
 suspends all services, or with --root the agent's root. --control revokes the root, and --stop stops its carrier."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """In observe mode, an upload without a token takes 8 s. Meanwhile its service is suspended or, with --off, the mode is
 turned off. --control sends the upload with a token."""
 

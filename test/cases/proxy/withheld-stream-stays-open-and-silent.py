@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent reads a stream of events through an edge, and two sinks pause for 18 s. Once they are back, the stream should
 go on or break off, so that the agent can connect again. --control pauses them for 3 s."""
 

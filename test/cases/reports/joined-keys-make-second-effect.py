@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A retry has its key twice, on one line, as fetch() and some intermediaries join repeated headers."""
 
 from rig import CONTROL, Api, Cluster, need, run

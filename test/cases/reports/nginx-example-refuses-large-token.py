@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A person with 200 groups makes a JSON call, through the nginx configuration of docs/edges.md (without its TLS)."""
 
 import json
