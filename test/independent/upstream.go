@@ -181,7 +181,7 @@ func (u *upstream) serveResolver(w http.ResponseWriter, r *http.Request) {
 		outcome = committed
 	}
 	addOnce(&v.resolved, outcome)
-	fmt.Fprintf(w, `{"outcome": %q, "status": 200, "body": %q}`, outcome, v.text)
+	fmt.Fprintf(w, `{"outcome": %q, "noJob": true, "status": 200, "body": %q}`, outcome, v.text)
 }
 
 // serveTools speaks MCP with sessions for crm. For files it speaks without, through relayStdio.
