@@ -213,7 +213,7 @@ func TestARelatedUploadIsRetriedWithAnyBoundary(t *testing.T) {
 	})
 	r.awaitNotedLists(t, "X-Client")
 	r.set(t, &apiv1.ProxySettings{AllowHeaders: []string{"X-Other"}}) // Every proxy has the noted lists after this.
-	// A proxy that gets no settings digests such a body as release 0.4.0 does.
+	// A proxy that gets no settings must agree with those that do.
 	root, old := r.root(t), r.embed(t, httpguard.Config{AllowHeaders: []string{"X-Client"}})
 	upload := func(proxy, token, key, before, boundary, content string, want reason.Reason) reply {
 		t.Helper()
