@@ -192,7 +192,7 @@ func (f folder) arrivals(m *move) (map[topology.NodeID]arrival, error) {
 }
 
 // followMove runs until the node needs nothing more from the archive's old place. It fetches at once, and again
-// when the last node has arrived or has been replaced, since until then that may write there.
+// when the last node has arrived or has been removed, since until then that may write there.
 func (k *Keeper) followMove(ctx context.Context, current func() *topology.Map, log *slog.Logger) {
 	fetched := false
 	for failures := 0; k.node.Archive.MovedFrom != ""; {
@@ -234,12 +234,12 @@ func (k *Keeper) arrive(layout *topology.Map) (all bool, err error) {
 	return err == nil && len(m.absent(layout, arrivals)) == 0, err
 }
 
-// absent names the nodes that may still write to the old place. One that was replaced is in no group.
+// absent names the nodes that may still write to the old place. One that is in no group counts too, since
+// repair or an operator can give it a replica at any time.
 func (m *move) absent(layout *topology.Map, arrivals map[topology.NodeID]arrival) (names []string) {
 	for _, id := range m.Nodes {
-		isMember := func(g *topology.Group) bool { return slices.Contains(g.Members, id) }
-		if _, arrived := arrivals[id]; !arrived && slices.ContainsFunc(layout.Groups, isMember) {
-			names = append(names, layout.Node(id).Name)
+		if _, arrived := arrivals[id]; !arrived && !layout.Node(id).GetRemoved() {
+			names = append(names, layout.NodeName(id))
 		}
 	}
 	return names
@@ -284,8 +284,8 @@ func (f folder) checkMove(p *archive.Point) error {
 	}
 	unfinished := "the move from " + m.From + " is not finished, so keep that place: "
 	if absent := m.absent(p.Layout, arrivals); len(absent) > 0 {
-		return fmt.Errorf("%s%s must yet be restarted with the new node.json", unfinished,
-			phrase.SomeOf(absent, strings.Clone))
+		return fmt.Errorf("%s%s must yet be restarted with the new node.json, or removed if gone for good",
+			unfinished, phrase.SomeOf(absent, strings.Clone))
 	}
 	// The groups may have been asked for the very next point before that arrival.
 	for number := p.Number; number > arrived+1; number-- {

@@ -27,8 +27,9 @@ func mapWith(t *testing.T, nodes ...uint64) *topology.Map {
 	return m
 }
 
-func TestANodeFetchesWhatAPeerWroteUntilThatWasReplaced(t *testing.T) {
+func TestANodeFetchesWhatAPeerWroteUntilThatWasRemoved(t *testing.T) {
 	oldPlace, before, after := t.TempDir(), mapWith(t, 1, 2), mapWith(t, 1, 3)
+	after.Node(2).Removed = true
 	from := folder{must.Get(objectstore.Open(t.Context(), oldPlace)), 1}
 	to := folder{must.Get(objectstore.Open(t.Context(), t.TempDir())), 1}
 	must.Do(t, from.claim(&Record{Version: recordVersion, Cluster: before.Proto.ClusterId}))
@@ -50,5 +51,12 @@ func TestANodeFetchesWhatAPeerWroteUntilThatWasReplaced(t *testing.T) {
 	}, slog.New(slog.DiscardHandler))
 	if _, err := to.store.Get(pack, 0, 1); err != nil || ctx.Err() != nil {
 		t.Errorf("the late pack: %v, and the wait: %v", err, ctx.Err())
+	}
+}
+
+func TestAMoveWaitsForANodeThatIsInNoGroup(t *testing.T) {
+	m, layout := move{Nodes: []topology.NodeID{1, 2}}, mapWith(t, 1, 3)
+	if absent := m.absent(layout, map[topology.NodeID]arrival{1: {}}); len(absent) != 1 {
+		t.Errorf("node 2 can return and be given replicas, and the move waits for %q", absent)
 	}
 }

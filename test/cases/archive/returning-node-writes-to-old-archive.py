@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A sink is silent, and repair replaces it. Meanwhile the archive is moved as the manual says, and `archive check` finds the
 new place sound. The sink returns, and gets a share of the leaders. Once the old place is deleted, every confirmed payment
 must still be in the ledger. With --control the sink is restarted in place of resumed."""
