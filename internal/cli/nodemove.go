@@ -45,7 +45,7 @@ If you interrupt the wait the move goes on, and the same command waits again.`,
 				}
 				line = "%s had already left %s, and is on %s."
 			}
-			if err := awaitMoves(command, cluster, change.Map, request.To); err != nil {
+			if err := awaitMoves(command, cluster, change.Map, args, request.From, request.To); err != nil {
 				return err
 			}
 			return output.printLine(command, change, line, request.Group, request.From, request.To)
@@ -77,7 +77,8 @@ If you interrupt it, run it again.`,
 			if err != nil {
 				return err
 			}
-			if err := awaitMoves(command, cluster, change.Map, request.To); err != nil {
+			moved := movedGroups(change.Map, request.From, request.To)
+			if err := awaitMoves(command, cluster, change.Map, moved, request.From, request.To); err != nil {
 				return err
 			}
 			return removeNode(command, cluster, output, request.From, false)
@@ -134,9 +135,7 @@ func makeWayForReplace(
 		wasSpread, err := wasAudited(ctx, cluster, control.SpreadAction, func(e *apiv1.AuditEvent) bool {
 			var cameHere bool
 			move.To, cameHere = strings.CutSuffix(e.Detail, " to "+request.To)
-			isUp := func(n *apiv1.NodeHealth) bool { return n.Node.Name == move.To && n.Status != nil }
-			return e.Target == g.Name && cameHere && !slices.Contains(g.Members, move.To) &&
-				slices.ContainsFunc(health.Nodes, isUp)
+			return e.Target == g.Name && cameHere && !slices.Contains(g.Members, move.To) && answers(health, move.To)
 		})
 		if wasSpread {
 			_, err = callCluster(ctx, cluster, apiv1.ClusterClient.MoveReplica, move)
@@ -226,31 +225,71 @@ func removeNode(command *cobra.Command, cluster *clusterFlags, output *outputFla
 		node)
 }
 
-// awaitMoves waits until every group that the map puts on the node has it as a voter, caught up,
-// and has let the old member go.
-func awaitMoves(command *cobra.Command, cluster *clusterFlags, m *apiv1.ClusterMap, node string) error {
-	var reported []string
-	for {
+// movedGroups names the groups that the map has on one node, and has moved off another.
+func movedGroups(m *apiv1.ClusterMap, from, to string) (names []string) {
+	old, _ := control.FindNode(m, from) // The cluster has taken both names.
+	heir, _ := control.FindNode(m, to)
+	for _, g := range m.Groups {
+		if slices.Contains(g.Members, heir.GetId()) && slices.Contains(g.FormerMembers, old.GetId()) {
+			names = append(names, g.Name)
+		}
+	}
+	return names
+}
+
+// awaitMoves waits until each of the groups has the new node as a voter, caught up, and has let the old member go.
+func awaitMoves(
+	command *cobra.Command, cluster *clusterFlags, m *apiv1.ClusterMap, groups []string, from, to string,
+) error {
+	for reported := 0; ; time.Sleep(movePollInterval) {
 		health, err := cluster.health(command.Context())
 		if err != nil {
 			return fmt.Errorf("the move goes on, and the same command waits for it again: %w", err)
 		}
-		var moving []string
-		for _, g := range groupsOn(health, node) {
-			arrived := slices.ContainsFunc(g.Replicas, func(r *apiv1.ReplicaStatus) bool {
-				return r.Node == node && r.Ready
-			})
-			if g.Leader == "" || g.Moving || !arrived {
+		if health.MapVersion < m.Version {
+			continue
+		}
+		if groups, err = stillMoving(health, groups, from, to); err != nil || len(groups) == 0 {
+			return err
+		}
+		if len(groups) != reported {
+			say(command.ErrOrStderr(), "Waiting for %s to move to %s.", strings.Join(groups, ", "), to)
+			reported = len(groups)
+		}
+	}
+}
+
+// stillMoving returns those of the groups that have yet to arrive. It fails if the move of one was given up.
+func stillMoving(health *apiv1.Health, groups []string, from, to string) (moving []string, err error) {
+	for _, g := range health.Groups {
+		switch {
+		case !slices.Contains(groups, g.Name):
+		case slices.Contains(g.Members, to):
+			if !hasArrived(g, to) {
 				moving = append(moving, g.Name)
 			}
+		// A group that has left a running node for a third one had arrived, since only a whole group moves on.
+		case slices.Contains(g.Members, from) || !answers(health, to):
+			return nil, fmt.Errorf("the move of %s to %s was undone, and the group is now on %s; "+
+				"see `rootfence status` and `rootfence audit`", g.Name, to, strings.Join(g.Members, ", "))
 		}
-		if len(moving) == 0 && health.MapVersion >= m.Version {
-			return nil
-		}
-		if len(moving) > 0 && !slices.Equal(moving, reported) {
-			say(command.ErrOrStderr(), "Waiting for %s to move to %s.", strings.Join(moving, ", "), node)
-			reported = moving
-		}
-		time.Sleep(movePollInterval)
 	}
+	return moving, nil
+}
+
+func answers(health *apiv1.Health, node string) bool {
+	return slices.ContainsFunc(health.Nodes, func(n *apiv1.NodeHealth) bool {
+		return n.Node.Name == node && n.Status != nil
+	})
+}
+
+// hasArrived also waits for the members' checkpoints, since the old node cannot be removed before those.
+func hasArrived(g *apiv1.GroupHealth, node string) bool {
+	isThere := func(r *apiv1.ReplicaStatus) bool { return r.Node == node && r.Ready }
+	isSaving := func(r *apiv1.ReplicaStatus) bool {
+		return r.Ready && slices.Contains(g.Members, r.Node) && !r.MembersSaved &&
+			r.Version >= uint32(topology.SeventhVersion)
+	}
+	return g.Leader != "" && !g.Moving && slices.ContainsFunc(g.Replicas, isThere) &&
+		!slices.ContainsFunc(g.Replicas, isSaving)
 }

@@ -61,7 +61,7 @@ func (r *replica) nameRun(run uint64) *farewell {
 // wasOnlyKilled reports that the disk has all that the last run promised, and that no other run has come between.
 func (rule *restartRule) wasOnlyKilled() bool {
 	r, k := rule.replica, rule.found
-	if k.run == 0 || r.term < k.term || !r.log.has(k.last) || r.incomplete() || r.recovery.IsMending() ||
+	if k.run == 0 || r.term < k.term || !r.log.has(k.last) || r.incomplete() || r.recovery.HidesEntries() ||
 		!r.membersAreSettled() {
 		return false
 	}

@@ -38,7 +38,9 @@ func (n *Node) fromReplica(from topology.NodeID, event func(*replica)) func(*rep
 // hasHeardOf reports that the log, or a replica's answer to a poll, names a member that the map does not.
 // A standby may be such a member.
 func (r *replica) hasHeardOf(node topology.NodeID) bool {
-	reported := func(p *peer) bool { return p.report != nil && slices.Contains(p.report.members, node) }
+	reported := func(p *peer) bool {
+		return p.report != nil && slices.Contains(p.report.members, node) || slices.Contains(p.namedEarlier, node)
+	}
 	return r.log != nil && (slices.Contains(r.namedMembers(), node) || slices.ContainsFunc(r.restart.peers, reported) ||
 		slices.Contains(r.restart.newestStandbys(), node))
 }

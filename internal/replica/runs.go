@@ -30,6 +30,8 @@ type peer struct {
 	// echo is the peer's own nonce.
 	echo   uint64
 	report *report
+	// namedEarlier are the members that its earlier runs' logs named in this round. It may have forgotten one.
+	namedEarlier []topology.NodeID
 	// left is the farewell of its present run, or of the one before. returned is this replica's, as it gave it back.
 	left, returned *farewell
 	// olderUntil is how long it is taken to run a release that needs adoption, since it last answered so.
@@ -72,6 +74,9 @@ func (rs *runs) greet(p *peer, g greeting) (fresh bool) {
 	if g.run != p.run {
 		if !p.isStopping() {
 			p.left = nil // It was for the run that has now ended.
+		}
+		if p.report != nil && p.report.last.index > 0 {
+			p.namedEarlier = sortedSet(slices.Concat(p.namedEarlier, p.report.members))
 		}
 		p.previousRun = p.run
 		p.run, p.nonce, p.fitSince = g.run, rs.nonce(), 0

@@ -85,7 +85,7 @@ func (w *world) awaitReplicas() {
 			commit = targets[g.ID]
 		}
 		stray := func(n *node) bool { return n.holds(g) != slices.Contains(g.Members, n.id) }
-		return !whole || applied < commit || slices.ContainsFunc(w.nodes, stray)
+		return !whole || applied < commit || isBeingLeft(g) || slices.ContainsFunc(w.nodes, stray)
 	}
 	if !w.await(20*time.Millisecond, timeout, func() bool { return !slices.ContainsFunc(w.layout.Groups, behind) }) {
 		history.Violate(history.Progress,

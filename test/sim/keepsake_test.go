@@ -17,6 +17,7 @@ func TestKeepsakeScripts(t *testing.T) {
 		{"a run on another machine comes between", three, runElsewhereComesBetween},
 		{"a process is killed before it has caught up", three, killedUnderTheFloor},
 		{"the peer that last met it is moved out", three, lastPeerIsMovedOut},
+		{"a leader whose last entries were replaced is killed", three, formerLeaderIsKilled},
 	})
 }
 
@@ -100,4 +101,19 @@ func lastPeerIsMovedOut(w *world) {
 	w.startWith(2, disk, kept)
 	w.soon(w.joined(2))
 	w.payAmong(carrier, 4, 2)
+}
+
+func formerLeaderIsKilled(w *world) {
+	carrier := w.begin()
+	w.connect(nodes(2, 3))
+	for range 12 {
+		w.pay(1, carrier)
+	}
+	w.soon(w.leads(2, 3))
+	w.connect(nodes(1, 2, 3))
+	w.sleep(3 * time.Second)
+	w.node(2).crash(true)
+	w.kill(1)
+	w.node(1).start()
+	w.useEveryService(carrier)
 }

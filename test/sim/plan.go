@@ -62,6 +62,8 @@ type plan struct {
 	stops bool
 	// repairAfter, if set, gives each node a zone, and has the cluster move replicas by itself.
 	repairAfter time.Duration
+	// interruptsMoves has the power fail during moves, in place of the random faults.
+	interruptsMoves bool
 	// seals has many short jobs fill their roots.
 	seals bool
 	// moves has most keys carry their time, and old keys sent again.

@@ -103,9 +103,20 @@ func (w *world) viewFrom(asker *node, m *topology.Map) repair.View {
 		var term uint64
 		for _, n := range w.nodes {
 			if s := n.status(g.ID); answers(n.id) && s.Role == replica.RoleLeader && s.Term > term {
-				term, view.Groups[g.ID] = s.Term, repair.Standing{Voters: s.Voters, Learners: s.Learners, Ready: ready}
+				term, view.Groups[g.ID] = s.Term, repair.Standing{
+					Voters: s.Voters, Learners: s.Learners, Ready: ready,
+					Settled: len(ready) == len(g.Members) && w.isSettled(m, g),
+				}
 			}
 		}
 	}
 	return view
+}
+
+func (w *world) isSettled(m *topology.Map, g *topology.Group) bool {
+	return !slices.ContainsFunc(g.Members, func(id topology.NodeID) bool {
+		s := w.node(id).status(g.ID)
+		return w.node(id).state.Map.Version < m.Proto.Version || !s.MembersSaved || len(s.Learners) > 0 ||
+			!slices.Equal(s.Voters, slices.Sorted(slices.Values(g.Members)))
+	})
 }

@@ -95,3 +95,7 @@ func TestSeedsThatRepair(t *testing.T) {
 		"disk: empty": 1, "disk: rolled back": 1,
 	})
 }
+
+func TestSeedsThatInterruptMoves(t *testing.T) {
+	runSeeds(t, FirstLeavingSeed, fixedSeeds/8, map[string]int{"fault: blackout during a move": 10})
+}

@@ -56,6 +56,8 @@ func Run(seed uint64, log io.Writer) Report {
 	switch {
 	case seed >= FirstSharingSeed:
 		drawSharing(&p, random)
+	case seed >= FirstLeavingSeed:
+		drawLeaving(&p, random)
 	case seed >= FirstRepairingSeed:
 		drawRepair(&p, random)
 	case seed >= FirstMovingSeed:
@@ -131,6 +133,7 @@ func play(p plan, random *rand.Rand, log io.Writer, story func(*world)) (report 
 		}
 	}()
 	w.build()
+	w.spawn(w.finishMoves)
 	over := false
 	w.spawn(func() {
 		w.awaitReplicas()
@@ -210,7 +213,11 @@ func (w *world) storm() {
 	w.startResolvers()
 	w.populate()
 	w.stormy = true
-	w.spawn(w.injectFaults)
+	if w.plan.interruptsMoves {
+		w.spawn(w.interruptMoves)
+	} else {
+		w.spawn(w.injectFaults)
+	}
 	w.spawn(w.sendTraffic)
 	w.startArchive()
 	if w.plan.addsBeside {

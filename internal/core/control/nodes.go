@@ -146,7 +146,7 @@ func (d *draft) moveReplica(move *apiv1.MoveReplicaRequest) (*apiv1.AuditEvent, 
 			event.Detail += fmt.Sprintf(", with all %d partitions of its log", len(tenants))
 		}
 		from.TakesShare = false
-		return event, swap(tenants, from, to)
+		return event, d.swap(tenants, from, to)
 	case slices.Contains(g.Members, to.Id) && slices.Contains(g.FormerMembers, from.Id): // It is a repeat.
 		return nil, nil
 	}
@@ -163,7 +163,7 @@ func (d *draft) tenantsWith(g *apiv1.Group) []*apiv1.Group {
 }
 
 // swap puts one node in a member's place, so each group keeps its size.
-func swap(groups []*apiv1.Group, from, to *apiv1.Node) error {
+func (d *draft) swap(groups []*apiv1.Group, from, to *apiv1.Node) error {
 	for _, g := range groups {
 		if slices.Contains(g.Members, to.Id) {
 			return reason.Invalid.Errorf("node %q already holds a replica of %s; choose another node", to.Name, g.Name)
@@ -172,8 +172,36 @@ func swap(groups []*apiv1.Group, from, to *apiv1.Node) error {
 		if !slices.Contains(g.FormerMembers, from.Id) {
 			g.FormerMembers = append(g.FormerMembers, from.Id)
 		}
+		g.Standbys = slices.DeleteFunc(g.Standbys, func(s *apiv1.Standby) bool { return s.Node == to.Id })
+		if d.clusterVersion() >= topology.SeventhVersion && namesItsLog(g) {
+			g.Leaving = append(slices.DeleteFunc(g.Leaving, isNode(to)), from.Id)
+		}
 	}
 	return nil
+}
+
+func namesItsLog(g *apiv1.Group) bool { return g.Log == 0 || g.Log == g.Id }
+
+func isNode(n *apiv1.Node) func(id uint64) bool { return func(id uint64) bool { return id == n.Id } }
+
+// markRemoved ends every wait for the node.
+func (d *draft) markRemoved(n *apiv1.Node) {
+	n.Removed = true
+	for _, g := range d.Map.Groups {
+		g.Leaving = slices.DeleteFunc(g.Leaving, isNode(n))
+	}
+}
+
+// markFormerAsLeaving is for a map from before the seventh version, which does not say which moves have finished.
+func markFormerAsLeaving(m *apiv1.ClusterMap) {
+	for _, g := range m.Groups {
+		for _, n := range m.Nodes {
+			if namesItsLog(g) && !n.Removed && slices.Contains(g.FormerMembers, n.Id) &&
+				!slices.Contains(g.Members, n.Id) {
+				g.Leaving = append(g.Leaving, n.Id)
+			}
+		}
+	}
 }
 
 func (d *draft) replaceNode(replace *apiv1.ReplaceNodeRequest) (*apiv1.AuditEvent, error) {
@@ -188,13 +216,13 @@ func (d *draft) replaceNode(replace *apiv1.ReplaceNodeRequest) (*apiv1.AuditEven
 		return nil, reason.Invalid.Errorf("node %q has never held a replica, and %q holds some; "+
 			"name the old node first, or use `rootfence node remove`", from.Name, to.Name)
 	}
-	if err := swap(groups, from, to); err != nil {
+	if err := d.swap(groups, from, to); err != nil {
 		return nil, err
 	}
 	from.TakesShare = false
 	detail := fmt.Sprintf("by %s in %d groups", to.Name, len(groups))
 	if replace.Dead && !from.Removed {
-		from.Removed = true
+		d.markRemoved(from)
 		detail += ", and removed as dead"
 	} else if len(groups) == 0 {
 		return nil, nil
@@ -215,7 +243,7 @@ func (d *draft) removeNode(name string) (*apiv1.AuditEvent, error) {
 		return nil, reason.Invalid.Errorf("node %q still holds %s; use `rootfence node replace`, "+
 			"or move those replicas first", name, strings.Join(held, ", "))
 	}
-	n.Removed = true
+	d.markRemoved(n)
 	return &apiv1.AuditEvent{Action: "remove-node", Target: name}, nil
 }
 

@@ -55,7 +55,7 @@ func (d *draft) setRepair(wanted *apiv1.RepairSettings) (*apiv1.AuditEvent, erro
 // It is refused for any other map, in which one of the groups may already be moving.
 func (r *role) repair(request *pb.Repair, reply replica.Answer[*pb.ControlState]) {
 	m, err := topology.New(r.proposed.Map)
-	if err != nil || request.MapVersion != m.Proto.Version || !m.Repairs() {
+	if err != nil || request.MapVersion != m.Proto.Version || !m.Repairs() && len(request.Moves) > 0 {
 		reply(nil, reason.Unavailable.Errorf("the cluster map changed while the repair was being planned"))
 		return
 	}
@@ -63,6 +63,11 @@ func (r *role) repair(request *pb.Repair, reply replica.Answer[*pb.ControlState]
 	for _, set := range request.Standbys {
 		if g := find(d.Map.Groups, func(g *apiv1.Group) bool { return g.Id == set.Log }); g != nil {
 			g.Standbys = slices.Clone(set.Standbys)
+		}
+	}
+	for _, g := range d.Map.Groups {
+		if slices.Contains(request.FinishedMoves, g.Id) {
+			g.Leaving = nil
 		}
 	}
 	events, err := d.makeMoves(m, request.Moves)
@@ -91,12 +96,11 @@ func (d *draft) makeMoves(m *topology.Map, moves []*pb.RepairMove) (events []*ap
 				tenant.Members[slices.Index(tenant.Members, to.Id)] = from.Id
 				tenant.Members[0] = to.Id
 			}
-		} else if err := swap(d.tenantsWith(g), from, to); err != nil {
+		} else if err := d.swap(d.tenantsWith(g), from, to); err != nil {
 			return nil, err
 		} else {
 			// Every saved map has the node that leaves, as a member or a standby.
-			isHeir := func(s *apiv1.Standby) bool { return s.Node == to.Id }
-			g.Standbys = append(slices.DeleteFunc(g.Standbys, isHeir), &apiv1.Standby{Node: from.Id, Known: true})
+			g.Standbys = append(g.Standbys, &apiv1.Standby{Node: from.Id, Known: true})
 		}
 		from.TakesShare = from.TakesShare || move.Kind == pb.RepairMove_KIND_REPAIR
 		events = append(events, &apiv1.AuditEvent{

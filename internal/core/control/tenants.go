@@ -34,6 +34,7 @@ func (d *draft) partitionsBeside(add *apiv1.AddServiceRequest) ([]*apiv1.Group, 
 		}
 		g := proto.CloneOf(neighbor)
 		g.Id, g.Name, g.Service = lastID+1+uint32(i), fmt.Sprintf("%s.%d", name, i), name
+		g.Leaving = nil
 		if g.Log = cmp.Or(g.Log, g.Id); g.Log == g.Id {
 			g.Founders, g.FormerMembers = slices.Clone(g.Members), nil
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -22,6 +23,9 @@ func (r *role) raiseVersion(raise *pb.RaiseVersion, reply replica.Answer[*pb.Con
 	next := proto.CloneOf(r.proposed)
 	next.Version++
 	next.Map.Version++
+	if seventh := uint32(topology.SeventhVersion); next.Map.ClusterVersion < seventh && seventh <= raise.Version {
+		markFormerAsLeaving(next.Map)
+	}
 	next.Map.ClusterVersion = raise.Version
 	r.proposed = next
 	r.propose(&pb.ControlEntry{State: next, Event: versionEvent(raise, r.leader.WallTime())}, func() {

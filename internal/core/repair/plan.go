@@ -7,6 +7,7 @@
 //   - A replica goes only to a node that answers, is set up for it, and is in a free zone.
 //   - That node is a voter already, or a standby of which every present and former member knows.
 //   - A group moves only while it has a leader, and a majority of its members is ready.
+//   - The map names a member that was moved away as leaving until the group is settled, also while repair is off.
 //   - Each move for a share lessens the difference between two nodes, so such moves come to an end.
 package repair
 
@@ -39,6 +40,8 @@ type Standing struct {
 	Voters, Learners []topology.NodeID
 	// Ready has the members that the group can count on.
 	Ready []topology.NodeID
+	// Settled reports that every member has saved the present map, and a checkpoint with only that map's members.
+	Settled bool
 }
 
 type planner struct {
@@ -83,10 +86,24 @@ func weight(g *topology.Group) int {
 
 // Plan returns the changes to make now, with at most one move for each log, or nil.
 func Plan(m *topology.Map, view View, attendance *Attendance) *pb.Repair {
-	if !m.Repairs() {
+	p := newPlanner(m, view)
+	if m.Repairs() {
+		p.chooseMoves(attendance)
+	}
+	request := &pb.Repair{MapVersion: m.Proto.Version, Moves: p.moves, Standbys: p.changeStandbys(attendance)}
+	for _, g := range m.Groups {
+		if g.Leaving != nil && view.Groups[g.ID].Settled {
+			request.FinishedMoves = append(request.FinishedMoves, uint32(g.ID))
+		}
+	}
+	if request.Moves == nil && request.Standbys == nil && request.FinishedMoves == nil {
 		return nil
 	}
-	p := newPlanner(m, view)
+	return request
+}
+
+func (p *planner) chooseMoves(attendance *Attendance) {
+	m := p.m
 	for _, g := range slices.Clone(p.logs) {
 		for _, id := range g.Members {
 			if attendance.isLost(m, id) && p.repair(g, id) {
@@ -99,11 +116,6 @@ func Plan(m *topology.Map, view View, attendance *Attendance) *pb.Repair {
 			p.spreadLeader(id)
 		}
 	}
-	standbys := p.changeStandbys(attendance)
-	if p.moves == nil && standbys == nil {
-		return nil
-	}
-	return &pb.Repair{MapVersion: m.Proto.Version, Moves: p.moves, Standbys: standbys}
 }
 
 // repair reports whether it has moved a lost member. That may itself be a newcomer which never became a voter.

@@ -89,6 +89,8 @@ func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
 	return m, view, attendance
 }
 
+func turnOff(m *apiv1.ClusterMap) { m.Repair = &apiv1.RepairSettings{Off: true} }
+
 func leadInA(m *apiv1.ClusterMap) { m.LeaderZones = []string{"a"} }
 
 func TestPlan(t *testing.T) {
@@ -173,6 +175,15 @@ func TestStandbys(t *testing.T) {
 		}, "unchanged"},
 		"the spare reboots": {scene{silent: ids{4}, minutes: 2}, "unchanged"},
 		"the spare is lost": {scene{silent: ids{4}, minutes: 3}, "[]"},
+		"the spare is lost, and repair is patient": {scene{
+			silent: ids{4}, minutes: 3,
+			edit: func(m *apiv1.ClusterMap) { m.Repair = &apiv1.RepairSettings{AfterMs: 20 * 60_000} },
+		}, "[]"},
+		"repair is off":                      {scene{standbys: none, edit: turnOff}, "unchanged"},
+		"a move by hand while repair is off": {scene{standbys: listed, edit: turnOff}, "unchanged"},
+		"its new node is lost before it is made": {
+			scene{standbys: listed, edit: turnOff, silent: ids{4}, minutes: 3}, "[]",
+		},
 	} {
 		c.zones, c.groups = cmp.Or(c.zones, "abcd"), "123"
 		got := "unchanged"

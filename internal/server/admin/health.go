@@ -130,18 +130,13 @@ type cluster struct {
 	hidden map[string]string
 	// groups is in the order of the map's.
 	groups []*apiv1.GroupHealth
-	// formerMembers has the nodes that the map has moved each group off.
-	formerMembers map[uint32][]string
+	// m is the map that they were asked about.
+	m *topology.Map
 }
 
 // assemble moves the replicas from their nodes to their groups.
 func assemble(m *topology.Map, statuses []*apiv1.NodeStatus) *cluster {
-	c := &cluster{nodes: map[string]*apiv1.NodeStatus{}, formerMembers: map[uint32][]string{}}
-	for _, g := range m.Proto.Groups {
-		for _, id := range g.FormerMembers {
-			c.formerMembers[g.Id] = append(c.formerMembers[g.Id], m.NodeName(topology.NodeID(id)))
-		}
-	}
+	c := &cluster{nodes: map[string]*apiv1.NodeStatus{}, m: m}
 	replicas := map[uint32][]*apiv1.ReplicaStatus{}
 	for _, status := range statuses {
 		c.nodes[status.Name] = status

@@ -130,13 +130,34 @@ func TestChecksOfAMove(t *testing.T) {
 	}
 }
 
-func TestAFormerMemberStaysUntilAReplicaSaysThatItHasLeft(t *testing.T) {
-	if err := clusterWhere(t, func(n nodes) { delete(n, "a"); delete(n, "b") }).checkRemove("d", 0); err != nil {
-		t.Errorf("with c's word: %v", err)
-	}
-	unknown := clusterWhere(t, func(n nodes) { delete(n, "a"); delete(n, "b"); n.replica("c").Voters = nil })
-	if err := unknown.checkRemove("d", 0); !errors.Is(err, reason.Unavailable) {
-		t.Errorf("with only an empty replica: %v", err)
+func TestAFormerMemberStaysUntilItsGroupHasLetItGo(t *testing.T) {
+	const sixth, seventh = topology.SixthVersion, topology.SeventhVersion
+	noLeader := func(n nodes) { delete(n, "a"); delete(n, "b") }
+	for name, c := range map[string]struct {
+		version       topology.Version
+		marked, stays bool
+		trouble       func(nodes)
+	}{
+		"a leader's word":          {sixth, false, false, func(n nodes) { delete(n, "b") }},
+		"what may be an old disk":  {sixth, false, true, noLeader},
+		"only an empty replica":    {sixth, false, true, func(n nodes) { noLeader(n); n.replica("c").Voters = nil }},
+		"a move that has finished": {seventh, false, false, noLeader},
+		"a move with no leader":    {seventh, true, true, noLeader},
+		"a checkpoint to come":     {seventh, true, true, func(n nodes) { n.replica("c").MembersSaved = false }},
+		"every checkpoint":         {seventh, true, false, func(nodes) {}},
+	} {
+		inspected := clusterWhere(t, func(n nodes) {
+			for _, member := range []string{"a", "b", "c"} {
+				n.replica(member).MembersSaved = true
+			}
+			c.trouble(n)
+		})
+		if inspected.m.Proto.ClusterVersion = uint32(c.version); c.marked {
+			inspected.m.Groups[0].Leaving = []topology.NodeID{4}
+		}
+		if err := inspected.checkRemove("d", 0); errors.Is(err, reason.Unavailable) != c.stays {
+			t.Errorf("with %s: %v", name, err)
+		}
 	}
 }
 

@@ -51,20 +51,24 @@ func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceReques
 // MoveReplica implements apiv1.ClusterServer.
 func (s *Server) MoveReplica(ctx context.Context, request *apiv1.MoveReplicaRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_MoveReplica{MoveReplica: request}}
-	return s.changeMap(ctx, change, func(c *cluster) error {
+	return s.move(ctx, change, request.From, request.To, func(c *cluster, g *apiv1.GroupHealth) bool {
 		named := slices.IndexFunc(c.groups, func(g *apiv1.GroupHealth) bool { return g.Name == request.Group })
-		return c.checkMove(request.From, request.To, false, func(g *apiv1.GroupHealth) bool {
-			return g.Name == request.Group || named >= 0 && g.Log != "" && g.Log == c.groups[named].Log
-		})
+		return g.Name == request.Group || named >= 0 && g.Log != "" && g.Log == c.groups[named].Log
 	})
 }
 
 // ReplaceNode implements apiv1.ClusterServer.
 func (s *Server) ReplaceNode(ctx context.Context, request *apiv1.ReplaceNodeRequest) (*apiv1.MapChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_ReplaceNode{ReplaceNode: request}}
-	return s.changeMap(ctx, change, s.onceSureOfSilence(ctx, request.From, func(c *cluster) error {
-		return c.checkMove(request.From, request.To, request.Dead, func(g *apiv1.GroupHealth) bool {
+	if !request.Dead {
+		return s.move(ctx, change, request.From, request.To, func(_ *cluster, g *apiv1.GroupHealth) bool {
 			return slices.Contains(g.Members, request.From)
+		})
+	}
+	// This needs no standby: a member waits for the dead node until it has a map that names the new one.
+	return s.changeMap(ctx, change, s.onceSureOfSilence(ctx, request.From, func(c *cluster) error {
+		return c.checkMove(request.From, request.To, true, func(g *apiv1.GroupHealth) bool {
+			return slices.Contains(g.Members, request.From) || c.isLeaving(g, request.From)
 		})
 	}))
 }
@@ -240,12 +244,9 @@ func (c *cluster) checkGroupsOutlast(node string) error {
 // checkRemove keeps a node until its groups have let it go, since they may still need its copy.
 func (c *cluster) checkRemove(node string, mapVersion uint64) error {
 	var obstacles []string
-	knowsVoters := func(r *apiv1.ReplicaStatus) bool { return len(r.Voters) > 0 }
 	for _, g := range c.groups {
-		if involves(g, node) {
+		if involves(g, node) || c.isLeaving(g, node) {
 			obstacles = append(obstacles, fmt.Sprintf("%s has not finished moving off %s", g.Name, node))
-		} else if slices.Contains(c.formerMembers[g.Id], node) && !slices.ContainsFunc(g.Replicas, knowsVoters) {
-			obstacles = append(obstacles, fmt.Sprintf("no replica of %s says that it has moved off %s", g.Name, node))
 		}
 	}
 	if c.hidden[node] != "" { // It may have calls under way.

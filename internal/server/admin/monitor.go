@@ -20,11 +20,14 @@ const monitorInterval = 2 * time.Second
 // The group's other members only note who answers, so that a change of leader does not put off a repair.
 func (s *Server) monitor(ctx context.Context) {
 	var attendance repair.Attendance
+	logged := s.config.Cache.Map()
 	pause.Every(ctx, monitorInterval, func() {
 		m, leads := s.config.Cache.Map(), s.config.Host.LeaderOf(topology.Control) == s.config.Self
 		if !leads && !slices.Contains(m.Group(topology.Control).Members, s.config.Self) {
 			return
 		}
+		s.logMoves(logged, m)
+		logged = m
 		answers := s.survey(ctx, nil)
 		attendance.Note(time.Now(), m, func(id topology.NodeID) bool { return answers[id] != nil })
 		if leads {

@@ -40,12 +40,8 @@ func (s *Server) repair(
 	if request == nil {
 		return
 	}
-	state, err := control.Ask(ctx, s.config.Host, topology.Control, request, urgent(callTimeout))
-	if err == nil {
-		err = s.config.Cache.Adopt(state)
-	}
-	if err != nil {
-		s.config.Log.Warn("repair has not changed the map yet", "error", err)
+	if err := s.askRepair(ctx, request); err != nil {
+		s.config.Log.Warn("repair may not have changed the map yet", "error", err)
 		return
 	}
 	for _, move := range request.Moves {
@@ -53,6 +49,14 @@ func (s *Server) repair(
 			"group", m.Group(topology.GroupID(move.Log)).Name,
 			"from", m.NodeName(topology.NodeID(move.From)), "to", m.NodeName(topology.NodeID(move.To)))
 	}
+}
+
+func (s *Server) askRepair(ctx context.Context, request *pb.Repair) error {
+	state, err := control.Ask(ctx, s.config.Host, topology.Control, request, urgent(callTimeout))
+	if err != nil {
+		return err
+	}
+	return s.config.Cache.Adopt(state)
 }
 
 func (s *Server) viewOf(m *topology.Map, c *cluster) repair.View {
@@ -90,6 +94,7 @@ func (c *cluster) forRepair(m *topology.Map, keys *apiv1.KeyFingerprints, peers 
 			})
 			view.Groups[topology.GroupID(g.Id)] = repair.Standing{
 				Voters: idsOf(leader.Voters), Learners: idsOf(leader.Learners), Ready: idsOf(ready),
+				Settled: c.isSettled(g),
 			}
 		}
 	}

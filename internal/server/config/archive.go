@@ -229,7 +229,7 @@ func Succeed(d Description, old Predecessor) (*Plan, error) {
 		group := proto.CloneOf(g)
 		// Founders would begin it empty, in place of what the archive has.
 		group.Members, group.FormerMembers, group.Founders = membersLike(planned, g), nil, nil
-		group.Standbys = nil // The first start would wait for these nodes of the old cluster.
+		group.Standbys, group.Leaving = nil, nil // The first start would wait for these nodes of the old cluster.
 		p.Map.Groups = append(p.Map.Groups, group)
 	}
 	p.shareLogs()

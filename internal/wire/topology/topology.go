@@ -47,6 +47,8 @@ type Group struct {
 	Members []NodeID
 	// Former members were moved out.
 	Former []NodeID
+	// Leaving are the former members that may still vote, or have the only whole copy.
+	Leaving []NodeID
 	// Founders may start the group from empty disks. There are none once it has had a leader.
 	Founders []NodeID
 	// Standbys may have got a replica from repair since this map. It gives one only to KnownStandbys.
@@ -176,6 +178,9 @@ func (m *Map) add(p *apiv1.Group) error {
 	}
 	for _, id := range p.FormerMembers {
 		g.Former = append(g.Former, NodeID(id))
+	}
+	for _, id := range p.Leaving {
+		g.Leaving = append(g.Leaving, NodeID(id))
 	}
 	for _, id := range p.Founders {
 		g.Founders = append(g.Founders, NodeID(id))

@@ -31,7 +31,7 @@ This needs no control group, so it covers that group too. The list is for each g
 
 **What the model showed.** Its first version failed: C's disk went back to before D was listed, and C fell silent before it had the map again. All three have then been rolled back, which the promises already exclude, so the model now assumes the same.
 
-**Moves by hand** need no standby. They are refused unless every member answers, or the operator calls one dead, so the node that leaves gets the new map. If it dies in that very moment, it is covered only if the new node was a standby.
+**Moves by hand** were thought to need no standby, since every member must answer first. [That was wrong](move-by-hand-is-forgotten.md).
 
 **Tests.** `TestAReplacedMemberReturnsToDisksThatForgotTheMove`, with empty disks and with old ones, and model/standby.pml.
 

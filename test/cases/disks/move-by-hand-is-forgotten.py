@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A replica is moved by hand from sink-0 to sink-3, which is no standby. sink-0 dies after it has answered the command's
 survey, which two silent nodes stretch to a second. Later all lose power, sink-1 and sink-2 come back empty, and sink-0 returns.
 They must wait for sink-3, which has everything.

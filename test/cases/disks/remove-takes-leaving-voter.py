@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A replica has moved from sink-0 to sink-3, and is on its way to sink-4 when the sinks lose power. sink-3 still votes, and has
 everything. sink-1 returns on a backup from before the first move, and sink-2 empty. Repair is on, so they wait for sink-3.
 The operator goes on with the plan, and runs `node remove sink-3`. That must be refused, since sink-3 holds a replica.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The shard's replica has moved from authority-0 to authority-3, and is on its way to authority-4 when the authority loses
 power. authority-3 still votes, and has an acknowledged revoke. authority-1 returns on a backup from before the first move, and
 authority-2 on an empty disk. They must wait for authority-3. --control leaves the second move out."""

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The node that `node move` fills dies during the move, and repair gives the replica back. --control lets it live."""
 
 import os

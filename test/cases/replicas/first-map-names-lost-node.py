@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """Repair has replaced a lost sink, and the cluster has run for over three minutes since. Then every node loses power, and
 one sink comes back with an empty disk. All three members run, so the group must serve. --control keeps that disk."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A leader is cut off for two seconds while it takes calls, and the cluster becomes healthy again. Later another node
 is down, and the former leader's process is killed and started. It must rejoin. --control leaves the cut out."""
 

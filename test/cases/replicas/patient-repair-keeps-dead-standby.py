@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """Repair waits for 20 minutes, as in the manual's example. A standby has been silent for over three minutes when the
 members restart. They must not wait for it. --control keeps repair's default time. It takes about four minutes."""
 
