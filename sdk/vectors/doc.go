@@ -19,6 +19,10 @@
 //
 // keys.json has jobs, and the stamped key of each.
 //
+// names.json has ways from a run through its agents, steps, delegates and jobs. Each has the names of the carriers
+// on the way, and then the keys of two writes at its end, as release 0.6.0 derived them. They differ by language.
+// Never change one: work that is retried across an upgrade would repeat its effects.
+//
 // scopes.json has the void scopes of rootfence's adapters, whose permits a service's resolver is never given,
 // and scopes of a service's own.
 package vectors
