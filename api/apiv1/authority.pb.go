@@ -277,6 +277,95 @@ func (x *CarrierSpec) GetAllow() []string {
 	return nil
 }
 
+type CheckCarrierRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCarrierRequest) Reset() {
+	*x = CheckCarrierRequest{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCarrierRequest) ProtoMessage() {}
+
+func (x *CheckCarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCarrierRequest.ProtoReflect.Descriptor instead.
+func (*CheckCarrierRequest) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CheckCarrierRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type CheckCarrierResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The carrier's first root is revoked, and no other root holds it. False does not say that it may act.
+	Revoked       bool `protobuf:"varint,1,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCarrierResponse) Reset() {
+	*x = CheckCarrierResponse{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCarrierResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCarrierResponse) ProtoMessage() {}
+
+func (x *CheckCarrierResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCarrierResponse.ProtoReflect.Descriptor instead.
+func (*CheckCarrierResponse) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CheckCarrierResponse) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
 type SpawnRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -287,7 +376,7 @@ type SpawnRequest struct {
 
 func (x *SpawnRequest) Reset() {
 	*x = SpawnRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[4]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +388,7 @@ func (x *SpawnRequest) String() string {
 func (*SpawnRequest) ProtoMessage() {}
 
 func (x *SpawnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[4]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +401,7 @@ func (x *SpawnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnRequest.ProtoReflect.Descriptor instead.
 func (*SpawnRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpawnRequest) GetToken() string {
@@ -339,7 +428,7 @@ type SpawnedCarrier struct {
 
 func (x *SpawnedCarrier) Reset() {
 	*x = SpawnedCarrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[5]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +440,7 @@ func (x *SpawnedCarrier) String() string {
 func (*SpawnedCarrier) ProtoMessage() {}
 
 func (x *SpawnedCarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[5]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +453,7 @@ func (x *SpawnedCarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnedCarrier.ProtoReflect.Descriptor instead.
 func (*SpawnedCarrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SpawnedCarrier) GetId() string {
@@ -391,7 +480,7 @@ type SpawnResponse struct {
 
 func (x *SpawnResponse) Reset() {
 	*x = SpawnResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[6]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +492,7 @@ func (x *SpawnResponse) String() string {
 func (*SpawnResponse) ProtoMessage() {}
 
 func (x *SpawnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[6]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +505,7 @@ func (x *SpawnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnResponse.ProtoReflect.Descriptor instead.
 func (*SpawnResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpawnResponse) GetCarriers() []*SpawnedCarrier {
@@ -437,7 +526,7 @@ type SpawnCall struct {
 
 func (x *SpawnCall) Reset() {
 	*x = SpawnCall{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[7]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +538,7 @@ func (x *SpawnCall) String() string {
 func (*SpawnCall) ProtoMessage() {}
 
 func (x *SpawnCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[7]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +551,7 @@ func (x *SpawnCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnCall.ProtoReflect.Descriptor instead.
 func (*SpawnCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpawnCall) GetId() uint64 {
@@ -488,7 +577,7 @@ type SpawnBatch struct {
 
 func (x *SpawnBatch) Reset() {
 	*x = SpawnBatch{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[8]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +589,7 @@ func (x *SpawnBatch) String() string {
 func (*SpawnBatch) ProtoMessage() {}
 
 func (x *SpawnBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[8]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +602,7 @@ func (x *SpawnBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnBatch.ProtoReflect.Descriptor instead.
 func (*SpawnBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpawnBatch) GetCalls() []*SpawnCall {
@@ -534,7 +623,7 @@ type SpawnAnswer struct {
 
 func (x *SpawnAnswer) Reset() {
 	*x = SpawnAnswer{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[9]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +635,7 @@ func (x *SpawnAnswer) String() string {
 func (*SpawnAnswer) ProtoMessage() {}
 
 func (x *SpawnAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[9]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +648,7 @@ func (x *SpawnAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnAnswer.ProtoReflect.Descriptor instead.
 func (*SpawnAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SpawnAnswer) GetId() uint64 {
@@ -594,7 +683,7 @@ type SpawnAnswers struct {
 
 func (x *SpawnAnswers) Reset() {
 	*x = SpawnAnswers{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[10]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +695,7 @@ func (x *SpawnAnswers) String() string {
 func (*SpawnAnswers) ProtoMessage() {}
 
 func (x *SpawnAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[10]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +708,7 @@ func (x *SpawnAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnAnswers.ProtoReflect.Descriptor instead.
 func (*SpawnAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SpawnAnswers) GetAnswers() []*SpawnAnswer {
@@ -647,7 +736,7 @@ type RebindRequest struct {
 
 func (x *RebindRequest) Reset() {
 	*x = RebindRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[11]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +748,7 @@ func (x *RebindRequest) String() string {
 func (*RebindRequest) ProtoMessage() {}
 
 func (x *RebindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[11]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +761,7 @@ func (x *RebindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebindRequest.ProtoReflect.Descriptor instead.
 func (*RebindRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RebindRequest) GetCarriers() []string {
@@ -707,7 +796,7 @@ type RebindResponse struct {
 
 func (x *RebindResponse) Reset() {
 	*x = RebindResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[12]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +808,7 @@ func (x *RebindResponse) String() string {
 func (*RebindResponse) ProtoMessage() {}
 
 func (x *RebindResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[12]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +821,7 @@ func (x *RebindResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebindResponse.ProtoReflect.Descriptor instead.
 func (*RebindResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{12}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RebindResponse) GetRebound() []string {
@@ -759,7 +848,7 @@ type RebindBatchRequest struct {
 
 func (x *RebindBatchRequest) Reset() {
 	*x = RebindBatchRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[13]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +860,7 @@ func (x *RebindBatchRequest) String() string {
 func (*RebindBatchRequest) ProtoMessage() {}
 
 func (x *RebindBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[13]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +873,7 @@ func (x *RebindBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebindBatchRequest.ProtoReflect.Descriptor instead.
 func (*RebindBatchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{13}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RebindBatchRequest) GetRebinds() []*RebindRequest {
@@ -804,7 +893,7 @@ type RebindBatchResponse struct {
 
 func (x *RebindBatchResponse) Reset() {
 	*x = RebindBatchResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[14]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +905,7 @@ func (x *RebindBatchResponse) String() string {
 func (*RebindBatchResponse) ProtoMessage() {}
 
 func (x *RebindBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[14]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +918,7 @@ func (x *RebindBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebindBatchResponse.ProtoReflect.Descriptor instead.
 func (*RebindBatchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RebindBatchResponse) GetAnswers() []*RebindAnswer {
@@ -850,7 +939,7 @@ type RebindAnswer struct {
 
 func (x *RebindAnswer) Reset() {
 	*x = RebindAnswer{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +951,7 @@ func (x *RebindAnswer) String() string {
 func (*RebindAnswer) ProtoMessage() {}
 
 func (x *RebindAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[15]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +964,7 @@ func (x *RebindAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebindAnswer.ProtoReflect.Descriptor instead.
 func (*RebindAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RebindAnswer) GetError() *commonv1.Error {
@@ -914,7 +1003,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1015,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[16]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1028,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1014,7 +1103,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1115,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[17]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1128,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeResponse) GetRevocations() []*commonv1.Revocation {
@@ -1060,7 +1149,7 @@ type RevokeEvent struct {
 
 func (x *RevokeEvent) Reset() {
 	*x = RevokeEvent{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1161,7 @@ func (x *RevokeEvent) String() string {
 func (*RevokeEvent) ProtoMessage() {}
 
 func (x *RevokeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[18]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1174,7 @@ func (x *RevokeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeEvent.ProtoReflect.Descriptor instead.
 func (*RevokeEvent) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeEvent) GetRevocations() []*commonv1.Revocation {
@@ -1120,7 +1209,7 @@ type SettlePermitRequest struct {
 
 func (x *SettlePermitRequest) Reset() {
 	*x = SettlePermitRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1221,7 @@ func (x *SettlePermitRequest) String() string {
 func (*SettlePermitRequest) ProtoMessage() {}
 
 func (x *SettlePermitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[19]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1234,7 @@ func (x *SettlePermitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlePermitRequest.ProtoReflect.Descriptor instead.
 func (*SettlePermitRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettlePermitRequest) GetPermit() string {
@@ -1206,7 +1295,7 @@ type AmendOutcomeRequest struct {
 
 func (x *AmendOutcomeRequest) Reset() {
 	*x = AmendOutcomeRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1307,7 @@ func (x *AmendOutcomeRequest) String() string {
 func (*AmendOutcomeRequest) ProtoMessage() {}
 
 func (x *AmendOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[20]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1320,7 @@ func (x *AmendOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*AmendOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AmendOutcomeRequest) GetService() string {
@@ -1288,7 +1377,7 @@ type AttestExitRequest struct {
 
 func (x *AttestExitRequest) Reset() {
 	*x = AttestExitRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1389,7 @@ func (x *AttestExitRequest) String() string {
 func (*AttestExitRequest) ProtoMessage() {}
 
 func (x *AttestExitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[21]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1402,7 @@ func (x *AttestExitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestExitRequest.ProtoReflect.Descriptor instead.
 func (*AttestExitRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AttestExitRequest) GetContainers() []string {
@@ -1344,7 +1433,7 @@ type AttestExitResponse struct {
 
 func (x *AttestExitResponse) Reset() {
 	*x = AttestExitResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1445,7 @@ func (x *AttestExitResponse) String() string {
 func (*AttestExitResponse) ProtoMessage() {}
 
 func (x *AttestExitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[22]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1458,7 @@ func (x *AttestExitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestExitResponse.ProtoReflect.Descriptor instead.
 func (*AttestExitResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AttestExitResponse) GetPermits() uint32 {
@@ -1405,7 +1494,7 @@ type AbandonPermitsRequest struct {
 
 func (x *AbandonPermitsRequest) Reset() {
 	*x = AbandonPermitsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1506,7 @@ func (x *AbandonPermitsRequest) String() string {
 func (*AbandonPermitsRequest) ProtoMessage() {}
 
 func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[23]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1519,7 @@ func (x *AbandonPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsRequest.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AbandonPermitsRequest) GetPermits() []string {
@@ -1457,7 +1546,7 @@ type AbandonPermitsResponse struct {
 
 func (x *AbandonPermitsResponse) Reset() {
 	*x = AbandonPermitsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1558,7 @@ func (x *AbandonPermitsResponse) String() string {
 func (*AbandonPermitsResponse) ProtoMessage() {}
 
 func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[24]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1571,7 @@ func (x *AbandonPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonPermitsResponse.ProtoReflect.Descriptor instead.
 func (*AbandonPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AbandonPermitsResponse) GetReceipts() []*commonv1.Receipt {
@@ -1507,7 +1596,7 @@ type GetCertificateResponse struct {
 
 func (x *GetCertificateResponse) Reset() {
 	*x = GetCertificateResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1608,7 @@ func (x *GetCertificateResponse) String() string {
 func (*GetCertificateResponse) ProtoMessage() {}
 
 func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[25]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1621,7 @@ func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateResponse.ProtoReflect.Descriptor instead.
 func (*GetCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetCertificateResponse) GetEnvelope() string {
@@ -1573,7 +1662,7 @@ type DescribeCertificateResponse struct {
 
 func (x *DescribeCertificateResponse) Reset() {
 	*x = DescribeCertificateResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1674,7 @@ func (x *DescribeCertificateResponse) String() string {
 func (*DescribeCertificateResponse) ProtoMessage() {}
 
 func (x *DescribeCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[26]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1687,7 @@ func (x *DescribeCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCertificateResponse.ProtoReflect.Descriptor instead.
 func (*DescribeCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DescribeCertificateResponse) GetPredicate() string {
@@ -1620,7 +1709,7 @@ type GetCertificateRevisionRequest struct {
 
 func (x *GetCertificateRevisionRequest) Reset() {
 	*x = GetCertificateRevisionRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1721,7 @@ func (x *GetCertificateRevisionRequest) String() string {
 func (*GetCertificateRevisionRequest) ProtoMessage() {}
 
 func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[27]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1734,7 @@ func (x *GetCertificateRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetCertificateRevisionRequest) GetRoot() string {
@@ -1679,7 +1768,7 @@ type StreamCertificatesRequest struct {
 
 func (x *StreamCertificatesRequest) Reset() {
 	*x = StreamCertificatesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1780,7 @@ func (x *StreamCertificatesRequest) String() string {
 func (*StreamCertificatesRequest) ProtoMessage() {}
 
 func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[28]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1793,7 @@ func (x *StreamCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*StreamCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamCertificatesRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1728,7 +1817,7 @@ type StreamedCertificate struct {
 
 func (x *StreamedCertificate) Reset() {
 	*x = StreamedCertificate{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1829,7 @@ func (x *StreamedCertificate) String() string {
 func (*StreamedCertificate) ProtoMessage() {}
 
 func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[29]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1842,7 @@ func (x *StreamedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedCertificate.ProtoReflect.Descriptor instead.
 func (*StreamedCertificate) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamedCertificate) GetRoot() string {
@@ -1804,7 +1893,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1905,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[30]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1918,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SignIndexRequest) GetRoots() []*commonv1.RootEpoch {
@@ -1877,7 +1966,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1978,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[31]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1991,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -1923,7 +2012,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2024,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2037,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -1989,7 +2078,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2090,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2103,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
@@ -2075,7 +2164,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2176,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2189,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Root) GetRoot() string {
@@ -2209,7 +2298,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2310,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2323,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -2330,7 +2419,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2431,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2444,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -2406,7 +2495,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2507,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2520,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Carrier) GetId() string {
@@ -2499,7 +2588,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2600,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2613,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -2559,7 +2648,11 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bservices\x18\x03 \x03(\tR\bservices\x12\x15\n" +
-	"\x05allow\x18\xc0\x02 \x03(\tR\x05allow\"[\n" +
+	"\x05allow\x18\xc0\x02 \x03(\tR\x05allow\"+\n" +
+	"\x13CheckCarrierRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"0\n" +
+	"\x14CheckCarrierResponse\x12\x18\n" +
+	"\arevoked\x18\x01 \x01(\bR\arevoked\"[\n" +
 	"\fSpawnRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x125\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bcarriers\"6\n" +
@@ -2738,14 +2831,15 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04stop\x18\x90\x03 \x01(\tR\x04stop\x12\x1b\n" +
 	"\bfinished\x18\x91\x03 \x01(\bR\bfinished\"I\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\x9c\x1a\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf3\x1a\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +
 	"\vReauthorize\x12 .rootfence.v1.ReauthorizeRequest\x1a\x17.rootfence.v1.RootGrant\x12@\n" +
 	"\x05Renew\x12\x1a.rootfence.v1.RenewRequest\x1a\x1b.rootfence.v1.RenewResponse\x12C\n" +
 	"\x06Finish\x12\x1b.rootfence.v1.FinishRequest\x1a\x1c.rootfence.v1.RevokeResponse\x12X\n" +
-	"\rFinishCarrier\x12\".rootfence.v1.FinishCarrierRequest\x1a#.rootfence.v1.FinishCarrierResponse\x12@\n" +
+	"\rFinishCarrier\x12\".rootfence.v1.FinishCarrierRequest\x1a#.rootfence.v1.FinishCarrierResponse\x12U\n" +
+	"\fCheckCarrier\x12!.rootfence.v1.CheckCarrierRequest\x1a\".rootfence.v1.CheckCarrierResponse\x12@\n" +
 	"\x05Spawn\x12\x1a.rootfence.v1.SpawnRequest\x1a\x1b.rootfence.v1.SpawnResponse\x12G\n" +
 	"\vSpawnStream\x12\x18.rootfence.v1.SpawnBatch\x1a\x1a.rootfence.v1.SpawnAnswers(\x010\x01\x12C\n" +
 	"\x06Rebind\x12\x1b.rootfence.v1.RebindRequest\x1a\x1c.rootfence.v1.RebindResponse\x12R\n" +
@@ -2798,206 +2892,210 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*CreateRootRequest)(nil),             // 0: rootfence.v1.CreateRootRequest
 	(*ReauthorizeRequest)(nil),            // 1: rootfence.v1.ReauthorizeRequest
 	(*RootGrant)(nil),                     // 2: rootfence.v1.RootGrant
 	(*CarrierSpec)(nil),                   // 3: rootfence.v1.CarrierSpec
-	(*SpawnRequest)(nil),                  // 4: rootfence.v1.SpawnRequest
-	(*SpawnedCarrier)(nil),                // 5: rootfence.v1.SpawnedCarrier
-	(*SpawnResponse)(nil),                 // 6: rootfence.v1.SpawnResponse
-	(*SpawnCall)(nil),                     // 7: rootfence.v1.SpawnCall
-	(*SpawnBatch)(nil),                    // 8: rootfence.v1.SpawnBatch
-	(*SpawnAnswer)(nil),                   // 9: rootfence.v1.SpawnAnswer
-	(*SpawnAnswers)(nil),                  // 10: rootfence.v1.SpawnAnswers
-	(*RebindRequest)(nil),                 // 11: rootfence.v1.RebindRequest
-	(*RebindResponse)(nil),                // 12: rootfence.v1.RebindResponse
-	(*RebindBatchRequest)(nil),            // 13: rootfence.v1.RebindBatchRequest
-	(*RebindBatchResponse)(nil),           // 14: rootfence.v1.RebindBatchResponse
-	(*RebindAnswer)(nil),                  // 15: rootfence.v1.RebindAnswer
-	(*RevokeRequest)(nil),                 // 16: rootfence.v1.RevokeRequest
-	(*RevokeResponse)(nil),                // 17: rootfence.v1.RevokeResponse
-	(*RevokeEvent)(nil),                   // 18: rootfence.v1.RevokeEvent
-	(*SettlePermitRequest)(nil),           // 19: rootfence.v1.SettlePermitRequest
-	(*AmendOutcomeRequest)(nil),           // 20: rootfence.v1.AmendOutcomeRequest
-	(*AttestExitRequest)(nil),             // 21: rootfence.v1.AttestExitRequest
-	(*AttestExitResponse)(nil),            // 22: rootfence.v1.AttestExitResponse
-	(*AbandonPermitsRequest)(nil),         // 23: rootfence.v1.AbandonPermitsRequest
-	(*AbandonPermitsResponse)(nil),        // 24: rootfence.v1.AbandonPermitsResponse
-	(*GetCertificateResponse)(nil),        // 25: rootfence.v1.GetCertificateResponse
-	(*DescribeCertificateResponse)(nil),   // 26: rootfence.v1.DescribeCertificateResponse
-	(*GetCertificateRevisionRequest)(nil), // 27: rootfence.v1.GetCertificateRevisionRequest
-	(*StreamCertificatesRequest)(nil),     // 28: rootfence.v1.StreamCertificatesRequest
-	(*StreamedCertificate)(nil),           // 29: rootfence.v1.StreamedCertificate
-	(*SignIndexRequest)(nil),              // 30: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),             // 31: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),        // 32: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil),       // 33: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                          // 34: rootfence.v1.Root
-	(*ListRootsRequest)(nil),              // 35: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),             // 36: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                       // 37: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),          // 38: rootfence.v1.ListCarriersResponse
-	nil,                                   // 39: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                                   // 40: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                                   // 41: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                                   // 42: rootfence.v1.Root.LabelsEntry
-	nil,                                   // 43: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*commonv1.Error)(nil),                // 44: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),            // 45: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),           // 46: rootfence.v1.Revocation
-	(*commonv1.Receipt)(nil),              // 47: rootfence.v1.Receipt
-	(*RenewRequest)(nil),                  // 48: rootfence.v1.RenewRequest
-	(*FinishRequest)(nil),                 // 49: rootfence.v1.FinishRequest
-	(*FinishCarrierRequest)(nil),          // 50: rootfence.v1.FinishCarrierRequest
-	(*RevokeCarrierRequest)(nil),          // 51: rootfence.v1.RevokeCarrierRequest
-	(*UnblockRequest)(nil),                // 52: rootfence.v1.UnblockRequest
-	(*SuspendRequest)(nil),                // 53: rootfence.v1.SuspendRequest
-	(*ResumeRequest)(nil),                 // 54: rootfence.v1.ResumeRequest
-	(*SuspendServicesRequest)(nil),        // 55: rootfence.v1.SuspendServicesRequest
-	(*ResumeServicesRequest)(nil),         // 56: rootfence.v1.ResumeServicesRequest
-	(*ConfirmEndedRequest)(nil),           // 57: rootfence.v1.ConfirmEndedRequest
-	(*ListBlocksRequest)(nil),             // 58: rootfence.v1.ListBlocksRequest
-	(*ListServiceSuspensionsRequest)(nil), // 59: rootfence.v1.ListServiceSuspensionsRequest
-	(*commonv1.ListPermitsRequest)(nil),   // 60: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 61: rootfence.v1.GetActivityRequest
-	(*GetTopRequest)(nil),                 // 62: rootfence.v1.GetTopRequest
-	(*GetStopReportRequest)(nil),          // 63: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 64: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 65: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 66: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 67: rootfence.v1.RenewResponse
-	(*FinishCarrierResponse)(nil),         // 68: rootfence.v1.FinishCarrierResponse
-	(*UnblockResponse)(nil),               // 69: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 70: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 71: rootfence.v1.ResumeResponse
-	(*ServiceSuspensions)(nil),            // 72: rootfence.v1.ServiceSuspensions
-	(*ConfirmEndedResponse)(nil),          // 73: rootfence.v1.ConfirmEndedResponse
-	(*ListBlocksResponse)(nil),            // 74: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 75: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 76: rootfence.v1.Activity
-	(*Top)(nil),                           // 77: rootfence.v1.Top
-	(*StopReport)(nil),                    // 78: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 79: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 80: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 81: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 82: rootfence.v1.GetBundleResponse
+	(*CheckCarrierRequest)(nil),           // 4: rootfence.v1.CheckCarrierRequest
+	(*CheckCarrierResponse)(nil),          // 5: rootfence.v1.CheckCarrierResponse
+	(*SpawnRequest)(nil),                  // 6: rootfence.v1.SpawnRequest
+	(*SpawnedCarrier)(nil),                // 7: rootfence.v1.SpawnedCarrier
+	(*SpawnResponse)(nil),                 // 8: rootfence.v1.SpawnResponse
+	(*SpawnCall)(nil),                     // 9: rootfence.v1.SpawnCall
+	(*SpawnBatch)(nil),                    // 10: rootfence.v1.SpawnBatch
+	(*SpawnAnswer)(nil),                   // 11: rootfence.v1.SpawnAnswer
+	(*SpawnAnswers)(nil),                  // 12: rootfence.v1.SpawnAnswers
+	(*RebindRequest)(nil),                 // 13: rootfence.v1.RebindRequest
+	(*RebindResponse)(nil),                // 14: rootfence.v1.RebindResponse
+	(*RebindBatchRequest)(nil),            // 15: rootfence.v1.RebindBatchRequest
+	(*RebindBatchResponse)(nil),           // 16: rootfence.v1.RebindBatchResponse
+	(*RebindAnswer)(nil),                  // 17: rootfence.v1.RebindAnswer
+	(*RevokeRequest)(nil),                 // 18: rootfence.v1.RevokeRequest
+	(*RevokeResponse)(nil),                // 19: rootfence.v1.RevokeResponse
+	(*RevokeEvent)(nil),                   // 20: rootfence.v1.RevokeEvent
+	(*SettlePermitRequest)(nil),           // 21: rootfence.v1.SettlePermitRequest
+	(*AmendOutcomeRequest)(nil),           // 22: rootfence.v1.AmendOutcomeRequest
+	(*AttestExitRequest)(nil),             // 23: rootfence.v1.AttestExitRequest
+	(*AttestExitResponse)(nil),            // 24: rootfence.v1.AttestExitResponse
+	(*AbandonPermitsRequest)(nil),         // 25: rootfence.v1.AbandonPermitsRequest
+	(*AbandonPermitsResponse)(nil),        // 26: rootfence.v1.AbandonPermitsResponse
+	(*GetCertificateResponse)(nil),        // 27: rootfence.v1.GetCertificateResponse
+	(*DescribeCertificateResponse)(nil),   // 28: rootfence.v1.DescribeCertificateResponse
+	(*GetCertificateRevisionRequest)(nil), // 29: rootfence.v1.GetCertificateRevisionRequest
+	(*StreamCertificatesRequest)(nil),     // 30: rootfence.v1.StreamCertificatesRequest
+	(*StreamedCertificate)(nil),           // 31: rootfence.v1.StreamedCertificate
+	(*SignIndexRequest)(nil),              // 32: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),             // 33: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),        // 34: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil),       // 35: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                          // 36: rootfence.v1.Root
+	(*ListRootsRequest)(nil),              // 37: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),             // 38: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                       // 39: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),          // 40: rootfence.v1.ListCarriersResponse
+	nil,                                   // 41: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                                   // 42: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                                   // 43: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                                   // 44: rootfence.v1.Root.LabelsEntry
+	nil,                                   // 45: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*commonv1.Error)(nil),                // 46: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 47: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 48: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 49: rootfence.v1.Receipt
+	(*RenewRequest)(nil),                  // 50: rootfence.v1.RenewRequest
+	(*FinishRequest)(nil),                 // 51: rootfence.v1.FinishRequest
+	(*FinishCarrierRequest)(nil),          // 52: rootfence.v1.FinishCarrierRequest
+	(*RevokeCarrierRequest)(nil),          // 53: rootfence.v1.RevokeCarrierRequest
+	(*UnblockRequest)(nil),                // 54: rootfence.v1.UnblockRequest
+	(*SuspendRequest)(nil),                // 55: rootfence.v1.SuspendRequest
+	(*ResumeRequest)(nil),                 // 56: rootfence.v1.ResumeRequest
+	(*SuspendServicesRequest)(nil),        // 57: rootfence.v1.SuspendServicesRequest
+	(*ResumeServicesRequest)(nil),         // 58: rootfence.v1.ResumeServicesRequest
+	(*ConfirmEndedRequest)(nil),           // 59: rootfence.v1.ConfirmEndedRequest
+	(*ListBlocksRequest)(nil),             // 60: rootfence.v1.ListBlocksRequest
+	(*ListServiceSuspensionsRequest)(nil), // 61: rootfence.v1.ListServiceSuspensionsRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 62: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 63: rootfence.v1.GetActivityRequest
+	(*GetTopRequest)(nil),                 // 64: rootfence.v1.GetTopRequest
+	(*GetStopReportRequest)(nil),          // 65: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 66: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 67: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 68: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 69: rootfence.v1.RenewResponse
+	(*FinishCarrierResponse)(nil),         // 70: rootfence.v1.FinishCarrierResponse
+	(*UnblockResponse)(nil),               // 71: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 72: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 73: rootfence.v1.ResumeResponse
+	(*ServiceSuspensions)(nil),            // 74: rootfence.v1.ServiceSuspensions
+	(*ConfirmEndedResponse)(nil),          // 75: rootfence.v1.ConfirmEndedResponse
+	(*ListBlocksResponse)(nil),            // 76: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 77: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 78: rootfence.v1.Activity
+	(*Top)(nil),                           // 79: rootfence.v1.Top
+	(*StopReport)(nil),                    // 80: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 81: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 82: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 83: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 84: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	39, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	41, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
 	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
-	5,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	4,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
-	7,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
-	5,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	44, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
-	9,  // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	40, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
-	11, // 9: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
-	15, // 10: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
-	44, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
-	45, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	41, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	46, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	46, // 15: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
-	29, // 16: rootfence.v1.RevokeEvent.certificate:type_name -> rootfence.v1.StreamedCertificate
-	47, // 17: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	45, // 18: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
-	45, // 19: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	47, // 20: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	42, // 21: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	46, // 22: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	43, // 23: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	45, // 24: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
-	34, // 25: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	37, // 26: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	7,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
+	6,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
+	9,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
+	7,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
+	46, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	11, // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
+	42, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	13, // 9: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
+	17, // 10: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
+	46, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
+	47, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	43, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	48, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	48, // 15: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
+	31, // 16: rootfence.v1.RevokeEvent.certificate:type_name -> rootfence.v1.StreamedCertificate
+	49, // 17: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	47, // 18: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
+	47, // 19: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	49, // 20: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	44, // 21: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	48, // 22: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	45, // 23: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	47, // 24: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
+	36, // 25: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	39, // 26: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
 	0,  // 27: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
 	1,  // 28: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	48, // 29: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
-	49, // 30: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
-	50, // 31: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
-	4,  // 32: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	8,  // 33: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	11, // 34: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	13, // 35: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
-	16, // 36: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	16, // 37: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
-	51, // 38: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
-	52, // 39: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
-	53, // 40: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
-	54, // 41: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
-	55, // 42: rootfence.v1.Authority.SuspendServices:input_type -> rootfence.v1.SuspendServicesRequest
-	56, // 43: rootfence.v1.Authority.ResumeServices:input_type -> rootfence.v1.ResumeServicesRequest
-	23, // 44: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	57, // 45: rootfence.v1.Authority.ConfirmEnded:input_type -> rootfence.v1.ConfirmEndedRequest
-	19, // 46: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	21, // 47: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
-	20, // 48: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	45, // 49: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	45, // 50: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	27, // 51: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	45, // 52: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
-	28, // 53: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	30, // 54: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	32, // 55: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	45, // 56: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	35, // 57: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	58, // 58: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	59, // 59: rootfence.v1.Authority.ListServiceSuspensions:input_type -> rootfence.v1.ListServiceSuspensionsRequest
-	45, // 60: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	60, // 61: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	61, // 62: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	62, // 63: rootfence.v1.Authority.GetTop:input_type -> rootfence.v1.GetTopRequest
-	63, // 64: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	64, // 65: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	65, // 66: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	66, // 67: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	30, // 68: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 69: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 70: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	67, // 71: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	17, // 72: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	68, // 73: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
-	6,  // 74: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	10, // 75: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	12, // 76: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	14, // 77: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	17, // 78: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	18, // 79: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
-	17, // 80: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
-	69, // 81: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	70, // 82: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	71, // 83: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	72, // 84: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
-	72, // 85: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
-	24, // 86: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	73, // 87: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
-	47, // 88: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	22, // 89: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
-	47, // 90: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	46, // 91: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	25, // 92: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	25, // 93: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	26, // 94: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
-	29, // 95: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	31, // 96: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	33, // 97: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	34, // 98: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	36, // 99: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	74, // 100: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	72, // 101: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
-	38, // 102: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	75, // 103: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	76, // 104: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	77, // 105: rootfence.v1.Authority.GetTop:output_type -> rootfence.v1.Top
-	78, // 106: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	79, // 107: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	80, // 108: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	81, // 109: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	82, // 110: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	69, // [69:111] is the sub-list for method output_type
-	27, // [27:69] is the sub-list for method input_type
+	50, // 29: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
+	51, // 30: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
+	52, // 31: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
+	4,  // 32: rootfence.v1.Authority.CheckCarrier:input_type -> rootfence.v1.CheckCarrierRequest
+	6,  // 33: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	10, // 34: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	13, // 35: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	15, // 36: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	18, // 37: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	18, // 38: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
+	53, // 39: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
+	54, // 40: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	55, // 41: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	56, // 42: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	57, // 43: rootfence.v1.Authority.SuspendServices:input_type -> rootfence.v1.SuspendServicesRequest
+	58, // 44: rootfence.v1.Authority.ResumeServices:input_type -> rootfence.v1.ResumeServicesRequest
+	25, // 45: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	59, // 46: rootfence.v1.Authority.ConfirmEnded:input_type -> rootfence.v1.ConfirmEndedRequest
+	21, // 47: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	23, // 48: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
+	22, // 49: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	47, // 50: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	47, // 51: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	29, // 52: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	47, // 53: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
+	30, // 54: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	32, // 55: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	34, // 56: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	47, // 57: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	37, // 58: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	60, // 59: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	61, // 60: rootfence.v1.Authority.ListServiceSuspensions:input_type -> rootfence.v1.ListServiceSuspensionsRequest
+	47, // 61: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	62, // 62: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	63, // 63: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	64, // 64: rootfence.v1.Authority.GetTop:input_type -> rootfence.v1.GetTopRequest
+	65, // 65: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	66, // 66: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	67, // 67: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	68, // 68: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	32, // 69: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 70: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 71: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	69, // 72: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	19, // 73: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	70, // 74: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
+	5,  // 75: rootfence.v1.Authority.CheckCarrier:output_type -> rootfence.v1.CheckCarrierResponse
+	8,  // 76: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	12, // 77: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	14, // 78: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	16, // 79: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	19, // 80: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	20, // 81: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
+	19, // 82: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
+	71, // 83: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	72, // 84: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	73, // 85: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	74, // 86: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
+	74, // 87: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
+	26, // 88: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	75, // 89: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
+	49, // 90: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	24, // 91: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
+	49, // 92: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	48, // 93: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	27, // 94: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	27, // 95: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	28, // 96: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	31, // 97: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	33, // 98: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	35, // 99: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	36, // 100: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	38, // 101: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	76, // 102: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	74, // 103: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
+	40, // 104: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	77, // 105: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	78, // 106: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	79, // 107: rootfence.v1.Authority.GetTop:output_type -> rootfence.v1.Top
+	80, // 108: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	81, // 109: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	82, // 110: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	83, // 111: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	84, // 112: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	70, // [70:113] is the sub-list for method output_type
+	27, // [27:70] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -3012,14 +3110,14 @@ func file_rootfence_v1_authority_proto_init() {
 	file_rootfence_v1_lifecycle_proto_init()
 	file_rootfence_v1_oversight_proto_init()
 	file_rootfence_v1_top_proto_init()
-	file_rootfence_v1_authority_proto_msgTypes[16].OneofWrappers = []any{}
+	file_rootfence_v1_authority_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Authority_Renew_FullMethodName                  = "/rootfence.v1.Authority/Renew"
 	Authority_Finish_FullMethodName                 = "/rootfence.v1.Authority/Finish"
 	Authority_FinishCarrier_FullMethodName          = "/rootfence.v1.Authority/FinishCarrier"
+	Authority_CheckCarrier_FullMethodName           = "/rootfence.v1.Authority/CheckCarrier"
 	Authority_Spawn_FullMethodName                  = "/rootfence.v1.Authority/Spawn"
 	Authority_SpawnStream_FullMethodName            = "/rootfence.v1.Authority/SpawnStream"
 	Authority_Rebind_FullMethodName                 = "/rootfence.v1.Authority/Rebind"
@@ -80,6 +81,8 @@ type AuthorityClient interface {
 	Finish(ctx context.Context, in *FinishRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	// Records that the carrier whose token it is given has ended its work. It may then be sealed. It needs no key.
 	FinishCarrier(ctx context.Context, in *FinishCarrierRequest, opts ...grpc.CallOption) (*FinishCarrierResponse, error)
+	// Says whether the carrier whose token it is given is known to be revoked. It needs no key.
+	CheckCarrier(ctx context.Context, in *CheckCarrierRequest, opts ...grpc.CallOption) (*CheckCarrierResponse, error)
 	Spawn(ctx context.Context, in *SpawnRequest, opts ...grpc.CallOption) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
 	SpawnStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SpawnBatch, SpawnAnswers], error)
@@ -202,6 +205,16 @@ func (c *authorityClient) FinishCarrier(ctx context.Context, in *FinishCarrierRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinishCarrierResponse)
 	err := c.cc.Invoke(ctx, Authority_FinishCarrier_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *authorityClient) CheckCarrier(ctx context.Context, in *CheckCarrierRequest, opts ...grpc.CallOption) (*CheckCarrierResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckCarrierResponse)
+	err := c.cc.Invoke(ctx, Authority_CheckCarrier_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -615,6 +628,8 @@ type AuthorityServer interface {
 	Finish(context.Context, *FinishRequest) (*RevokeResponse, error)
 	// Records that the carrier whose token it is given has ended its work. It may then be sealed. It needs no key.
 	FinishCarrier(context.Context, *FinishCarrierRequest) (*FinishCarrierResponse, error)
+	// Says whether the carrier whose token it is given is known to be revoked. It needs no key.
+	CheckCarrier(context.Context, *CheckCarrierRequest) (*CheckCarrierResponse, error)
 	Spawn(context.Context, *SpawnRequest) (*SpawnResponse, error)
 	// Spawn, batched. Answers come in any order and grouping. gRPC only.
 	SpawnStream(grpc.BidiStreamingServer[SpawnBatch, SpawnAnswers]) error
@@ -707,6 +722,9 @@ func (UnimplementedAuthorityServer) Finish(context.Context, *FinishRequest) (*Re
 }
 func (UnimplementedAuthorityServer) FinishCarrier(context.Context, *FinishCarrierRequest) (*FinishCarrierResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishCarrier not implemented")
+}
+func (UnimplementedAuthorityServer) CheckCarrier(context.Context, *CheckCarrierRequest) (*CheckCarrierResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckCarrier not implemented")
 }
 func (UnimplementedAuthorityServer) Spawn(context.Context, *SpawnRequest) (*SpawnResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Spawn not implemented")
@@ -926,6 +944,24 @@ func _Authority_FinishCarrier_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AuthorityServer).FinishCarrier(ctx, req.(*FinishCarrierRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Authority_CheckCarrier_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckCarrierRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuthorityServer).CheckCarrier(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Authority_CheckCarrier_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuthorityServer).CheckCarrier(ctx, req.(*CheckCarrierRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1597,6 +1633,10 @@ var Authority_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishCarrier",
 			Handler:    _Authority_FinishCarrier_Handler,
+		},
+		{
+			MethodName: "CheckCarrier",
+			Handler:    _Authority_CheckCarrier_Handler,
 		},
 		{
 			MethodName: "Spawn",

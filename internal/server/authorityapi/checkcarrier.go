@@ -1,0 +1,28 @@
+package authorityapi
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// CheckCarrier tells a token's holder of a revoke, so that it can spare work. It is no fence, and records nothing.
+func (a *Server) CheckCarrier(
+	ctx context.Context, r *apiv1.CheckCarrierRequest,
+) (*apiv1.CheckCarrierResponse, error) {
+	carrier, err := a.bearerOf(r.Token)
+	if err != nil {
+		return nil, err
+	}
+	// A carrier that has ended under a live root may only be sealed, and its retry still gets its first answers.
+	request := &pb.GetEnded{Carriers: [][]byte{ident.Carrier{Birth: carrier.Birth}.Key(), carrier.Key()}}
+	answer, err := relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(carrier.Birth.Name())})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.CheckCarrierResponse{Revoked: slices.Equal(answer.Ended, []bool{true, true})}, nil
+}
