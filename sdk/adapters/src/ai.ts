@@ -1,80 +1,147 @@
 // The adapter for Vercel's AI SDK.
-import { type ModelMessage, ToolLoopAgent, type ToolLoopAgentSettings, type ToolSet } from "ai";
+import { generateId, type ModelMessage, ToolLoopAgent, type ToolLoopAgentSettings, type ToolSet } from "ai";
 import { current, type Work } from "rootfence";
+import { within } from "./within.js";
 
-type Settings = Pick<ToolLoopAgentSettings<never, ToolSet>, "tools" | "prepareStep" | "onEnd" | "onFinish">;
-type Call = { prompt?: string | ModelMessage[]; messages?: ModelMessage[] };
+type Settings = Pick<
+  ToolLoopAgentSettings<never, ToolSet>,
+  "tools" | "prepareStep" | "onEnd" | "onFinish" | "_internal"
+>;
+type Call = { prompt?: string | ModelMessage[]; messages?: ModelMessage[]; abortSignal?: AbortSignal };
 
-/** By caller and by the approval's id, the agents that have asked for one. */
-const waiting = new WeakMap<Work, Map<string, Work>>();
+/** The end of an approval's id, which says which of its caller's agents of that name has asked. */
+const ordinalMark = /-rootfence([1-9]\d{0,14})$/;
+const callbackNames = /^(experimental_)?(on[A-Z]|prepare|repair|toolApproval$|needsApproval$|toModelOutput$)/;
+/** By caller and by id, the ordinals of the agents that wait for an approval whose id a provider has made. */
+const waiting = new WeakMap<Work, Map<string, number>>();
 
 /** Returns a `generateText` or `streamText` that gives each of its calls a carrier with this name. */
 export function fenced<Generate extends (settings: never) => unknown>(name: string, generate: Generate): Generate {
-  return ((call: Settings & Call) => generate(withCarrier(name, call, call) as never)) as unknown as Generate;
+  return ((call: Settings & Call) => {
+    const turn = new Turn(name, call);
+    return turn.hooks.run(() => generate(turn.adapt(call) as never));
+  }) as unknown as Generate;
 }
 
 /** Gives each call of the agent a carrier, which is named by the agent's id. It changes and returns the agent. */
 export function fencedAgent<Agent extends { version: "agent-v1"; settings: object }>(agent: Agent): Agent {
-  const plain = agent as unknown as ToolLoopAgent<never, ToolSet>;
-  const once = (call: Call) =>
-    new ToolLoopAgent<never, ToolSet>({ ...plain.settings, ...withCarrier(plain.id ?? "agent", plain.settings, call) });
-  plain.generate = async (call) => once(call).generate(call);
-  plain.stream = async (call) => once(call).stream(call);
+  type Plain = ToolLoopAgent<never, ToolSet>;
+  const plain = agent as unknown as Plain;
+  function once<C extends Call, T>(call: C, begin: (agent: Plain, call: C) => T): T {
+    const turn = new Turn(plain.id ?? "agent", call);
+    const own = new ToolLoopAgent<never, ToolSet>({ ...plain.settings, ...turn.adapt(plain.settings) });
+    return turn.hooks.run(() => begin(own, turn.bind(call)));
+  }
+  plain.generate = async (call) => once(call, (own, call) => own.generate(call));
+  plain.stream = async (call) => once(call, (own, call) => own.stream(call));
   return agent;
 }
 
-function withCarrier(name: string, settings: Settings, call: Call): Settings {
-  const caller = current();
-  const askers = waiting.get(caller) ?? new Map<string, Work>();
-  waiting.set(caller, askers);
-  // With a second carrier, the approved call would get other keys here than in a run that resumes from its messages.
-  const agent = askers.get(approvalIn(call) ?? "") ?? caller.agent(name);
-  const { tools, prepareStep, onFinish, onEnd = onFinish } = settings;
-  return {
-    ...settings,
-    tools: tools && Object.fromEntries(Object.entries(tools).map(([key, tool]) => [key, stepped(agent, tool)])),
-    async prepareStep(step) {
-      await agent.beforeModel();
-      return prepareStep?.(step);
-    },
-    async onEnd(end) {
-      for (const part of end.finalStep.content) {
-        if (part.type === "tool-approval-request") askers.set(part.approvalId, agent);
-      }
-      // A call without a result waits for a person or a browser.
-      const answered = end.finalStep.content.filter(({ type }) => type === "tool-result" || type === "tool-error");
-      if (end.finishReason !== "error" && answered.length >= end.finalStep.toolCalls.length) await agent.finish();
-      await onEnd?.(end);
-    },
-  };
+/** One call of an agent. */
+class Turn {
+  /** The work of its callbacks and its model. */
+  readonly hooks: Work;
+  readonly #agent: Work;
+  readonly #ordinal: number;
+  readonly #waiting: Map<string, number>;
+  /** The approval that it brings, which tells it from its carrier's other calls even if their history was trimmed. */
+  readonly #approval: string[];
+  readonly #resultsAtStart: number;
+  /** The tool results before the model's latest call, counted before `prepareStep` can trim them. */
+  #results: number | undefined;
+
+  constructor(name: string, { prompt, messages = [], abortSignal }: Call) {
+    const caller = current();
+    const history = Array.isArray(prompt) ? prompt : messages;
+    this.#waiting = waiting.get(caller) ?? new Map();
+    waiting.set(caller, this.#waiting);
+    // Under another carrier, an approved call would escape a stop of the agent that asked.
+    const approval = answeredRequest(history) ?? "";
+    const marked = ordinalMark.exec(approval)?.[1];
+    this.#approval = marked ? [approval] : [];
+    this.#ordinal = caller.places.ordinal(name, marked ? Number(marked) : this.#waiting.get(approval));
+    this.#agent = caller.agent(name, this.#ordinal, abortSignal);
+    this.#resultsAtStart = resultsIn(history);
+    this.hooks = this.#agent.part("hooks", this.#resultsAtStart, ...this.#approval);
+  }
+
+  adapt(given: Settings): Settings {
+    const settings = this.bind(given);
+    const { tools, prepareStep, onFinish, onEnd = onFinish, _internal } = settings;
+    return {
+      ...settings,
+      tools: tools && Object.fromEntries(Object.entries(tools).map(([key, tool]) => [key, this.#stepped(tool)])),
+      _internal: {
+        ..._internal,
+        generateId: () => `${(_internal?.generateId ?? generateId)()}-rootfence${this.#ordinal}`,
+      },
+      prepareStep: async (step) => {
+        await this.#agent.beforeModel();
+        this.#results = resultsIn([...step.initialMessages, ...step.responseMessages]);
+        return prepareStep?.(step);
+      },
+      onEnd: async (end) => {
+        const { content, toolCalls } = end.finalStep;
+        for (const part of content) {
+          const isProviders = part.type === "tool-approval-request" && !ordinalMark.test(part.approvalId);
+          if (isProviders) this.#waiting.set(part.approvalId, this.#ordinal);
+        }
+        // A call without a result waits for a person or a browser.
+        const answered = content.filter(({ type }) => type === "tool-result" || type === "tool-error");
+        try {
+          await onEnd?.(end);
+        } finally {
+          if (end.finishReason !== "error" && answered.length >= toolCalls.length) await this.#agent.finish();
+        }
+      },
+    };
+  }
+
+  /** Returns a copy whose callbacks run as the agent. A stream may call them in the context of its reader. */
+  bind<T extends object>(settings: T): T {
+    const callbacks = Object.entries(settings)
+      .filter(([name, value]) => callbackNames.test(name) && typeof value === "function")
+      .map(([name, callback]) => [name, (...args: unknown[]) => this.hooks.run(() => callback.apply(settings, args))]);
+    return { ...settings, ...Object.fromEntries(callbacks) };
+  }
+
+  #stepped(tool: ToolSet[string]): ToolSet[string] {
+    const execute = tool.execute?.bind(tool);
+    if (!execute) return this.bind(tool);
+    const inStep: typeof execute = (input, options) => {
+      const step = this.#step(options.toolCallId);
+      const result = step.run(() => execute(input, options));
+      return result?.[Symbol.asyncIterator] ? within((call) => step.run(call), result) : result;
+    };
+    return { ...this.bind(tool), execute: inStep } as ToolSet[string];
+  }
+
+  /** Some models use one id in every turn, or for all the calls of a turn. An approved call precedes the model's. */
+  #step(id: string): Work {
+    const results = this.#results ?? this.#resultsAtStart;
+    const uses = this.#agent.places.count(`call ${results} ${id}`);
+    const owner =
+      this.#results === undefined ? this.#agent : this.#agent.unsaved(this.#resultsAtStart, ...this.#approval);
+    return owner.step(results, id, ...(uses > 1 ? [uses] : []), ...this.#approval);
+  }
 }
 
-function approvalIn({ prompt, messages }: Call): string | undefined {
-  const last = (Array.isArray(prompt) ? prompt : messages)?.at(-1);
-  if (last?.role !== "tool") return undefined;
-  return last.content.find((part) => part.type === "tool-approval-response")?.approvalId;
+function resultsIn(messages: ModelMessage[]): number {
+  const parts = messages.flatMap((message) => (message.role === "tool" ? message.content : []));
+  return parts.filter(({ type }) => type === "tool-result").length;
 }
 
-function stepped(agent: Work, tool: ToolSet[string]): ToolSet[string] {
-  const execute = tool.execute?.bind(tool);
-  if (!execute) return tool;
-  const inStep: typeof execute = (input, options) => {
-    // Some models use one call id in every turn, so the number of results before the call is a part.
-    const parts = options.messages.flatMap((message) => (message.role === "tool" ? message.content : []));
-    const step = agent.step(parts.filter(({ type }) => type === "tool-result").length, options.toolCallId);
-    const result = step.run(() => execute(input, options));
-    return result?.[Symbol.asyncIterator] ? within(step, result) : result;
-  };
-  return { ...tool, execute: inStep } as ToolSet[string];
-}
-
-/** A generator runs in the context of whoever asks for its next value. */
-function within<T>(step: Work, values: AsyncIterable<T>): AsyncIterable<T> {
-  const iterator = values[Symbol.asyncIterator]();
-  return {
-    [Symbol.asyncIterator]: () => ({
-      next: () => step.run(() => iterator.next()),
-      return: async (value) => (await step.run(() => iterator.return?.(value))) ?? { done: true, value },
-    }),
-  };
+/** If the last message answers requests for approval, it returns one id that stands for all of that model's turn. */
+function answeredRequest(messages: ModelMessage[]): string | undefined {
+  const last = messages.at(-1);
+  const answer = last?.role === "tool" && last.content.find((part) => part.type === "tool-approval-response");
+  if (!answer) return undefined;
+  const turns = messages.map(({ role, content }) =>
+    role === "assistant" && Array.isArray(content)
+      ? content.flatMap((part) => (part.type === "tool-approval-request" ? part.approvalId : []))
+      : [],
+  );
+  return (
+    turns.findLast((ids) => ids.includes(answer.approvalId))?.find((id) => ordinalMark.test(id)) ?? answer.approvalId
+  );
 }

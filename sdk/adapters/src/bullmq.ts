@@ -1,21 +1,27 @@
 // The adapter for BullMQ. A job's carrier is spawned when the job is added, so a certificate lists queued jobs too.
-import { DelayedError, type Processor, type Queue, UnrecoverableError } from "bullmq";
-import { current, RootfenceError, type Runs } from "rootfence";
+import { DelayedError, type Job, type Processor, type Queue, UnrecoverableError, type WorkerOptions } from "bullmq";
+import { current, RootfenceError, type Runs, type Work } from "rootfence";
 
 const suspendedDelayMs = 2000;
 
 type NewJob = Parameters<Queue["addBulk"]>[0][number];
+type Adding = Pick<Queue, "qualifiedName" | "add" | "addBulk" | "getJob" | "getDeduplicationJobId">;
 
 /** Makes `add` and `addBulk` give each job a carrier under the current work. It changes and returns the queue. */
-export function fencedQueue<Q extends Pick<Queue, "qualifiedName" | "add" | "addBulk">>(queue: Q): Q {
+export function fencedQueue<Q extends Adding>(queue: Q): Q {
   const [add, addBulk] = [queue.add.bind(queue), queue.addBulk.bind(queue)];
-  queue.add = async (name, data, opts) =>
-    add(name, (await withCarrier(queue.qualifiedName, { name, data, opts })).data, opts);
-  queue.addBulk = async (jobs) => {
+  async function addAll(jobs: NewJob[], store: (jobs: NewJob[]) => Promise<Job[]>): Promise<Job[]> {
     const carried = [];
-    for (const job of jobs) carried.push(await withCarrier(queue.qualifiedName, job));
-    return addBulk(carried);
-  };
+    for (const job of jobs) carried.push(await withCarrier(current(), queue.qualifiedName, job));
+    const replaced = await Promise.all(carried.map((job) => replacedBy(queue, job)));
+    const added = await store(carried);
+    await Promise.all([...carried, ...replaced].map((job) => job && finishIfDropped(current(), queue, job)));
+    for (const job of added) keepToken(job, job.data.rootfence);
+    return added;
+  }
+  const addEach = (jobs: NewJob[]) => Promise.all(jobs.map(({ name, data, opts }) => add(name, data, opts)));
+  queue.add = async (name, data, opts) => (await addAll([{ name, data, opts }], addEach))[0] as Job;
+  queue.addBulk = (jobs) => addAll(jobs, addBulk);
   return queue;
 }
 
@@ -27,14 +33,13 @@ export function fencedProcessor<Data, Result, Name extends string>(
   return async (job, lock, signal) => {
     // The processor may send its data on, so the token is taken out.
     const { rootfence, ...data } = (job.data ?? {}) as { rootfence?: string };
-    const updateData = job.updateData.bind(job);
     job.data = data as Data;
-    job.updateData = async (next) => {
-      await updateData({ ...next, rootfence });
-      job.data = next;
-    };
+    keepToken(job, rootfence);
+    // Each new beginning counts towards that limit, so under it a suspended job waits in its worker.
+    const limit = (Reflect.get(job, "queue")?.opts as WorkerOptions | undefined)?.maxStartedAttempts;
+    const attempt = { whenSuspended: limit ? "wait" : "yield", isRetry: job.attemptsStarted > 1 } as const;
     try {
-      return await runs.runJob(rootfence, () => process(job, lock, signal));
+      return await runs.runJob(rootfence, () => process(job, lock, signal), attempt);
     } catch (error) {
       if (!(error instanceof RootfenceError)) throw error;
       if (error.reason === "REVOKED") throw new UnrecoverableError(error.message);
@@ -45,12 +50,43 @@ export function fencedProcessor<Data, Result, Name extends string>(
   };
 }
 
-async function withCarrier(queue: string, job: NewJob): Promise<NewJob> {
+function keepToken(job: Job, rootfence: string | undefined): void {
+  const updateData = job.updateData.bind(job);
+  job.updateData = async (next) => {
+    await updateData({ ...next, rootfence });
+    job.data = next;
+  };
+}
+
+async function withCarrier(work: Work, queue: string, job: NewJob): Promise<NewJob> {
   const data = job.data ?? {};
   if (Object.prototype.toString.call(data) !== "[object Object]" || "toJSON" in data || "rootfence" in data) {
     throw new RootfenceError("INVALID", "a job's data must be a plain object, without the field rootfence");
   }
   // A job's id is unique only in its queue.
   const id = job.opts?.jobId ? JSON.stringify([queue, job.opts.jobId]) : undefined;
-  return { ...job, data: { ...data, rootfence: await current().job(job.name, id) } };
+  const rootfence = await work.job(job.name, id);
+  // Only an id that a retry has too can show that no copy of the job is in the queue.
+  const needsId = job.opts?.deduplication && !job.opts.deduplication.keepLastIfActive && !id;
+  const opts = needsId ? { ...job.opts, jobId: `rootfence-${work.carrierOfJob(rootfence)}` } : job.opts;
+  return { ...job, data: { ...data, rootfence }, opts };
+}
+
+/** Returns the delayed job that adding this one may remove. */
+async function replacedBy(queue: Adding, { opts }: NewJob): Promise<NewJob | undefined> {
+  const id = opts?.deduplication?.replace && (await queue.getDeduplicationJobId(opts.deduplication.id));
+  return id ? queue.getJob(id) : undefined;
+}
+
+/** No worker will finish the carrier of a job that BullMQ has dropped, and such carriers would fill their root. */
+async function finishIfDropped(work: Work, queue: Adding, { data, opts }: NewJob): Promise<void> {
+  // With keepLastIfActive, BullMQ keeps the data aside and makes the job later.
+  if (!opts?.jobId || opts.deduplication?.keepLastIfActive || !data?.rootfence) return;
+  try {
+    const stored = (await queue.getJob(opts.jobId))?.data?.rootfence;
+    if (!stored || work.carrierOfJob(stored) !== work.carrierOfJob(data.rootfence)) await work.dropJob(data.rootfence);
+  } catch (error) {
+    // The add has succeeded, and must not be repeated for want of a mark.
+    process.emitWarning(`a dropped job's carrier may be left unfinished: ${error}`, "RootfenceWarning");
+  }
 }

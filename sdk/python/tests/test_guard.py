@@ -83,7 +83,8 @@ class GuardTest(unittest.TestCase):
                 settled.append(f"{request['permit']} {request['outcome']}")
                 return {}
             made.wait()
-            guard._closing.wait()
+            assert guard._sweeper
+            guard._sweeper._closing.wait()
             holders = {"dead": request["holderPrefix"] + "earlier.1~g", "own": lock.holder_prefix(), "other": "x~g"}
             return {"permits": [{"permit": permit, "holder": holder} for permit, holder in holders.items()]}
 

@@ -2,32 +2,47 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { CarrierSpec, Client } from "./client.js";
 import { messageOf, RootfenceError, reasonOf, warn } from "./errors.js";
+import type { Order } from "./places.js";
 import { authority, parseToken } from "./token.js";
 
 const suspendedPollMs = 1000;
+// A job that held back every finish could fill its root.
+const maxHeldBack = 300;
 
 export type BranchSpec = Omit<CarrierSpec, "services"> & Partial<Pick<CarrierSpec, "services">>;
 
 /** What the branches of one run or job share. */
 export interface Tree {
   client: Client;
-  /** The run's own carrier. Its parent is the caller's business. */
+  /** The run's own carrier, whose parent is the caller's business. A job has none. */
   top?: Branch;
   /** A job yields, so that its worker can serve other roots. */
   whenSuspended: "wait" | "yield";
-  /** The refusal with which the job has yielded. */
-  yielded?: RootfenceError;
+  /** An earlier attempt at the job may have made writes. */
+  isRetry?: boolean;
+  /** The refusal that has ended this attempt at a job. */
+  halted?: RootfenceError;
+  /** A job's finished carriers, oldest first. A retry needs them, so no seal may take them yet. */
+  heldBack: Set<Branch>;
 }
 
 export class Branch {
   readonly tree: Tree;
   /** It has answered, and may get another turn. A seal would refuse that, so it finishes with its parent. */
   betweenTurns = false;
+  /** The signal of the framework's call, which ends the waits of this carrier and its descendants. */
+  signal: AbortSignal | undefined;
+  /** The threads of graphs that have stopped before their end. */
+  readonly resumable = new Set<string>();
+  /** The orders that its steps share. */
+  readonly orders = new Map<string, Order>();
   readonly #origin: string | { parent: Branch; spec: BranchSpec };
   readonly #tasks = new Map<string, Branch>();
   #token: string | undefined;
   #revoked: RootfenceError | undefined;
   #finishing: Promise<void> | undefined;
+  /** Whether a call that would have met a revoke has been made since the last `check`. The spawn is one. */
+  #hasCalled = true;
 
   /** The origin is a token that was given, or says how to spawn the carrier when it is first needed. */
   constructor(tree: Tree, origin: string | { parent: Branch; spec: BranchSpec }) {
@@ -37,6 +52,7 @@ export class Branch {
 
   child(spec: BranchSpec): Branch {
     const child = this.#tasks.get(spec.name) ?? new Branch(this.tree, { parent: this, spec });
+    child.signal ??= this.signal;
     if (spec.kind === "task") this.#tasks.set(spec.name, child);
     return child;
   }
@@ -44,13 +60,16 @@ export class Branch {
   async token(signal?: AbortSignal): Promise<string> {
     if (typeof this.#origin === "string") return this.#origin;
     const { parent, spec } = this.#origin;
-    this.#token ??= await parent.use(async (token) => {
-      const services = spec.services ?? parseToken(token).audiences.filter((audience) => audience !== authority);
-      if (services.length === 0) {
-        throw new RootfenceError("INVALID", "a carrier needs services, and a root's own token names none; list them");
-      }
-      return (await this.tree.client.spawn(token, [{ ...spec, services }]))[0].token;
-    }, signal);
+    this.#token ??= await parent.use(
+      async (token) => {
+        const services = spec.services ?? parseToken(token).audiences.filter((audience) => audience !== authority);
+        if (services.length === 0) {
+          throw new RootfenceError("INVALID", "a carrier needs services, and a root's own token names none; list them");
+        }
+        return (await this.tree.client.spawn(token, [{ ...spec, services }]))[0].token;
+      },
+      either(signal, this.signal),
+    );
     return this.#token;
   }
 
@@ -60,9 +79,10 @@ export class Branch {
     return typeof origin === "string" ? [parseToken(origin).carrier] : [...origin.parent.path, origin.spec.name];
   }
 
-  /** The refusal that has ended this carrier's work, or an ancestor's. */
+  /** The refusal that has ended this carrier's work. Once it exists it may be rebound, and outlive its parent. */
   get ended(): RootfenceError | undefined {
-    return this.#revoked ?? (typeof this.#origin === "string" ? this.tree.yielded : this.#origin.parent.ended);
+    if (this.#token || typeof this.#origin === "string") return this.#revoked ?? this.tree.halted;
+    return this.#origin.parent.ended;
   }
 
   throwIfEnded(): void {
@@ -76,17 +96,30 @@ export class Branch {
       signal?.throwIfAborted();
       const token = await this.token(signal);
       try {
-        return await call(token);
+        const answer = await call(token);
+        this.#hasCalled = true;
+        return answer;
       } catch (error) {
         if (!(error instanceof RootfenceError)) throw error;
         if (error.reason === "REVOKED") await this.#end(token, error, signal);
         // After an attempt that had no answer, the client reports the suspension as the cause.
         const refusal = error.cause instanceof RootfenceError ? error.cause : error;
         if (refusal.reason !== "SUSPENDED") throw error;
-        if (this.tree.whenSuspended === "yield") this.tree.yielded = refusal;
-        else await sleep((suspendedPollMs * (1 + Math.random())) / 2, undefined, { signal });
+        if (this.tree.whenSuspended === "yield") this.tree.halted = refusal;
+        else
+          await sleep((suspendedPollMs * (1 + Math.random())) / 2, undefined, { signal: either(signal, this.signal) });
       }
     }
+  }
+
+  /** Spawns the carrier, and throws if it is known to be revoked. If the cluster does not answer, the work goes on. */
+  async check(): Promise<void> {
+    await this.use(async (token) => {
+      if (!this.#hasCalled && (await this.tree.client.isRevoked(token).catch(() => false))) {
+        throw new RootfenceError("REVOKED", "every root of this carrier is revoked; stop the carrier");
+      }
+    });
+    this.#hasCalled = false;
   }
 
   /** Runs the carrier's whole work. Frameworks wrap or swallow errors, so its end is reported here. */
@@ -96,28 +129,47 @@ export class Branch {
       await this.token();
       result = await body();
     } catch (error) {
-      throw this.ended ?? error;
+      throw this.ended ?? unwrapped(error);
     }
     this.throwIfEnded();
     // An agent that has not finished may be waiting for a person's approval, and then the work goes on later.
     const over = [...this.#tasks.values()].every((task) => task.#finishing || task.ended || task.betweenTurns);
-    await (over ? this.finish() : this.#tasksFinishes());
+    await (over && this.resumable.size === 0 ? this.finish() : this.#tasksFinishes());
+    if (typeof this.#origin === "string") await this.#markHeldBack(0);
     return result;
   }
 
   /** It never fails: the work is done, and must not be repeated for want of a mark. */
   finish(): Promise<void> {
-    const mark = (token: string) => this.tree.client.finishCarrier(token);
     this.#finishing ??= (async () => {
       for (const task of this.#tasks.values()) if (task.betweenTurns) void task.finish();
       await this.#tasksFinishes();
-      try {
-        await (this.tree.whenSuspended === "wait" ? this.use(mark) : mark(await this.token()));
-      } catch (error) {
-        if (!this.ended && reasonOf(error) !== "SUSPENDED") warn(`a finish was not recorded: ${messageOf(error)}`);
-      }
+      await (typeof this.#origin !== "string" && this.#origin.spec.kind === "task" ? this.release() : this.#mark());
     })();
     return this.#finishing;
+  }
+
+  /** Marks the carrier finished: in a run at once, and in a job when the job has succeeded. */
+  release(): Promise<void> {
+    if (this.tree.top) return this.#mark();
+    this.tree.heldBack.add(this);
+    return this.#markHeldBack(maxHeldBack);
+  }
+
+  async #markHeldBack(leave: number): Promise<void> {
+    const { heldBack } = this.tree;
+    const oldest = [...heldBack].slice(0, Math.max(heldBack.size - leave, 0));
+    for (const branch of oldest) heldBack.delete(branch);
+    await Promise.all(oldest.map((branch) => branch.#mark()));
+  }
+
+  async #mark(): Promise<void> {
+    const mark = (token: string) => this.tree.client.finishCarrier(token);
+    try {
+      await (this.tree.whenSuspended === "wait" ? this.use(mark) : mark(await this.token()));
+    } catch (error) {
+      if (!this.ended && reasonOf(error) !== "SUSPENDED") warn(`a finish was not recorded: ${messageOf(error)}`);
+    }
   }
 
   async #tasksFinishes(): Promise<void> {
@@ -135,4 +187,14 @@ export class Branch {
     }
     this.#revoked = refusal;
   }
+}
+
+/** LangChain wraps what a middleware throws in an error of another class, with the same name and message. */
+function unwrapped(error: unknown): unknown {
+  const isCopy = error instanceof Error && error.name === "RootfenceError" && !("reason" in error) && error.cause;
+  return isCopy ? unwrapped(error.cause) : error;
+}
+
+function either(one: AbortSignal | undefined, other: AbortSignal | undefined): AbortSignal | undefined {
+  return one && other && one !== other ? AbortSignal.any([one, other]) : (one ?? other);
 }

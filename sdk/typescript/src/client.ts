@@ -156,6 +156,12 @@ export class Client {
     }, options);
   }
 
+  /** Asks once whether the token's carrier is known to be revoked. False does not say that it may act. Needs no key. */
+  async isRevoked(token: string): Promise<boolean> {
+    parseToken(token);
+    return (await this.#authority("CheckCarrier", { token })).revoked === true;
+  }
+
   /**
    * Stops the carrier with this id and its descendants, and lets the rest of its root run on.
    * It resolves and rejects as `revoke` does, with one Revocation for each root that has held the carrier.
@@ -339,17 +345,18 @@ export class Client {
 /**
  * Repeats a call that changes something. Its error speaks for all the attempts.
  * A call that `stops` exact epochs does so also if it cannot check its request id.
+ * A call without a key is not repeated once it may have taken effect.
  */
 export async function persist<T>(
   attempt: () => Promise<T>,
   options: CallOptions,
-  { stops = false, newWork = false } = {},
+  { stops = false, newWork = false, hasKey = true } = {},
 ): Promise<T> {
   const { retryForMs = defaultRetryForMs } = options;
   let uncertain = false;
   const again = (reason: string) => {
     uncertain ||= kindOf(reason) === "unknown";
-    return kindOf(reason) !== "final" && reason !== "SUSPENDED";
+    return kindOf(reason) !== "final" && reason !== "SUSPENDED" && (hasKey || !uncertain);
   };
   try {
     return await retry(attempt, retryForMs, again, { newWork });

@@ -5,6 +5,7 @@
  * reports that nothing happened. A service is sent only its own part of a token, and nothing travels in plain text off
  * loopback.
  */
+export { ambient, current } from "./ambient.js";
 export { type AnswerKind, isReadMethod, kindOfStatus } from "./classify.js";
 export { type CallOptions, type Carrier, type CarrierSpec, Client, type ClientOptions } from "./client.js";
 export { type Kind, kindOf, RootfenceError } from "./errors.js";
@@ -40,4 +41,4 @@ export { NotAcknowledged, PartlyRebound } from "./roots.js";
 export { type RunSpec, Runs, type RunsOptions } from "./runs.js";
 export { narrow, parseToken, protectedHeaders, type Token } from "./token.js";
 export type { Top, TopFilter, Traffic } from "./top.js";
-export { current, type EffectOptions, type Narrowing, type Work } from "./work.js";
+export type { EffectOptions, Narrowing, Work } from "./work.js";

@@ -108,7 +108,7 @@ export function upstreamKey(
 }
 
 /** Refuses other types, which Buffer.from would turn into bytes that the caller did not mean. */
-export function payloadOf({ payload = "" }: Effect): Buffer {
+export function payloadOf({ payload = "" }: Pick<Effect, "payload">): Buffer {
   if (isData(payload)) return Buffer.from(payload);
   throw new RootfenceError("INVALID", "the payload is neither text nor a Uint8Array; encode it first");
 }

@@ -1,11 +1,20 @@
 // Sends a request to a protected API, and turns the proxy's own refusals into errors.
+import { request as httpRequest } from "node:http";
+import { request as httpsRequest } from "node:https";
+import { setTimeout as sleep } from "node:timers/promises";
 import { persist } from "./client.js";
 import { messageOf, RootfenceError } from "./errors.js";
 import { originOf } from "./node.js";
-import { protectedFetch } from "./protected.js";
+import { afterRedirect, protectedFetch } from "./protected.js";
 import { quote } from "./token.js";
 
-/** The proxies of one service. Requests stay with one until it fails. */
+export const keyHeader = "Idempotency-Key";
+export const keyHeaders = [keyHeader, `X-${keyHeader}`];
+// A request waits this long before its proxy is pinged, and the proxy has as long to answer.
+const pingMs = 3000;
+const unsentCodes = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
+
+/** The proxies of one service. Requests stay with one until it fails or falls silent. */
 export class Proxies {
   readonly #service: string;
   readonly #origins: string[];
@@ -26,23 +35,84 @@ export class Proxies {
   }
 
   /** The body must be one that can be sent again. */
-  async send(token: string, url: URL, init: RequestInit): Promise<Response> {
+  async send(token: string, url: URL, init: RequestInit & { headers: Headers }): Promise<Response> {
     const fetch = protectedFetch(token, this.#service, ...this.#origins);
     const attempt = async () => {
       const chosen = this.#chosen;
+      const [answered, silent] = [new AbortController(), new AbortController()];
+      const signal = init.signal ? AbortSignal.any([init.signal, silent.signal]) : silent.signal;
+      this.#untilSilent(chosen, answered.signal).then(
+        () => silent.abort(new Error("the proxy is silent, and another one answers")),
+        () => {},
+      );
       try {
-        return await unlessRefused(await fetch(this.#origins[chosen] + url.pathname + url.search, init));
+        const response = await fetch(this.#origins[chosen] + url.pathname + url.search, { ...init, signal });
+        if (response.body) signalsOf.set(response.body, [init.signal, signal]);
+        return await unlessRefused(response);
       } catch (error) {
-        if (init.signal?.aborted) return undefined;
         const known = error instanceof RootfenceError;
         if (!known || error.kind !== "final") this.#chosen = (chosen + 1) % this.#origins.length;
-        throw known ? error : new RootfenceError("OUTCOME_UNKNOWN", `no proxy answered: ${messageOf(error)}`, error);
+        if (init.signal?.aborted) return undefined;
+        if (known) throw error;
+        const reason = isUnsent(error) ? "UNAVAILABLE" : "OUTCOME_UNKNOWN";
+        throw new RootfenceError(reason, `no proxy answered: ${messageOf(error)}`, error);
+      } finally {
+        answered.abort();
       }
     };
-    const response = await persist(attempt, {}, { newWork: true });
+    const response = await persist(attempt, {}, { newWork: true, hasKey: hasKey(init.headers) });
     if (!response) throw init.signal?.reason;
     return response;
   }
+
+  /** An API may take minutes, but a proxy that runs answers a ping at once. It rejects once the signal has ended. */
+  async #untilSilent(chosen: number, signal: AbortSignal): Promise<void> {
+    const origin = this.#origins[chosen] as string;
+    const others = this.#origins.filter((other) => other !== origin);
+    for (;;) {
+      await sleep(pingMs, undefined, { signal });
+      if (others.length === 0) continue;
+      let isSilent = true;
+      const round = new AbortController();
+      const heard = () => {
+        isSilent = false;
+      };
+      ping(origin, round.signal).then(heard, heard);
+      try {
+        await sleep(pingMs, undefined, { signal });
+        if (!isSilent) continue;
+        const pings = Promise.any(others.map((other) => ping(other, round.signal))).catch(() => false);
+        if ((await Promise.race([pings, sleep(pingMs, false, { signal })])) && isSilent) return;
+      } finally {
+        round.abort();
+      }
+    }
+  }
+}
+
+/** AbortSignal.any holds its sources weakly, and a timeout that is collected would never end the body's reading. */
+const signalsOf = new WeakMap<object, unknown>();
+
+/** A server answers OPTIONS * by itself, so the API never sees it. */
+function ping(origin: string, signal: AbortSignal): Promise<true> {
+  const request = origin.startsWith("https:") ? httpsRequest : httpRequest;
+  return new Promise((resolve, reject) => {
+    request(origin, { method: "OPTIONS", path: "*", agent: false, signal }, (answer) => {
+      answer.resume();
+      resolve(true);
+    })
+      .on("error", reject)
+      .end();
+  });
+}
+
+function isUnsent(error: unknown): boolean {
+  if (!(error instanceof Error) || afterRedirect.has(error)) return false;
+  return unsentCodes.includes((error.cause as { code?: string } | undefined)?.code ?? "");
+}
+
+export function hasKey(headers: Headers): boolean {
+  return keyHeaders.some((name) => headers.has(name));
 }
 
 export function noProxy(service: string): RootfenceError {

@@ -36,14 +36,18 @@ export class Runs {
   /** Runs `body` under a carrier of its own. If that is found revoked, it throws REVOKED whatever `body` does. */
   async run<T>({ token, name, services, allow }: RunSpec, body: () => T | PromiseLike<T>): Promise<T> {
     parseToken(token);
-    const tree: Tree = { client: this.#client, whenSuspended: "wait" };
+    const tree: Tree = { client: this.#client, whenSuspended: "wait", heldBack: new Set() };
     tree.top = new Branch(tree, token).child({ name, services, allow, kind: "task" });
     return this.#complete(tree.top, body);
   }
 
   /** For adapters: runs a job under the carrier from `Work.job`. After SUSPENDED, run it again later. */
-  async runJob<T>(sealed: unknown, body: () => T | PromiseLike<T>): Promise<T> {
-    const tree: Tree = { client: this.#client, whenSuspended: "yield" };
+  async runJob<T>(
+    sealed: unknown,
+    body: () => T | PromiseLike<T>,
+    { whenSuspended = "yield", isRetry }: Partial<Pick<Tree, "whenSuspended" | "isRetry">> = {},
+  ): Promise<T> {
+    const tree: Tree = { client: this.#client, whenSuspended, isRetry, heldBack: new Set() };
     return this.#complete(new Branch(tree, this.#settings.seals.open(sealed)), body);
   }
 

@@ -1,15 +1,15 @@
-// The work that is under way in this asynchronous context: a run, an agent, a tool call or a job.
-// Names and keys come only from ids that a retry has too, and from the order of the calls.
-import { AsyncLocalStorage } from "node:async_hooks";
-import { createHash } from "node:crypto";
-import type { Branch } from "./branch.js";
+// The work of a run, an agent, a tool call or a job, and the calls that it makes.
+import { ambient } from "./ambient.js";
+import { contentOf, watched } from "./bodies.js";
+import { Branch } from "./branch.js";
 import { isReadMethod } from "./classify.js";
 import type { CarrierSpec } from "./client.js";
 import { RootfenceError } from "./errors.js";
-import type { Receipt } from "./messages.js";
-import { noProxy, type Proxies } from "./proxies.js";
+import { payloadOf, type Receipt } from "./messages.js";
+import { digest, Order, Places, type Write } from "./places.js";
+import { hasKey, keyHeader, keyHeaders, noProxy, type Proxies } from "./proxies.js";
 import type { Seals } from "./seals.js";
-import { protectedHeaders } from "./token.js";
+import { parseToken, protectedHeaders } from "./token.js";
 
 /** By default a carrier has its parent's services and scope. */
 export type Narrowing = Partial<Pick<CarrierSpec, "services" | "allow">>;
@@ -26,28 +26,18 @@ export interface Settings {
   seals: Seals;
 }
 
-const storage = new AsyncLocalStorage<Work>();
-
-/** Returns the work that called this code. */
-export function current(): Work {
-  const work = storage.getStore();
-  if (work) return work;
-  throw new RootfenceError("INVALID", "no run is under way here; call this inside runs.run, or in a fenced job");
-}
-
+/** One attempt at one step of a carrier. */
 export class Work {
+  /** For adapters. */
+  readonly places: Places;
   readonly #settings: Settings;
   readonly #branch: Branch;
-  readonly #id: string;
-  readonly #counts = new Map<string, number>();
-  /** By request, the keys whose calls have failed or had no answer. The same request again must have the same key. */
-  readonly #unsettled = new Map<string, string[]>();
+  #divergence: RootfenceError | undefined;
 
-  /** The id tells the steps of one carrier apart. */
-  constructor(settings: Settings, branch: Branch, id = "") {
+  constructor(settings: Settings, branch: Branch, places = new Places()) {
     this.#settings = settings;
     this.#branch = branch;
-    this.#id = id;
+    this.places = places;
   }
 
   /** Calls a protected HTTP API, and returns the API's own answer. The proxy's refusals are thrown. */
@@ -57,27 +47,36 @@ export class Work {
     const url = proxies.urlOf(path);
     const request = new Request(url, init);
     const { method, headers } = request;
+    for (const name of keyHeaders) if (headers.get(name) === "") headers.delete(name);
+    const read = request.body ? request.arrayBuffer() : Promise.resolve(null);
     const send = async (key?: string) => {
-      const body = request.body && (await request.arrayBuffer());
+      const body = await read;
       return this.use((token) => {
         if (key !== undefined) headers.set(keyHeader, protectedHeaders(token, service, key)[keyHeader] as string);
         return proxies.send(token, url, { ...init, headers, body });
       }, init.signal);
     };
-    const hasKey = init.key !== undefined || headers.has(keyHeader) || headers.has(`X-${keyHeader}`);
-    if (hasKey || isReadMethod(method)) return send(init.key);
-    const isSettled = ({ status, headers }: Response) => status < 400 || headers.get("Rootfence-Outcome") === "refused";
-    return this.#keyed(service, digest(service, method, url.href, spelling(init.body)), send, isSettled);
+    const key = init.key ?? undefined;
+    if (key !== undefined || hasKey(headers) || isReadMethod(method)) return send(key);
+    const content = read.then((body) => contentOf(body ? new Uint8Array(body) : "", headers.get("Content-Type")));
+    const { answer, giveBack } = await this.#keyed(
+      { service, target: digest(service, method, url.href), content },
+      send,
+    );
+    if (answer.status < 400 || answer.headers.get("Rootfence-Outcome") === "refused") return watched(answer, giveBack);
+    giveBack();
+    return answer;
   }
 
   /** Makes an effect at a service that takes `Client.commit`. */
   async commit(service: string, payload: Uint8Array | string, { key, signal }: EffectOptions = {}): Promise<Receipt> {
     const send = (key: string) =>
       this.use((token) => this.#branch.tree.client.commit(service, { token, key, payload }), signal);
-    if (key !== undefined) return send(key);
-    return this.#keyed(service, digest(service, spelling(payload)), send, ({ outcome }) =>
-      ["committed", "declined", "refused", "read"].includes(outcome),
-    );
+    if (key !== undefined && key !== null) return send(key);
+    const content = Promise.resolve(contentOf(payloadOf({ payload })));
+    const { answer, giveBack } = await this.#keyed({ service, target: service, content }, send);
+    if (!["committed", "declined", "refused", "read"].includes(answer.outcome)) giveBack();
+    return answer;
   }
 
   /** Lends the token to any other call, such as a guard's. The call is repeated while it throws SUSPENDED. */
@@ -87,21 +86,36 @@ export class Work {
 
   /** Runs a part of the work under a new carrier. */
   delegate<T>(name: string, body: () => T | PromiseLike<T>, { services, allow }: Narrowing = {}): Promise<T> {
-    const branch = this.#branch.child({ services, allow, name: this.#name(name), kind: "task" });
+    const branch = this.#branch.child({ services, allow, name: this.places.name(name), kind: "task" });
     return branch.complete(() => new Work(this.#settings, branch).run(body));
   }
 
   // The rest is for adapters.
 
   /** Returns the work of an agent that this work has started. Without an id, each call means another agent. */
-  agent(name: string, id?: string): Work {
-    return new Work(this.#settings, this.#branch.child({ name: this.#name(name, id), kind: "task" }));
+  agent(name: string, id?: string | number, signal?: AbortSignal): Work {
+    const branch = this.#branch.child({ name: this.places.name(name, id), kind: "task" });
+    branch.signal = signal ?? this.#branch.signal;
+    return new Work(this.#settings, branch);
+  }
+
+  /**
+   * Returns this work as one whose model a retry asks anew from the same `start`, so that its tool calls get other ids.
+   * In a job its steps then number their writes together. A retry's write meets the first attempt's at its place.
+   */
+  unsaved(...start: (string | number)[]): Work {
+    const { tree, orders } = this.#branch;
+    if (tree.top || this.places.shared) return this;
+    const id = digest(this.places.step, "unsaved", ...start);
+    const order = orders.get(id) ?? new Order(id);
+    orders.set(id, order);
+    return new Work(this.#settings, this.#branch, new Places(this.places.step, order));
   }
 
   /** Comes before each call of the model. It spawns the agent's carrier, and throws if that is known to be revoked. */
   async beforeModel(): Promise<void> {
     this.#branch.betweenTurns = false;
-    await this.use(async () => {});
+    await this.#branch.check();
     // A job that began again would ask the model anew, and its calls would get other keys.
     this.#branch.tree.whenSuspended = "wait";
   }
@@ -109,24 +123,53 @@ export class Work {
   /** Returns the work of one tool call or node. It throws if the carrier is known to be revoked. */
   step(...ids: (string | number)[]): Work {
     this.#branch.throwIfEnded();
-    // A graph that began again would give its tasks other ids.
+    // A node that began again might ask a model anew.
     this.#branch.tree.whenSuspended = "wait";
-    return new Work(this.#settings, this.#branch, digest(this.#id, ...ids));
+    return this.part(...ids);
+  }
+
+  /** Returns a part of this work that has keys of its own. */
+  part(...ids: (string | number)[]): Work {
+    return new Work(this.#settings, this.#branch, new Places(digest(this.places.step, ...ids), this.places.shared));
   }
 
   /** Spawns a job's carrier, and returns its token in the encrypted form that `Runs.runJob` takes. */
   async job(name: string, id?: string): Promise<string> {
-    return this.#settings.seals.seal(await this.#branch.child({ name: this.#name(name, id), kind: "job" }).token());
+    const spec = {
+      name: id === undefined ? this.places.name(name) : this.places.jobName(name, id),
+      kind: "job",
+    } as const;
+    const token = await this.#branch.child(spec).token();
+    // A job that began again would queue its jobs again, at each beginning.
+    this.#branch.tree.whenSuspended = "wait";
+    return this.#settings.seals.seal(token);
+  }
+
+  /** Returns letters and digits that stand for the carrier of a job's encrypted token. */
+  carrierOfJob(sealed: string): string {
+    const { cluster, carrier } = parseToken(this.#settings.seals.open(sealed));
+    return digest(cluster, carrier);
+  }
+
+  /** Finishes the carrier of a job that its queue has dropped. */
+  dropJob(sealed: string): Promise<void> {
+    return new Branch(this.#branch.tree, this.#settings.seals.open(sealed)).release();
+  }
+
+  /** Says whether a graph's thread can go on later. A run is not finished meanwhile, but a job never comes back. */
+  setResumable(thread: string, resumable: boolean): void {
+    if (resumable && this.#branch.tree.top) this.#branch.resumable.add(thread);
+    else this.#branch.resumable.delete(thread);
   }
 
   /** Makes this the current work of `body`. */
   run<T>(body: () => T): T {
-    return storage.run(this, body);
+    return ambient.run(() => this, body);
   }
 
   /** Makes this the current work of the calling function from here on, for a hook that cannot wrap anything. */
   enter(): void {
-    storage.enterWith(this);
+    ambient.enterWith(() => this);
   }
 
   throwIfEnded(): void {
@@ -136,55 +179,36 @@ export class Work {
   /** Takes the place of `finish` for an agent whose carrier may get another turn. */
   endTurn(): void {
     this.#branch.betweenTurns = true;
+    this.#branch.signal = undefined;
   }
 
   finish(): Promise<void> {
     return this.#branch.finish();
   }
 
-  /** It takes the key before its first await, so calls that run side by side are numbered as they were made. */
-  async #keyed<T>(
-    service: string,
-    request: string,
-    send: (key: string) => Promise<T>,
-    isSettled: (answer: T) => boolean,
-  ): Promise<T> {
-    const key = this.#unsettled.get(request)?.shift() ?? this.#newKey(service);
-    let settled = false;
-    try {
-      const answer = await send(key);
-      settled = isSettled(answer);
-      return answer;
-    } finally {
-      if (!settled) this.#unsettled.set(request, [...(this.#unsettled.get(request) ?? []), key]);
-    }
+  /** Sends a write with its derived key. After `giveBack`, the next equal write gets that key. */
+  #keyed<T>(write: Write, send: (key: string) => Promise<T>): Promise<{ answer: T; giveBack: () => void }> {
+    const { tree, path } = this.#branch;
+    const ready = Promise.all([this.places.take(write), write.content]);
+    ready.catch(() => {}); // The caller hears of an unreadable body in its turn.
+    const attempt = async () => {
+      const [number, content] = await ready;
+      if (this.#divergence) throw this.#divergence;
+      const giveBack = () => this.places.giveBack(write.target, content, number);
+      try {
+        return { answer: await send(this.places.key(path, number)), giveBack };
+      } catch (error) {
+        giveBack();
+        if (error instanceof RootfenceError && error.reason === "KEY_REUSED") {
+          // Later writes may have moved to free places, where they would act a second time.
+          const message = "this retry's writes differ from an earlier attempt's; give each write a key of your own";
+          this.#divergence = new RootfenceError("KEY_REUSED", message, error);
+          if (!tree.top) tree.halted = this.#divergence;
+        }
+        throw error;
+      }
+    };
+    // Side by side, a later write would be out before that refusal came.
+    return tree.isRetry ? this.places.inTurn(attempt) : attempt();
   }
-
-  /** An API gets one key for siblings that send the same key and request, so the carrier's path is a part. */
-  #newKey(service: string): string {
-    return digest(...this.#branch.path, this.#id, this.#count(`key ${service}`));
-  }
-
-  #name(name: string, id?: string): string {
-    const which = id ?? this.#count(`name ${name}`);
-    return `${name.replace(/[^ -~]/g, "?").slice(0, 100)} ${digest(this.#id, name, which).slice(0, 12)}`;
-  }
-
-  #count(what: string): number {
-    const count = (this.#counts.get(what) ?? 0) + 1;
-    this.#counts.set(what, count);
-    return count;
-  }
-}
-
-const keyHeader = "Idempotency-Key";
-
-function digest(...parts: (string | number)[]): string {
-  return createHash("sha256").update(JSON.stringify(parts)).digest("hex").slice(0, 32);
-}
-
-/** Spells a body as far as that needs no wait. Forms and streams are told apart only by the proxy, as KEY_REUSED. */
-function spelling(body: unknown): string {
-  if (ArrayBuffer.isView(body)) return Buffer.from(body.buffer, body.byteOffset, body.byteLength).toString("base64");
-  return body instanceof ArrayBuffer ? Buffer.from(body).toString("base64") : String(body);
 }

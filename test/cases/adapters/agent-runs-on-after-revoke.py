@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Known: an agent with only unprotected tools goes on after a revoke. The control's tool reads through current()."""
 
 from rig import main

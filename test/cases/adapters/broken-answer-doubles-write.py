@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A TypeScript tool sends a write again after its answer broke off, or after its timeout ended the reading."""
 
 import time

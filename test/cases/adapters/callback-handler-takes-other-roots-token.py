@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Two runs of two roots each have a LangChain callback handler that writes an audit record through current().
 
 Root b is revoked before its handler writes, while the write of a's handler is still at the API.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A fenced task fails, and its link_error should order a refund. That takes (request, exc, traceback), as is usual.
 
 The control's takes only the task's id.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A task sends an alert from on_retry, and has a callback of the same task for its success. It is retried once.
 
 The control's alert is a task of another name.

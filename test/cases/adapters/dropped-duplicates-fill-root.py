@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run adds one BullMQ job 10,200 times with deduplication, so BullMQ drops all but the first. It then adds another.
 
 The control has no deduplication, and a worker runs all of its jobs.

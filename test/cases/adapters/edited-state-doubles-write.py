@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A fenced node orders, and then interrupts. A person edits the state, and the thread is resumed.
 
 The control resumes without the edit.

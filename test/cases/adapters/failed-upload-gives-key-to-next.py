@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A BullMQ job uploads two forms to one path, always in the same order. The first gets one 429, so the job is retried.
 
 In the control each upload has its own query.

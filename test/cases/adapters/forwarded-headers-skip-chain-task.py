@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Celery task orders tea, and passes its headers on to both tasks of a chain, which each order tea too.
 
 The control passes no headers on.

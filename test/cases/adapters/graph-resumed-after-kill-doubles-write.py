@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent's process is killed just after a tool's write, and its thread is resumed from the checkpoints.
 
 The checkpoints' store takes 0.3 s for each. LangGraph has its default durability, and "sync" in the control.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A fenced node asks for an approval with interrupt(). The root is long-lived, and seals before the approval comes."""
 
 from rig import CONTROL, main

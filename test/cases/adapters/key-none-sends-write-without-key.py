@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Python function passes on its default, key=None, as it may to commit. The API acts, and drops the connection thrice."""
 
 from rig import main

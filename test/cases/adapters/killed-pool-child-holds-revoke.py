@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Celery worker has a guard with a lock file, and the service declares --finished-within 2s.
 
 A pool process is killed during an act, and Celery replaces it. The control kills the whole worker, and starts it again.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A tool sends one GET through current(), at a service that does not declare that reads have no effects.
 
 The API's handler acts, and then drops the connection. The control sends a POST in its place.

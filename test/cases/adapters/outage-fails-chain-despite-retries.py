@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A chain's second task retries on every error. It starts while the authority's nodes are paused for 45 s.
 
 The control sends that task alone, and it starts in the same pause.

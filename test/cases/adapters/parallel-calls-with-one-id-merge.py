@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An AI SDK agent's model makes three tool calls in one turn, and gives each an empty id. The control's ids differ."""
 
 from rig import main

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """One of a service's three proxy nodes is paused. Then 20 Runs in each language, which know all three, make one write."""
 
 import os

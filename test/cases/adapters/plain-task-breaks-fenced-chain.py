@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Some tasks are fenced with base=, as the guide allows. A chain has a plain task between two fenced ones."""
 
 from rig import main

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Two runs of two roots share a LangChain model with maxConcurrency, whose requests go through current().
 
 The run of root b waits for its turn behind that of root a, and one of the roots is revoked meanwhile.

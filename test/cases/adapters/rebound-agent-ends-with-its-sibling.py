@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Two agents work side by side. One is rebound to a live root, and their first root is then revoked."""
 
 from rig import main

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Known: a retried job starts its agent or graph anew. Each job fails once after its order.
 
 The graph has no model, and one fenced node. The control's jobs order directly.

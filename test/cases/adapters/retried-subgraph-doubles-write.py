@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A graph with a checkpointer has a subgraph as a node, with a retry policy. The subgraph's second node fails once.
 
 The control has the retry policy on the node that fails.

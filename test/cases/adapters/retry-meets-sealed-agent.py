@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Known: a job's agent only reads, and answers. The job then fails once before its order, and its root seals meanwhile."""
 
 from rig import CONTROL, main, until

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent is a graph's node, with LangGraph's default retry policy. An operator stops it before its first write.
 
 The control has no retry policy.

@@ -113,6 +113,7 @@ class Rig:
         self.processes, self.cluster, self.trouble = [], None, None
         self.lock = threading.Lock()
         self.port = claim_ports()
+        self.sdks, self.js = TOP, self.dir / "js"
         self.reset()
 
     def reset(self):
@@ -191,6 +192,15 @@ class Rig:
             for _ in range(10):
                 self.call("FinishCarrier", token=others.pop()["token"])
 
+    def use_sdks_of(self, release):
+        """Have later drivers use the SDKs of a commit, or those of the checkout for None."""
+        self.sdks, self.js = self.dir / f"sdks-{release}" if release else TOP, self.dir / (release or "") / "js"
+        if not self.sdks.exists():
+            self.sdks.mkdir()
+            packed = subprocess.check_output(["git", "archive", release, "package.json", "sdk"], cwd=TOP)
+            subprocess.run(["tar", "-x", "-C", self.sdks], input=packed, check=True)
+        self.env["PYTHONPATH"] = f"{self.sdks / 'sdk/python/src'}:{self.dir}"
+
     def launch(self, program, *args, **env):
         log = self.dir / f"{len(self.processes)}.log"
         self.processes.append(Process([TOOLS / program, *args], log, cwd=self.dir, env=self.env | env))
@@ -207,18 +217,18 @@ class Rig:
         return self.launch("python3", driver, *args, **env)
 
     def javascript(self, source, *args, **env):
-        package = self.dir / "js/node_modules/rootfence"
+        package = self.js / "node_modules/rootfence"
         if not package.exists():
             package.mkdir(parents=True)
-            (self.dir / "node_modules").symlink_to(MODULES)
-            shutil.copy(TOP / "package.json", package)
-            shutil.copy(HERE / "shared.mjs", self.dir / "js")
+            (self.js.parent / "node_modules").symlink_to(MODULES)
+            shutil.copy(self.sdks / "package.json", package)
+            shutil.copy(HERE / "shared.mjs", self.js)
             for project, out in (("sdk/typescript", "build"), ("sdk/adapters", "build/adapters")):
-                shutil.copytree(TOP / project / "src", package / project / "src")
-                shutil.copy(TOP / project / "tsconfig.json", package / project)
+                shutil.copytree(self.sdks / project / "src", package / project / "src")
+                shutil.copy(self.sdks / project / "tsconfig.json", package / project)
                 argv = [MODULES / ".bin/tsc", "--project", project, "--outDir", out, "--noCheck"]
                 subprocess.run(argv, cwd=package, env=self.env, check=True, timeout=120)
-        driver = self.dir / f"js/driver{len(self.processes)}.mjs"
+        driver = self.js / f"driver{len(self.processes)}.mjs"
         driver.write_text(source)
         return self.launch("node", driver, *args, **env)
 

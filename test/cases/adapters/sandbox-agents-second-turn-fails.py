@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run gives a fenced SandboxAgent of the OpenAI SDK two turns. The control has a plain Agent."""
 
 from rig import main

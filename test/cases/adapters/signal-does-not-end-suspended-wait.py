@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run's root is suspended just before its agent starts. The framework's call has a signal that ends after 2 s.
 
 In the control the suspension comes just before the tool's write, which is given the tool's signal.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A conversation's second turn waits for an approval. An operator stops that agent, and the approval comes afterwards."""
 
 from rig import main

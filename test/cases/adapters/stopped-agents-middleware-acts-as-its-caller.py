@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A fenced LangChain agent has other middleware that carries out a tool call itself. An operator stops the agent.
 
 In the control the middleware hands the call on, and the tool makes the same write.

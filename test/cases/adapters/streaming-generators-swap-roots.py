@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Python generator streams a graph inside its run. One thread reads two such streams in turn, of the roots a and b.
 
 Root a is revoked before its graph's write. The control reads one stream after the other.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Celery task with no retries takes items out of its argument as it works. Its root is suspended for 3 s."""
 
 import time

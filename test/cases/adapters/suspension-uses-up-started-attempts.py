@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A BullMQ worker has maxStartedAttempts, and a job's root is suspended for 15 s."""
 
 import time

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Python tool gives a write 1 s with asyncio.timeout, and sends it again. The API takes 1.5 s the first time."""
 
 import time

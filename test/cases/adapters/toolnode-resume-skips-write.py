@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A graph has a model's node and LangGraph's own ToolNode, and waits for an approval before each tool call.
 
 The model orders tea in two turns. The control resumes within one runs.run.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An AI SDK agent keeps only its last messages with prepareStep. Its model numbers the calls of each turn from 0."""
 
 from rig import main

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run adds two BullMQ jobs whose ids give the same 48 bits of a carrier's name. The control changes one id by 1."""
 
 from rig import main, until

@@ -4,6 +4,7 @@ Every Error speaks for all attempts of its call: once one attempt may have taken
 nothing happened. A service is sent only its own part of a token, and nothing travels in plain text off loopback.
 """
 
+from ._ambient import current, streaming
 from ._async_client import AsyncClient
 from ._classify import is_read_method, kind_of_status
 from ._client import Carrier, CarrierSpec, Client
@@ -31,7 +32,7 @@ from ._runs import Runs
 from ._stops import Stop
 from ._token import Token, narrow, parse_token, protected_headers
 from ._top import Top, Traffic
-from ._work import Work, current
+from ._work import Work
 
 __all__ = [
     "Activity",
@@ -81,4 +82,5 @@ __all__ = [
     "protected_headers",
     "protected_opener",
     "stamped_key",
+    "streaming",
 ]

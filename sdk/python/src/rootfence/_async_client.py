@@ -44,6 +44,7 @@ class AsyncClient:
     renew = _awaited(Client.renew)
     finish = _awaited(Client.finish)
     finish_carrier = _awaited(Client.finish_carrier)
+    is_revoked = _awaited(Client.is_revoked)
     rebind = _awaited(Client.rebind)
     revoke = _awaited(Client.revoke)
     revoke_carrier = _awaited(Client.revoke_carrier)

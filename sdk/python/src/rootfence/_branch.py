@@ -1,19 +1,23 @@
 """One carrier of a run, as its own process knows it. The services fence; this only spares work that they refuse."""
 
 import random
+import threading
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Literal, TypeVar
 
 from ._background import log
 from ._client import CarrierSpec, Client
 from ._errors import Error
+from ._places import Order
 from ._threads import pause
 from ._token import AUTHORITY, parse_token
 
 T = TypeVar("T")
 _SUSPENDED_POLL = 1.0
+# A job that held back every finish could fill its root.
+_MAX_HELD_BACK = 300
 INHERITED = (AUTHORITY,)
 """In place of a carrier's services: those of its parent."""
 
@@ -26,9 +30,18 @@ class Tree:
     when_suspended: Literal["wait", "yield"]
     """A job yields, so that its worker can serve other roots."""
     top: "Branch | None" = None
-    """The run's own carrier. Its parent is the caller's business."""
-    yielded: Error | None = None
-    """The refusal with which the job has yielded."""
+    """The run's own carrier, whose parent is the caller's business. A job has none."""
+    is_retry: bool = False
+    """An earlier attempt at the job may have made writes."""
+    halted: Error | None = None
+    """The refusal that has ended this attempt at a job."""
+    held_back: dict["Branch", None] = field(default_factory=dict)
+    """A job's finished agents and delegates, oldest first. A retry needs them, so no seal may take them yet."""
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+    @property
+    def is_job(self) -> bool:
+        return self.top is None
 
 
 class Branch:
@@ -45,8 +58,18 @@ class Branch:
         self._token = ""
         self._revoked: Error | None = None
         self._finished = False
+        # Whether a call that would have met a revoke has been made since the last `check`. The spawn is one.
+        self._has_called = True
         self.between_turns = False
         """It has answered, and may get another turn. A seal would refuse that, so it finishes with its parent."""
+        self.resumable: set[str] = set()
+        """The threads of graphs that have stopped before their end."""
+        self.orders: dict[str, Order] = {}
+        """The orders that its steps share."""
+
+    @property
+    def root(self) -> str:
+        return self.path[0].rpartition("/")[0]
 
     def child(self, spec: CarrierSpec) -> "Branch":
         child = Branch(self.tree, (self, spec))
@@ -69,8 +92,10 @@ class Branch:
 
     @property
     def ended(self) -> Error | None:
-        """The refusal that has ended this carrier's work, or an ancestor's."""
-        return self._revoked or (self.tree.yielded if isinstance(self._origin, str) else self._origin[0].ended)
+        """The refusal that has ended this carrier's work. Once it exists it may be rebound, and outlive its parent."""
+        if self._token or isinstance(self._origin, str):
+            return self._revoked or self.tree.halted
+        return self._origin[0].ended
 
     def raise_if_ended(self) -> None:
         if ended := self.ended:
@@ -82,7 +107,9 @@ class Branch:
             self.raise_if_ended()
             token = self.token()
             try:
-                return call(token)
+                answer = call(token)
+                self._has_called = True
+                return answer
             except Error as error:
                 if error.reason == "REVOKED":
                     self._end(token, error)
@@ -91,15 +118,31 @@ class Branch:
                 if refusal.reason != "SUSPENDED":
                     raise
             if self.tree.when_suspended == "yield":
-                self.tree.yielded = refusal
+                self.tree.halted = refusal
             else:
                 pause(random.uniform(_SUSPENDED_POLL / 2, _SUSPENDED_POLL))
 
+    def check(self) -> None:
+        """Spawn the carrier, and raise if it is known to be revoked. Without an answer, the work goes on."""
+
+        def ask(token: str) -> None:
+            is_revoked = False
+            with suppress(Error):
+                is_revoked = not self._has_called and self.tree.client.is_revoked(token)
+            if is_revoked:
+                raise Error("REVOKED", "every root of this carrier is revoked; stop the carrier")
+
+        self.use(ask)
+        self._has_called = False
+
     def complete(self) -> None:
-        """End the carrier's whole work, unless one of its agents is unfinished, as when it waits for an approval."""
+        """End the carrier's whole work, unless a part of it may go on later, as after an approval."""
         self.raise_if_ended()
-        if all(task._finished or task.ended or task.between_turns for task in list(self._tasks.values())):
+        tasks = list(self._tasks.values())
+        if not self.resumable and all(task._finished or task.ended or task.between_turns for task in tasks):
             self.finish()
+        if not self._is_task:
+            self._mark_held_back(0)
 
     def finish(self) -> None:
         """It raises no Error: the work is done, and must not be repeated for want of a mark."""
@@ -107,6 +150,31 @@ class Branch:
         for task in list(self._tasks.values()):
             if task.between_turns:
                 task.finish()
+        if self.tree.is_job and self._is_task:
+            with self.tree.lock:
+                self.tree.held_back[self] = None
+            self._mark_held_back(_MAX_HELD_BACK)
+        else:
+            self._mark()
+
+    @property
+    def is_spawned(self) -> bool:
+        return bool(self._token)
+
+    @property
+    def _is_task(self) -> bool:
+        return not isinstance(self._origin, str) and self._origin[1].kind == "task"
+
+    def _mark_held_back(self, leave: int) -> None:
+        while True:
+            with self.tree.lock:
+                if len(self.tree.held_back) <= leave:
+                    return
+                oldest = next(iter(self.tree.held_back))
+                del self.tree.held_back[oldest]
+            oldest._mark()
+
+    def _mark(self) -> None:
         try:
             if self.tree.when_suspended == "wait":
                 self.use(self.tree.client.finish_carrier)

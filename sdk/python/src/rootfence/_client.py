@@ -181,6 +181,11 @@ class Client:
         parse_token(token)
         return _persist(lambda: read_finished(self._authority("FinishCarrier", {"token": token})), retry_for)
 
+    def is_revoked(self, token: str) -> bool:
+        """Ask once whether the token's carrier is known to be revoked. False does not say that it may act."""
+        parse_token(token)
+        return self._authority("CheckCarrier", {"token": token}).get("revoked") is True
+
     def rebind(self, *carriers: str, to: RootEpoch, retry_for: float = _RETRY_FOR) -> Rebound:
         """Put carriers, named by id, under another root too. The client's key needs the issuer role.
 
@@ -415,17 +420,20 @@ class Client:
         return self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key.current())
 
 
-def _persist(attempt: Callable[[], T], seconds: float, *, stops: bool = False, new_work: bool = False) -> T:
+def _persist(
+    attempt: Callable[[], T], seconds: float, *, stops: bool = False, new_work: bool = False, has_key: bool = True
+) -> T:
     """Repeat a call that changes something. Its error speaks for all the attempts.
 
     A call that `stops` exact epochs does so also if it cannot check its request id.
+    A call without a key is not repeated once it may have taken effect.
     """
     uncertain = False
 
     def again(error: Error) -> bool:
         nonlocal uncertain
         uncertain = uncertain or error.kind == "unknown"
-        return error.kind != "final" and error.reason != "SUSPENDED"
+        return error.kind != "final" and error.reason != "SUSPENDED" and (has_key or not uncertain)
 
     try:
         return retry(attempt, seconds, again, new_work=new_work)

@@ -21,7 +21,7 @@ from typing import Self
 from ._background import Leftovers, Pulse, log
 from ._classify import classify, frees_key, kind_of_status
 from ._errors import Error, is_transient, retry
-from ._lock import Lock
+from ._lock import Lock, Sweeper
 from ._messages import (
     Attempt,
     Json,
@@ -65,11 +65,7 @@ class Guard:
         self._leftovers = Leftovers(sink)
         self._has_resolver = False
         self._container_mark = _container_mark()
-        self._lock, self._closing = lock, threading.Event()
-        if lock:
-            sweep = (sink, service, self._closing)
-            self._sweeper = threading.Thread(target=lock.sweep, args=sweep, name="rootfence-sweep", daemon=True)
-            self._sweeper.start()
+        self._sweeper = Sweeper(lock, sink, service) if lock else None
 
     def run(
         self,
@@ -112,7 +108,7 @@ class Guard:
         # A root that is older than scoped keys keeps the upstream keys that it has always had.
         scope = ("~c" if distinct else "~s") if has_scoped_keys(token) else ""
         carrier = parse_token(token).carrier
-        prefix = self._lock.holder_prefix() if self._lock else ""
+        prefix = self._sweeper.holder_prefix() if self._sweeper else ""
         for _ in range(_MAX_ROUNDS):
             # "~g" marks a guard's permit, which nobody who finds it in a list can settle as its holder.
             holder = f"{prefix}{secrets.token_urlsafe(16)}{self._container_mark}{scope}~g"
@@ -153,9 +149,8 @@ class Guard:
     def close(self, timeout: float = _PATIENCE) -> None:
         """Wait for what the sink still has to be told. Call it after the last run has returned."""
         deadline = time.monotonic() + timeout
-        if self._lock and self._sweeper.is_alive():  # A short run must report its predecessor's permits too.
-            self._closing.set()
-            self._sweeper.join(timeout)
+        if self._sweeper:
+            self._sweeper.close(timeout)
         if left := self._leftovers.close(max(deadline - time.monotonic(), 0)):
             raise Error("OUTCOME_UNKNOWN", f"the sink was not told about {left} permits; a resolver must settle them")
 

@@ -2,13 +2,16 @@
 
 import json
 import random
+import socket
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import closing
 from dataclasses import dataclass
 from email.message import Message
-from http.client import HTTPException
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import Any
-from urllib.error import HTTPError
+from urllib.error import HTTPError, URLError
 from urllib.parse import quote
 from urllib.request import Request
 
@@ -16,6 +19,13 @@ from ._client import _RETRY_FOR, _persist
 from ._errors import Error
 from ._node import parse_url
 from ._protected import protected_opener
+from ._threads import started
+
+KEY_HEADER = "Idempotency-Key"
+KEY_HEADERS = {KEY_HEADER, f"X-{KEY_HEADER}"}
+# A request waits this many seconds before its proxy is pinged, and the proxy has as long to answer.
+_PING = 3.0
+_UNREACHED = (ConnectionRefusedError, socket.gaierror)
 
 
 @dataclass(frozen=True)
@@ -31,7 +41,7 @@ class Response:
 
 
 class Proxies:
-    """The proxies of one service. Requests stay with one until it fails."""
+    """The proxies of one service. Requests stay with one until it fails or falls silent."""
 
     def __init__(self, service: str, urls: str | Sequence[str], tls: ssl.SSLContext | None) -> None:
         self._service = service
@@ -50,27 +60,65 @@ class Proxies:
         opener = protected_opener(token, self._service, *self._urls, tls=self._tls)
 
         def exchange(url: str) -> Response:
+            request = Request(url + target, body, dict(headers), method=method)
             try:
-                answer = opener.open(Request(url + target, body, dict(headers), method=method), timeout=timeout)
+                answer = opener.open(request, timeout=timeout)
             except HTTPError as failure:
                 answer = failure
+            except URLError as failure:
+                # urllib marks a request that has been redirected, and so has reached the API.
+                if isinstance(failure.reason, _UNREACHED) and not hasattr(request, "redirect_dict"):
+                    raise Error("UNAVAILABLE", f"no proxy could be reached: {failure}") from None
+                raise
             with answer:
                 return Response(answer.status, answer.headers, answer.read())
 
         def attempt() -> Response:
             chosen = self._chosen
             try:
-                response = exchange(self._urls[chosen])
+                response = self._unless_silent(chosen, exchange)
                 if "Rootfence-Reason" not in response.headers:
                     return response
                 error = _refusal(response)
+            except Error as unsent:
+                error = unsent
             except (OSError, HTTPException) as failure:
                 error = Error("OUTCOME_UNKNOWN", f"no proxy answered: {failure}")
             if error.kind != "final":
                 self._chosen = (chosen + 1) % len(self._urls)
             raise error
 
-        return _persist(attempt, _RETRY_FOR, new_work=True)
+        return _persist(attempt, _RETRY_FOR, new_work=True, has_key=bool(headers.keys() & KEY_HEADERS))
+
+    def _unless_silent(self, chosen: int, exchange: Callable[[str], Response]) -> Response:
+        """An API may take minutes, but a proxy that runs answers a ping at once."""
+        others = self._urls[chosen + 1 :] + self._urls[:chosen]
+        if not others:
+            return exchange(self._urls[chosen])
+        answer = started(lambda: exchange(self._urls[chosen]))
+        while not wait([answer], _PING).done:
+            signs: list[Future[Any]] = [answer, started(lambda: self._ping(self._urls[chosen], _RETRY_FOR))]
+            if wait(signs, _PING, FIRST_COMPLETED).done:
+                continue
+            if any(self._ping(url, _PING) for url in others) and not any(sign.done() for sign in signs):
+                raise TimeoutError("the proxy is silent, and another one answers")
+        return answer.result()
+
+    def _ping(self, url: str, timeout: float) -> bool:
+        """A server answers OPTIONS * by itself, so the API never sees it."""
+        host, port, secure = parse_url(url)
+        connection = (
+            HTTPSConnection(host, port, timeout=timeout, context=self._tls)
+            if secure
+            else HTTPConnection(host, port, timeout=timeout)
+        )
+        try:
+            with closing(connection):
+                connection.request("OPTIONS", "*")
+                connection.getresponse().close()
+        except (OSError, HTTPException):
+            return False
+        return True
 
 
 def no_proxy(service: str) -> Error:

@@ -11,13 +11,11 @@ T = TypeVar("T")
 _abandoned: contextvars.ContextVar[threading.Event] = contextvars.ContextVar("rootfence_abandoned")
 
 
-async def in_thread(call: Callable[[], T]) -> T:
-    """If the task is cancelled, the call goes on until it ends or comes to a `pause`."""
+def started(call: Callable[[], T]) -> Future[T]:
+    """Begin the call in a thread that does not keep the process alive."""
     future: Future[T] = Future()
-    abandoned = threading.Event()
 
     def run() -> None:
-        _abandoned.set(abandoned)
         if future.set_running_or_notify_cancel():
             try:
                 future.set_result(call())
@@ -25,8 +23,19 @@ async def in_thread(call: Callable[[], T]) -> T:
                 future.set_exception(error)
 
     threading.Thread(target=contextvars.copy_context().run, args=(run,), name="rootfence", daemon=True).start()
+    return future
+
+
+async def in_thread(call: Callable[[], T]) -> T:
+    """If the task is cancelled, the call goes on until it ends or comes to a `pause`."""
+    abandoned = threading.Event()
+
+    def run() -> T:
+        _abandoned.set(abandoned)
+        return call()
+
     try:
-        return await asyncio.wrap_future(future)
+        return await asyncio.wrap_future(started(run))
     finally:
         abandoned.set()
 

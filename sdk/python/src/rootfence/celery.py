@@ -3,19 +3,27 @@
 import base64
 import hmac
 from collections.abc import Mapping, Sequence
+from copy import deepcopy
 from typing import Any
 
-from celery import Task, signals
+from celery import Task, current_app, signals
+from celery.app.task import Context
 from celery.exceptions import Retry
 from cryptography.fernet import Fernet, InvalidToken, MultiFernet
 
+from ._ambient import current, entered_work
 from ._errors import Error
+from ._places import digest
 from ._runs import Runs
-from ._work import Whole, Work, ambient, current, digest
+from ._work import Whole, Work
 
 __all__ = ["fenced_task"]
 
 _HEADER = "rootfence"
+# A worker adds this to say whose the header is, since a task may pass its headers on.
+_OWNER = "rootfence_owner"
+_MUTABLE = ("args", "kwargs", "headers", "chain", "callbacks", "errbacks")
+_SUCCEEDED = ("succeeded",)
 _MIN_SECRET = 32
 _SUSPENDED_DELAY = 2
 
@@ -47,50 +55,77 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
 
     def apply(self, *args: Any, **options: Any) -> Any:
         """Eager groups and chains come only this way."""
-        return super().apply(*args, **(self._with_carrier(options) if ambient.get() else options))
+        return super().apply(*args, **(self._with_carrier(options) if entered_work() else options))
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         request = self.request
-        if request.called_directly or request.get("rootfence_work") or (request.is_eager and not _sealed(self)):
+        if request.called_directly and not entered_work() and (caller := self._direct_caller(args)):
+            return self._call_after(caller, args, kwargs)
+        if request.called_directly or request.get("rootfence_phase") or (request.is_eager and not _sealed(request)):
             return super().__call__(*args, **kwargs)
+        work = self._work(self._open(_sealed(request)))
+        work.branch.tree.is_retry = bool(request.retries or (request.delivery_info or {}).get("redelivered"))
+        request.headers[_OWNER] = _owner(self.name, request.as_execution_options())
+        # The task may change what it was given, and a suspension must send it again as it came.
+        first = {} if request.is_eager else deepcopy({name: request.get(name) for name in _MUTABLE})
+        request.rootfence_work, request.rootfence_phase, has_begun = work, ("failed",), False
         try:
-            request.rootfence_work = work = self._work(self._open(_sealed(self)))
             with Whole(work, finishes=False):
-                return self.run(*args, **kwargs)
+                has_begun = True
+                result = self.run(*args, **kwargs)
+        except Retry:
+            request.rootfence_phase = ("retried", request.retries)
+            raise
         except Error as error:
-            if error.reason != "SUSPENDED":
+            # A later task asks for its carrier when it starts, which is before anything that would retry it.
+            is_outage = not has_begun and error.kind != "final" and not request.is_eager
+            if error.reason != "SUSPENDED" and not is_outage:
                 raise
             # Unlike `retry`, this leaves the count of retries as it is.
-            again = self.signature_from_request(countdown=_SUSPENDED_DELAY)
+            again = self.signature_from_request(Context(vars(request) | first), countdown=_SUSPENDED_DELAY)
             again.apply_async()
+            request.rootfence_phase = ("delayed", request.retries)
             raise Retry(exc=error, when=_SUSPENDED_DELAY, sig=again) from None
+        request.rootfence_phase = _SUCCEEDED
+        return result
 
     def retry(self, *args: Any, **kwargs: Any) -> Any:
-        if work := ambient.get():
+        if work := entered_work():
             work.branch.raise_if_ended()
         return super().retry(*args, **kwargs)
 
-    def _with_carrier(self, options: dict[str, Any]) -> dict[str, Any]:
+    def _direct_caller(self, args: Sequence[object]) -> Context | None:
+        """After a lost process, Celery calls an error callback in the main one, with the request as an argument."""
+        task = self.app.current_worker_task
+        request = task.request if task else next(iter(args), None)
+        return request if isinstance(request, Context) and _sealed(request) else None
+
+    def _call_after(self, caller: Context, args: Sequence[object], kwargs: Mapping[str, object]) -> Any:
+        """The carrier is spawned at its first use, so that a callback which only logs also runs after a revoke."""
+        token, _, which = self._carrier_after(caller, caller.get("task", "")).partition(" ")
+        with self._runs.work_of(token, "wait").successor(self.name, which).entered() as work:
+            result = super().__call__(*args, **kwargs)
+        if work.branch.is_spawned:
+            work.branch.complete()
+        return result
+
+    def _with_carrier(self, options: Mapping[str, Any]) -> dict[str, Any]:
         headers = dict(options.get("headers") or {})
         # A retry brings its header along. Another task that is given this one's headers must not get its keys.
         sender = self.app.current_worker_task
-        is_passed_on = (
-            sender and headers.get(_HEADER) == _sealed(sender) and options.get("task_id") != sender.request.id
-        )
-        if _HEADER not in headers or is_passed_on:
+        if sender and headers.get(_HEADER) == _sealed(sender.request):
+            headers[_OWNER] = _owner(sender.name, sender.request.as_execution_options())
+        own = _owner(self.name, options)
+        if headers.pop(_OWNER, own) != own or _HEADER not in headers:
             headers[_HEADER] = self._seals.encrypt(self._new_carrier().encode()).decode()
-        return options | {"headers": headers}
+        return {**options, "headers": headers}
 
     def _new_carrier(self) -> str:
         """Return a task's token, or its parent's token and what tells the task from its siblings."""
         previous = self.app.current_worker_task
-        if ambient.get() or not _sealed(previous):
+        if entered_work() or not (previous and _sealed(previous.request)):
             return current().job(self.name).branch.token()
-        # Celery sends a callback, or a chain's next task, after the task before it has returned.
-        # Its id would differ after a retry, so its place names it.
-        token, _, which = self._open(_sealed(previous)).partition(" ")
-        previous.request.rootfence_sent = sent = previous.request.get("rootfence_sent", 0) + 1
-        carrier = f"{token} {digest(which, previous.name, sent)}"
+        carrier = self._carrier_after(previous.request, previous.name)
         try:
             self._work(carrier).branch.token()
         except Error:
@@ -98,10 +133,21 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
             previous.request.rootfence_work = None
         return carrier
 
+    def _carrier_after(self, previous: Context, name: str) -> str:
+        """Name a task that is sent outside the previous task's body: a callback, a chain's next task, or a hook's.
+
+        Its id would differ after a retry, so it is named by how that body ended, and by its place since then.
+        """
+        token, _, which = self._open(_sealed(previous)).partition(" ")
+        phase = previous.get("rootfence_phase", ("starting",) if self.app.current_worker_task else ("failed",))
+        sent = vars(previous).setdefault("rootfence_sent", {})
+        sent[phase] = sent.get(phase, 0) + 1
+        return f"{token} {digest(which, name, sent[phase], *(() if phase == _SUCCEEDED else phase))}"
+
     def _work(self, carrier: str) -> Work:
         token, _, which = carrier.partition(" ")
         work = self._runs.work_of(token, "wait" if self.request.is_eager else "yield")
-        return work.job(self.name, which) if which else work
+        return work.successor(self.name, which) if which else work
 
     def _open(self, sealed: str | None) -> str:
         if sealed is None:
@@ -113,8 +159,13 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
             raise Error("UNAUTHENTICATED", message) from None
 
 
-def _sealed(task: Task | None) -> str | None:
-    return (task.request.headers or {}).get(_HEADER) if task else None
+def _sealed(request: Context) -> str | None:
+    return (request.headers or {}).get(_HEADER)
+
+
+def _owner(name: str, options: Mapping[str, Any]) -> str:
+    """A task that replaces another has the same id."""
+    return digest(name, str(options.get("task_id")), options.get("replaced_task_nesting") or 0)
 
 
 def _leads_to_chord(options: Mapping[str, Any]) -> bool:
@@ -129,10 +180,55 @@ def _has_chord(canvas: Any) -> bool:
     return kind == "chord" or _leads_to_chord(canvas.get("options") or {}) or _has_chord(parts)
 
 
-def _complete(sender: Task, **_: object) -> None:
-    """This comes after Celery has sent the tasks that follow, since a carrier must spawn nothing after its finish."""
-    if work := sender.request.get("rootfence_work"):
+def _with_carriers(canvas: Mapping[str, Any]) -> tuple[dict[str, Any], bool]:
+    """Return a copy in which each fenced task that a plain one will send has a carrier, and whether it ends fenced."""
+    kind, options = canvas.get("subtask_type"), canvas.get("options") or {}
+    if kind == "chain":
+        tasks, ends_fenced = _chain_with_carriers(canvas["kwargs"]["tasks"])
+        return {**canvas, "kwargs": {**canvas["kwargs"], "tasks": tasks}}, ends_fenced
+    if kind == "group":
+        return {**canvas, "kwargs": {**canvas["kwargs"], "tasks": _each_with_carriers(canvas["kwargs"]["tasks"])}}, True
+    if kind == "chord":
+        return dict(canvas), True
+    if isinstance(task := current_app.tasks.get(canvas["task"]), _FencedTask):
+        return {**canvas, "options": task._with_carrier(options)}, True
+    links = {"link": _each_with_carriers(options["link"])} if options.get("link") else {}
+    return {**canvas, "options": {**options, **links}}, False
+
+
+def _chain_with_carriers(chain: Sequence[Mapping[str, Any]]) -> tuple[list[Mapping[str, Any]], bool]:
+    """The first fenced task sees to those after it."""
+    tasks = list(chain)
+    for place, task in enumerate(chain):
+        tasks[place], is_fenced = _with_carriers(task)
+        if is_fenced:
+            return tasks, True
+    return tasks, False
+
+
+def _each_with_carriers(canvases: Any) -> list[dict[str, Any]]:
+    return [_with_carriers(canvas)[0] for canvas in ([canvases] if isinstance(canvases, Mapping) else canvases)]
+
+
+def _pass_over_plain_task(sender: str, body: object, **_: object) -> None:
+    """A plain task has no token, so the fenced tasks that follow it get their carriers when it is sent."""
+    previous = current_app.current_worker_task
+    has_token = entered_work() or (isinstance(previous, _FencedTask) and _sealed(previous.request))
+    if not has_token or not isinstance(body, tuple) or isinstance(current_app.tasks.get(sender), _FencedTask):
+        return
+    later = body[2]
+    if later["callbacks"]:
+        later["callbacks"] = _each_with_carriers(later["callbacks"])
+    if later["chain"]:
+        # A message lists its chain from the end.
+        later["chain"] = _chain_with_carriers(later["chain"][::-1])[0][::-1]
+
+
+def _complete(sender: Task, state: str, **_: object) -> None:
+    """This comes after the tasks that follow have been sent, since a carrier must spawn nothing after its finish."""
+    if state == "SUCCESS" and (work := sender.request.get("rootfence_work")):
         work.branch.complete()
 
 
-signals.task_success.connect(_complete)
+signals.before_task_publish.connect(_pass_over_plain_task)
+signals.task_postrun.connect(_complete)

@@ -101,12 +101,14 @@ const cases: Record<string, () => Promise<unknown>> = {
   async "openai-restored-in-its-run"() {
     const buyer = agent("buyer", (results) => (results ? [] : ["order"]), [orders(tea, true)]);
     let saved = "";
-    const restore = async () => openai.run(buyer, await openai.RunState.fromString(buyer, saved));
+    const restore = async (text = saved) => openai.run(buyer, await openai.RunState.fromString(buyer, text));
     const refusal = await inRun(async () => {
       const { state, interruptions } = await openai.run(buyer, "shop");
       for (const interruption of interruptions) state.approve(interruption);
       saved = state.toString();
-      const refusal = await restore().catch(String);
+      // A state of release 0.6.0 does not name its carriers.
+      const refusal = await restore(JSON.stringify({ ...state.toJSON(), rootfence: undefined })).catch(String);
+      await restore();
       await openai.run(buyer, state);
       return refusal;
     });

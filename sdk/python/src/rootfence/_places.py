@@ -1,0 +1,89 @@
+"""Derives names and keys, only from ids that a retry has too and from the order of the calls.
+
+A changed derivation repeats the effects of work that is retried across an upgrade. sdk/vectors/names.json pins them.
+"""
+
+import hashlib
+import re
+import threading
+from collections import Counter
+from dataclasses import dataclass, field
+from json import dumps
+
+
+@dataclass
+class Order:
+    """The order in which writes and carriers were asked for. The steps of an agent that cannot resume share one."""
+
+    id: str
+    counts: Counter[str] = field(default_factory=Counter)
+    numbers: dict[str, int] = field(default_factory=dict)
+    """If the order is shared, the number that each place in a step was given."""
+    unsettled: dict[str, list[tuple[int, "Places"]]] = field(default_factory=dict)
+    """By request, the writes whose callers got no answer that settles them. A repeat must have the same number."""
+    answered: threading.Event | None = None
+    """It is set once the last write so far has its answer."""
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+
+class Places:
+    """The names and keys of one attempt at one step of a carrier."""
+
+    def __init__(self, step: str = "", shared: Order | None = None) -> None:
+        self.step = step
+        self.shared = shared
+        self._order = shared or Order(step)
+        self._counts: Counter[str] = Counter()
+
+    def count(self, what: str) -> int:
+        with self._order.lock:
+            return _next(self._counts, what)
+
+    def name(self, name: str, which: str | None) -> str:
+        what = f"name {name}"
+        place = self.count(what) if which is None else which
+        if self.shared:
+            with self._order.lock:
+                place = self._shared_number(what, place)
+        return f"{re.sub('[^ -~]', '?', name)[:100]} {digest(self._order.id, name, place)[:12]}"
+
+    def take(self, service: str, request: str) -> int:
+        """Return the number of a write."""
+        what = f"key {service}"
+        with self._order.lock:
+            if not (kept := self._order.unsettled.get(request)):
+                place = _next(self._counts, what)
+                return self._shared_number(what, place) if self.shared else place
+            number, keeper = kept.pop(0)
+            if keeper is not self:
+                self._order.numbers[digest(self.step, what, _next(self._counts, what))] = number
+            return number
+
+    def take_turn(self, answered: threading.Event) -> threading.Event | None:
+        """Return the event that was given for the write before this one."""
+        with self._order.lock:
+            earlier, self._order.answered = self._order.answered, answered
+        return earlier
+
+    def give_back(self, request: str, number: int) -> None:
+        with self._order.lock:
+            self._order.unsettled.setdefault(request, []).append((number, self))
+
+    def key(self, path: tuple[str, ...], number: int) -> str:
+        """An API gets one key for siblings that send the same key and request, so the carrier's path is a part."""
+        return digest(*path, self._order.id, number)
+
+    def _shared_number(self, what: str, place: str | int) -> int:
+        slot = digest(self.step, what, place)
+        if slot not in self._order.numbers:
+            self._order.numbers[slot] = _next(self._order.counts, what)
+        return self._order.numbers[slot]
+
+
+def _next(counts: Counter[str], what: str) -> int:
+    counts[what] += 1
+    return counts[what]
+
+
+def digest(*parts: str | int) -> str:
+    return hashlib.sha256(dumps(parts).encode()).hexdigest()[:32]

@@ -1,0 +1,118 @@
+// Derives names and keys, only from ids that a retry has too and from the order of the calls.
+// A changed derivation repeats the effects of all work that is retried across an upgrade. sdk/vectors/names.json pins them.
+import { createHash } from "node:crypto";
+
+/** A write. Its content may have to be read first, as that of a form or a stream. */
+export interface Write {
+  service: string;
+  target: string;
+  content: Promise<string>;
+}
+
+/** The order in which writes and carriers were asked for. The steps of an agent that cannot resume share one. */
+export class Order {
+  readonly id: string;
+  /** If the order is shared: the number that each place in a step was given, and the last number of each kind. */
+  readonly numbers = new Map<string, number>();
+  /** The writes whose callers got no answer that settles them. A repeat must have the same number. */
+  readonly unsettled: { target: string; content: string; number: number; keeper: Places }[] = [];
+  /** It ends once the last write so far has its number. */
+  numbered: Promise<unknown> = Promise.resolve();
+  /** It ends once the last write that was sent in turn has its answer. */
+  answered: Promise<unknown> = Promise.resolve();
+
+  constructor(id: string) {
+    this.id = id;
+  }
+}
+
+/** The names and keys of one attempt at one step of a carrier. */
+export class Places {
+  readonly step: string;
+  readonly shared: Order | undefined;
+  readonly #order: Order;
+  readonly #counts = new Map<string, number>();
+  /** By carrier's name, the first job that had it. */
+  readonly #jobs = new Map<string, string>();
+
+  constructor(step = "", shared?: Order) {
+    this.step = step;
+    this.shared = shared;
+    this.#order = shared ?? new Order(step);
+  }
+
+  count(what: string): number {
+    return next(this.#counts, what);
+  }
+
+  /** Returns which carrier of this name is the next. A resumed carrier knows its own, and later ones follow it. */
+  ordinal(name: string, resumed?: number): number {
+    const what = `name ${name}`;
+    if (resumed === undefined) return this.count(what);
+    this.#counts.set(what, Math.max(resumed, this.#counts.get(what) ?? 0));
+    return resumed;
+  }
+
+  name(name: string, which: string | number = this.ordinal(name)): string {
+    const place = this.shared ? this.#sharedNumber(`name ${name}`, which) : which;
+    return `${name.replace(/[^ -~]/g, "?").slice(0, 100)} ${digest(this.#order.id, name, place).slice(0, 12)}`;
+  }
+
+  /** A queue takes an id again once its job is gone. And a name has so few digits that two ids can give the same. */
+  jobName(name: string, id: string): string {
+    const uses = this.count(`job ${digest(name, id)}`);
+    const which = uses === 1 ? id : digest(id, uses);
+    const carrier = this.name(name, which);
+    if (!this.#jobs.has(carrier)) this.#jobs.set(carrier, which);
+    return this.#jobs.get(carrier) === which ? carrier : `${carrier}${digest(name, which)}`;
+  }
+
+  /** Returns the number of a write. Writes that run side by side are numbered in the order of these calls. */
+  take({ service, target, content }: Write): Promise<number> {
+    const { unsettled, numbers, numbered } = this.#order;
+    const what = `key ${service}`;
+    const taken = numbered.then(async () => {
+      const read = unsettled.some((kept) => kept.target === target) ? await content : undefined;
+      const kept = unsettled.find((kept) => kept.target === target && kept.content === read);
+      if (!kept) return this.shared ? this.#sharedNumber(what, this.count(what)) : this.count(what);
+      unsettled.splice(unsettled.indexOf(kept), 1);
+      if (kept.keeper !== this) numbers.set(digest(this.step, what, this.count(what)), kept.number);
+      return kept.number;
+    });
+    this.#order.numbered = taken.catch(() => {});
+    return taken;
+  }
+
+  /** Sends a write once those that were given here before it have their answers. */
+  inTurn<T>(send: () => Promise<T>): Promise<T> {
+    const sent = this.#order.answered.then(send);
+    this.#order.answered = sent.catch(() => {});
+    return sent;
+  }
+
+  giveBack(target: string, content: string, number: number): void {
+    this.#order.unsettled.push({ target, content, number, keeper: this });
+  }
+
+  /** An API gets one key for siblings that send the same key and request, so the carrier's path is a part. */
+  key(path: string[], number: number): string {
+    return digest(...path, this.#order.id, number);
+  }
+
+  #sharedNumber(what: string, place: string | number): number {
+    const slot = digest(this.step, what, place);
+    const number = this.#order.numbers.get(slot) ?? next(this.#order.numbers, what);
+    this.#order.numbers.set(slot, number);
+    return number;
+  }
+}
+
+function next(counts: Map<string, number>, what: string): number {
+  const count = (counts.get(what) ?? 0) + 1;
+  counts.set(what, count);
+  return count;
+}
+
+export function digest(...parts: (string | number)[]): string {
+  return createHash("sha256").update(JSON.stringify(parts)).digest("hex").slice(0, 32);
+}
