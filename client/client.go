@@ -71,6 +71,7 @@ type Client struct {
 	// operatorURLs is empty without a key.
 	operatorURLs map[string]string
 	began        time.Time
+	renewals     renewals
 	key          string
 	// keyFile is nil unless the key comes from a file.
 	keyFile *keyFile

@@ -13,7 +13,10 @@ import (
 
 // Renew puts off the expiry of a root that was created with a TtlMs. REVOKED means that it came too late.
 func (c *Client) Renew(ctx context.Context, request *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
-	return c.writer(request.GetRoot()).Renew(ctx, request)
+	if request = clone(request); request.Sender == "" {
+		request.Sender, request.Sequence = c.renewals.next()
+	}
+	return c.writer(request.Root).Renew(ctx, request)
 }
 
 // Finish revokes the root whose own token it is given, and needs no key. Its errors are those of Revoke.

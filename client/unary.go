@@ -53,6 +53,10 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 	if err := u.checkVersion(ctx, request); err != nil {
 		return err
 	}
+	request, err := u.withChangeID(ctx, request)
+	if err != nil {
+		return err
+	}
 	body, err := encode(request.(proto.Message), limits.Message)
 	if err != nil {
 		return err

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/changeid"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -11,17 +13,39 @@ import (
 // checkVersion keeps back a request that a node of an earlier release does not know,
 // or would take and could not read again.
 func (u *unary) checkVersion(ctx context.Context, request any) error {
-	// The map's own number counts, since this client may be talking to a cluster that is older than LowestVersion.
 	knownAt := func(v topology.Version) bool { return checkKnownAt(v, request) == nil }
-	if knownAt(topology.FirstVersion) || knownAt(topology.Version(u.group.client.routes.Load().Proto.ClusterVersion)) {
+	if knownAt(topology.FirstVersion) {
 		return nil
 	}
-	// The version may have risen since the client last read the map.
-	answer, err := apiv1.NewClusterClient(u).GetMap(ctx, &apiv1.GetMapRequest{})
+	version, err := u.clusterVersion(ctx, knownAt)
 	if err != nil {
 		return err
 	}
-	return checkKnownAt(topology.Version(answer.GetMap().GetClusterVersion()), request)
+	return checkKnownAt(version, request)
+}
+
+// clusterVersion asks the cluster, unless the version that the client last read is high enough.
+// The map's own number counts, since this client may be talking to a cluster that is older than LowestVersion.
+func (u *unary) clusterVersion(ctx context.Context, enough func(topology.Version) bool) (topology.Version, error) {
+	if last := topology.Version(u.group.client.routes.Load().Proto.ClusterVersion); enough(last) {
+		return last, nil
+	}
+	answer, err := apiv1.NewClusterClient(u).GetMap(ctx, &apiv1.GetMapRequest{})
+	return topology.Version(answer.GetMap().GetClusterVersion()), err
+}
+
+// withChangeID gives all attempts of a change one id, so that a late attempt cannot undo a newer change.
+// An edge draws none, because it sees only one attempt of its caller's.
+func (u *unary) withChangeID(ctx context.Context, request any) (any, error) {
+	change, isChange := request.(changeid.Request)
+	if !isChange || change.GetChangeId() != "" || u.relayedKey != nil || !change.ProtoReflect().IsValid() {
+		return request, nil
+	}
+	takesIDs := func(v topology.Version) bool { return v >= topology.SeventhVersion }
+	if version, err := u.clusterVersion(ctx, takesIDs); err != nil || !takesIDs(version) {
+		return request, err
+	}
+	return changeid.With(change, rand.Text()), nil
 }
 
 func checkKnownAt(v topology.Version, request any) error {

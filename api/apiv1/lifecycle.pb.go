@@ -30,7 +30,7 @@ type RenewRequest struct {
 	// How long from now the epoch lives. 0 means as long as CreateRoot said.
 	TtlMs uint32 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// A random id that the client keeps, and a number that it raises for each renewal but not for a retry.
-	// A renewal changes nothing if the epoch has had one from that sender with the same number or a higher one.
+	// A renewal changes nothing if the root has had one from that sender with the same number or a higher one.
 	Sender        string `protobuf:"bytes,700,opt,name=sender,proto3" json:"sender,omitempty"`
 	Sequence      uint64 `protobuf:"varint,701,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 
 	"github.com/google/btree"
@@ -128,11 +129,26 @@ func (m *machine) renewRoot(r *pb.RenewRoot, timeMs int64) result {
 	if err != nil {
 		return result{refusal: err}
 	}
-	ttlMs := cmp.Or(r.TtlMs, m.peek(root).TtlMs)
-	m.setExpiry(root, r.ClockMs, ttlMs)
+	if m.takeSequence(root, r) {
+		m.setExpiry(root, r.ClockMs, cmp.Or(r.TtlMs, m.peek(root).TtlMs))
+	}
 	return result{renewed: &apiv1.RenewResponse{
-		Root: root.Name(), Epoch: root.Epoch(), ExpiresAt: formatTime(timeMs + int64(ttlMs)),
+		Root: root.Name(), Epoch: root.Epoch(), ExpiresAt: formatTime(timeMs + m.expiries.byRoot[root] - r.ClockMs),
 	}}
+}
+
+// takeSequence reports false for a repeat, and for a renewal that a later one of its sender has overtaken.
+// The pin is that of the root's id, because a renewal may name no epoch. No caller's request id has a line break.
+func (m *machine) takeSequence(root ident.Root, r *pb.RenewRoot) bool {
+	if r.Sender == "" {
+		return true
+	}
+	key := fmt.Sprintf("%s\nrenewed by %s", root.Name(), r.Sender)
+	if m.pins.Get(key).GetSequence() >= r.Sequence {
+		return false
+	}
+	m.pins.Put(key, &pb.Pin{Sequence: r.Sequence})
+	return true
 }
 
 func (m *machine) expire(e *pb.Expire, entry replica.Entry, timeMs int64) result {

@@ -301,7 +301,7 @@ func (m *machine) run(e *pb.ShardEntry, entry replica.Entry, timeMs int64) resul
 	case *pb.ShardEntry_Seal:
 		return m.seal(ident.Root(c.Seal), entry, timeMs)
 	case *pb.ShardEntry_SetBlock:
-		block, refusal := m.blocks.Set(c.SetBlock, timeMs, m.pins, m.audit)
+		block, refusal := m.blocks.Set(c.SetBlock, timeMs, m.version, m.pins, m.audit)
 		return result{block: block, refusal: refusal}
 	case *pb.ShardEntry_CopyBlock:
 		return result{block: m.blocks.Keep(c.CopyBlock)}

@@ -1,7 +1,7 @@
 package authority
 
 import (
-	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -11,7 +11,9 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -80,6 +82,10 @@ func (m *machine) checkRepeat(a *pb.Authorize, root ident.Root, existing *pb.Roo
 			"epoch %d of root %q is revoked; its newest epoch is %d, and Reauthorize starts the next",
 			root.Epoch(), a.Root, m.newestEpoch(a.Root))
 	}
+	if !selector.MatchesAt(m.version, existing.Labels, a.CallersLabels) {
+		return reason.Forbidden.Errorf("epoch %d of root %q is live, and lacks this identity's labels %s; "+
+			"revoke it, and start the next", root.Epoch(), a.Root, selector.Spell(a.CallersLabels))
+	}
 	sameLabels := len(a.Labels) == 0 || maps.Equal(a.Labels, existing.Labels)
 	if a.AfterEpoch == 0 && (!slices.Equal(a.Services, existing.Services) || !sameLabels) {
 		return reason.KeyReused.Errorf("root %q exists with other services or labels; choose a new id", a.Root)
@@ -105,7 +111,29 @@ func (m *machine) checkPrevious(a *pb.Authorize) error {
 	if previous.Cut == nil {
 		return reason.Invalid.Errorf("epoch %d of root %q is live; revoke it first", a.AfterEpoch, a.Root)
 	}
-	return m.blocks.Check(a.Root, previous.Labels, m.version)
+	labels := relabelled(previous.Labels, a.CallersLabels, m.version)
+	return cmp.Or(
+		m.blocks.Check(a.Root, previous.Labels, m.version),
+		m.blocks.Check(a.Root, labels, m.version),
+		limits.Count("labels", len(labels), max(limits.LabelsPerRoot, len(previous.Labels))),
+	)
+}
+
+// relabelled returns a new epoch's labels: the former epoch's, with those that its caller's identity fixes.
+func relabelled(former, fixed map[string]string, version topology.Version) map[string]string {
+	if len(fixed) == 0 {
+		return former
+	}
+	labels, isFixed := maps.Clone(fixed), map[string]bool{}
+	for name := range fixed {
+		isFixed[selector.CanonicalNameAt(version, name)] = true
+	}
+	for name, value := range former {
+		if !isFixed[selector.CanonicalNameAt(version, name)] {
+			labels[name] = value
+		}
+	}
+	return labels
 }
 
 // authorize starts the epoch after AfterEpoch, or records another key that gets its token.
@@ -126,7 +154,8 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 	action := "create-root"
 	if a.AfterEpoch > 0 {
 		previous := m.root(ident.NewRoot(a.Root, a.AfterEpoch))
-		record.Services, record.Labels, action = previous.Services, previous.Labels, "reauthorize"
+		record.Services, action = previous.Services, "reauthorize"
+		record.Labels = relabelled(previous.Labels, a.CallersLabels, m.version)
 		record.Layouts = previous.Layouts
 		record.TtlMs = previous.TtlMs
 		record.ScopedKeys = previous.ScopedKeys
@@ -275,9 +304,10 @@ func (m *machine) extent(root ident.Root, record *pb.RootRecord) (carriers uint3
 func (m *machine) pin(p *pb.Pin) result {
 	stored := m.pins.Get(p.RequestId)
 	switch {
-	case stored != nil && !bytes.Equal(stored.Selector, p.Selector):
+	case stored != nil && !p.Repeats(stored):
 		return result{refusal: reason.KeyReused.Errorf(
-			"the request id %q was used for other roots; choose a new one", strings.Split(p.RequestId, "\n")[0])}
+			"the request id %q was used for other roots, or by another key; choose a new one",
+			strings.Split(p.RequestId, "\n")[0])}
 	case stored != nil:
 		return result{pin: stored}
 	case len(p.Roots) > 0:

@@ -165,7 +165,7 @@ func (m *machine) suspend(s *pb.Suspend, timeMs int64) result {
 			next.Standing = slices.Insert(slices.DeleteFunc(standing(record), madeBy(s.Actor)), 0, own)
 		}
 		if m.version >= topology.SixthVersion {
-			next.Replaced = replacedAfter(record, s.Actor)
+			next.Replaced = m.replacedAfter(root, s.Actor)
 		}
 		m.setSuspension(root, next)
 		m.note(timeMs, s.Actor, "suspend", root.String(), s.Reason)
@@ -252,7 +252,7 @@ func (r *role) takeResume(request *pb.Resume, reply replica.Answer[*pb.Suspensio
 		if state.Step%2 == 0 {
 			state.Partitions = unheard[root]
 		}
-		state.NotResumed = !wasResumed(r.peek(root), numbers[root])
+		state.NotResumed = !r.wasResumed(root, numbers[root])
 	}
 	plan := func() (result, bool) { return r.planResume(request) }
 	r.changeSuspensions(request.Roots, plan, entry, adjust, reply)

@@ -5,7 +5,6 @@
 package blocks
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"maps"
@@ -161,29 +160,37 @@ func Merge(lists []*pb.Blocks) (merged []*apiv1.Block) {
 		}
 	}
 	for _, b := range slices.Backward(slices.SortedFunc(maps.Values(newest), byAge)) {
-		merged = append(merged,
-			&apiv1.Block{Labels: b.Labels, BlockedBy: b.Actor, Reason: b.Reason, BlockedAt: revocation.Time(b.TimeMs)})
+		merged = append(merged, &apiv1.Block{
+			Labels: b.Labels, BlockedBy: b.Actor, Reason: b.Reason, BlockedAt: revocation.Time(b.TimeMs),
+			Revision: b.Revision,
+		})
 	}
 	return merged
 }
 
 // Set gives the labels a new revision, unless pins says that the request id has had one.
 func (b *Blocks) Set(
-	s *pb.SetBlock, timeMs int64, pins *store.Table[*pb.Pin], log *audit.Log,
+	s *pb.SetBlock, timeMs int64, version topology.Version, pins *store.Table[*pb.Pin], log *audit.Log,
 ) (*pb.BlockRecord, error) {
 	key := blockKey(s.Block.Labels)
 	stored := b.Get(key)
 	// No caller's id has a line break.
 	pin := &pb.Pin{RequestId: s.RequestId + "\nblock", Selector: strconv.AppendBool([]byte(key), s.Block.Stands)}
+	if version >= topology.SeventhVersion {
+		pin.Actor = s.Block.Actor
+	}
 	switch earlier := pins.Get(pin.RequestId); {
-	case earlier != nil && !bytes.Equal(earlier.Selector, pin.Selector):
+	case earlier != nil && !pin.Repeats(earlier):
 		return nil, reason.KeyReused.Errorf(
-			"the request id %q was used for another block or unblock; choose a new one", s.RequestId)
+			"the request id %q was used for another block or unblock, or by another key; choose a new one", s.RequestId)
 	case earlier != nil:
 		return stored, nil
 	case stored == nil && !s.Block.Stands:
 		return nil, reason.NotFound.Errorf(
 			"no block has exactly the labels %s, so nothing was lifted; see ListBlocks", selector.Spell(s.Block.Labels))
+	case s.Revision != 0 && stored.GetStands() && stored.Revision != s.Revision:
+		return nil, reason.Invalid.Errorf("nothing was lifted, since %s has blocked these labels again: %.80q; "+
+			"look at that block first", stored.Actor, stored.Reason)
 	case s.Block.Stands && !stored.GetStands() && b.bytes+proto.Size(s.Block) > limits.Blocks:
 		return nil, reason.TooLarge.Errorf(
 			"the blocks that stand fill their %d MiB, so nothing was blocked or revoked; "+

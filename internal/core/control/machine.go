@@ -23,7 +23,7 @@ const (
 type machine struct {
 	initial *pb.ControlState
 	states  *store.Table[*pb.ControlState]
-	// recorded has the ids of the events that nodes sent.
+	// recorded has the ids of the events that nodes sent, and of the callers' requests that were taken.
 	recorded *store.Table[[]byte]
 	scrubs   *store.Table[*pb.Scrub]
 	audit    *audit.Log
@@ -84,5 +84,7 @@ func (m *machine) Checkpoint() store.Checkpoint {
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
-	return &role{machine: m, leader: leader, proposed: m.state(), edges: map[string]edgePoll{}}
+	return &role{
+		machine: m, leader: leader, proposed: m.state(), proposedIDs: map[string]bool{}, edges: map[string]edgePoll{},
+	}
 }

@@ -23,7 +23,9 @@ type role struct {
 	leader  replica.Leader
 	// proposed is the state once all proposals are applied. Changes are decided against it.
 	proposed *pb.ControlState
-	watches  []watch
+	// proposedIDs has the EventId of each proposal that is not yet applied.
+	proposedIDs map[string]bool
+	watches     []watch
 	// holdEnds says when each hold expires, by its id.
 	holdEnds map[string]replica.Instant
 	// edges has what this leader has heard from each edge, by its holder.
@@ -94,6 +96,11 @@ func (r *role) watch(request *pb.WatchControl, reply replica.Answer[*pb.ControlS
 // change answers through the log even when nothing changes, since the answer may
 // rest on a proposal that is not yet committed.
 func (r *role) change(change *pb.ChangeControl, reply replica.Answer[*pb.ControlState]) {
+	id := changeEventID(r.proposed, change)
+	if r.hasTaken(id) {
+		r.answerRepeat(reply)
+		return
+	}
 	next, event, err := Decide(r.proposed, change, r.leader.WallTime())
 	if err == nil && change.GetRevokeKey() == nil {
 		err = r.checkRoom(next)
@@ -102,11 +109,17 @@ func (r *role) change(change *pb.ChangeControl, reply replica.Answer[*pb.Control
 		r.propose(&pb.ControlEntry{}, func() { reply(nil, err) })
 		return
 	}
-	entry := &pb.ControlEntry{Event: event}
+	entry := &pb.ControlEntry{Event: event, EventId: id}
 	if event != nil {
 		entry.State, r.proposed = next, next
 	}
 	r.propose(entry, func() { reply(next, nil) })
+}
+
+// answerRepeat gives the newest state, once the request's first attempt is committed.
+func (r *role) answerRepeat(reply replica.Answer[*pb.ControlState]) {
+	state := r.proposed
+	r.propose(&pb.ControlEntry{}, func() { reply(state, nil) })
 }
 
 // maxState leaves half of an entry, which has the whole state, for the small changes that are never refused.
@@ -123,7 +136,13 @@ func (r *role) checkRoom(next *pb.ControlState) error {
 
 func (r *role) propose(entry *pb.ControlEntry, applied func()) {
 	entry.Format = format
-	r.leader.Propose(store.Encode(entry), func(any) { applied() })
+	if entry.EventId != "" {
+		r.proposedIDs[entry.EventId] = true
+	}
+	r.leader.Propose(store.Encode(entry), func(any) {
+		delete(r.proposedIDs, entry.EventId)
+		applied()
+	})
 }
 
 // Step ends old holds, and answers the watches that have news or have waited long enough.

@@ -3,7 +3,6 @@ package control
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
@@ -23,16 +22,22 @@ import (
 // model/wide.pml checks this.
 
 const (
-	// rememberedChanges is how many later suspensions and resumptions a retry may come after.
+	// rememberedChanges bounds the digests in the state, where versions before 7 keep them.
 	rememberedChanges = 1024
-	changeDigestBytes = 16
 	// maxSuspensions never refuses a suspension of all services.
 	maxSuspensions = 2048
 )
 
 // changeSuspensions answers through the log even when nothing changes, as change does.
 func (r *role) changeSuspensions(change *pb.ChangeServiceSuspensions, reply replica.Answer[*pb.ControlState]) {
-	entry, err := decideSuspensions(r.proposed, change, r.leader.WallTime())
+	digest := digestRequest(store.Encode(change))
+	isThis := func(done []byte) bool { return bytes.Equal(done, digest) }
+	if r.hasTaken(requestEventID(digest)) || slices.ContainsFunc(r.proposed.Suspensions.GetDone(), isThis) {
+		r.answerRepeat(reply)
+		r.leader.Hurry()
+		return
+	}
+	entry, err := decideSuspensions(r.proposed, change, digest, r.leader.WallTime())
 	if err != nil {
 		r.propose(&pb.ControlEntry{}, func() { reply(nil, err) })
 		return
@@ -44,13 +49,8 @@ func (r *role) changeSuspensions(change *pb.ChangeServiceSuspensions, reply repl
 }
 
 func decideSuspensions(
-	state *pb.ControlState, change *pb.ChangeServiceSuspensions, now time.Time,
+	state *pb.ControlState, change *pb.ChangeServiceSuspensions, digest []byte, now time.Time,
 ) (*pb.ControlEntry, error) {
-	sum := sha256.Sum256(store.Encode(change))
-	digest := sum[:changeDigestBytes]
-	if slices.ContainsFunc(state.Suspensions.GetDone(), func(done []byte) bool { return bytes.Equal(done, digest) }) {
-		return &pb.ControlEntry{}, nil
-	}
 	d := &draft{ControlState: proto.CloneOf(state), actor: change.Actor, timeMs: now.UnixMilli()}
 	d.Suspensions = cmp.Or(d.Suspensions, &pb.ServiceSuspensionsRecord{})
 	entry := &pb.ControlEntry{State: d.ControlState}
@@ -69,23 +69,32 @@ func decideSuspensions(
 		entry.Event.Actor, entry.Event.TimeMs = d.actor, d.timeMs
 	}
 	record := d.Suspensions
-	record.Done = append(record.Done[max(len(record.Done)+1-rememberedChanges, 0):], digest)
-	// With the time in it, a step also passes those that a control group on old disks has forgotten.
-	step := max(d.Map.Suspended.GetStep()+1, uint64(max(d.timeMs, 0)))
-	d.Map.Suspended = topology.Suspended(step, record.Standing)
+	if d.clusterVersion() >= topology.SeventhVersion {
+		entry.EventId = requestEventID(digest)
+	} else {
+		record.Done = append(record.Done[max(len(record.Done)+1-rememberedChanges, 0):], digest)
+	}
+	d.Map.Suspended = topology.Suspended(d.nextStep(), record.Standing)
 	d.Map.Version++
 	d.Version++
 	return entry, nil
 }
+
+// nextStep has the time in it, so that it also passes the steps that a control group on old disks has forgotten.
+func (d *draft) nextStep() uint64 { return max(d.Map.Suspended.GetStep()+1, uint64(max(d.timeMs, 0))) }
 
 func (d *draft) suspend(r *apiv1.SuspendServicesRequest) (*apiv1.AuditEvent, error) {
 	if _, err := d.endSuspensions(r, d.actor); err != nil {
 		return nil, err
 	}
 	record := d.Suspensions
+	var number uint64
+	if d.clusterVersion() >= topology.SeventhVersion {
+		number = d.nextStep()
+	}
 	add := func(service string) {
 		record.Standing = append(record.Standing, &apiv1.ServiceSuspension{
-			Service: service, All: r.All, SuspendedBy: d.actor, Reason: r.Reason,
+			Service: service, All: r.All, SuspendedBy: d.actor, Reason: r.Reason, Number: number,
 			SuspendedAt: time.UnixMilli(d.timeMs).UTC().Format(time.RFC3339),
 		})
 	}
@@ -102,24 +111,38 @@ func (d *draft) suspend(r *apiv1.SuspendServicesRequest) (*apiv1.AuditEvent, err
 
 func (d *draft) resume(r *apiv1.ResumeServicesRequest) (*apiv1.AuditEvent, error) {
 	owner := cmp.Or(r.GetSuspendedBy(), d.actor)
-	if ended, err := d.endSuspensions(r, owner); !ended {
+	ended, err := d.endSuspensions(r, owner)
+	if len(ended) == 0 {
 		return nil, err
 	}
-	return &apiv1.AuditEvent{Action: "resume-service", Target: auditTarget(r), Detail: "suspended by " + owner}, nil
+	resumed := &apiv1.SuspendedServices{}
+	for _, s := range ended {
+		if r.Suspension != 0 && s.Number > r.Suspension {
+			return nil, reason.Invalid.Errorf("nothing was resumed, since a newer suspension stands (%s); "+
+				"look at that one first", topology.SpellSuspension(s))
+		}
+		resumed.Services = append(resumed.Services, s.Service)
+	}
+	slices.Sort(resumed.Services)
+	event := &apiv1.AuditEvent{Action: "resume-service", Target: auditTarget(resumed), Detail: "suspended by " + owner}
+	return event, nil
 }
 
-func (d *draft) endSuspensions(scope topology.Scope, owner string) (endedSome bool, _ error) {
+func (d *draft) endSuspensions(scope topology.Scope, owner string) (ended []*apiv1.ServiceSuspension, _ error) {
 	for _, name := range scope.GetServices() {
 		if d.service(name) == nil && !d.wasRemoved(name) {
-			return false, reason.NotFound.Errorf(
+			return nil, reason.NotFound.Errorf(
 				"no service is named %.60q, so nothing was changed; `rootfence status` shows them", name)
 		}
 	}
-	before := len(d.Suspensions.Standing)
 	d.Suspensions.Standing = slices.DeleteFunc(d.Suspensions.Standing, func(s *apiv1.ServiceSuspension) bool {
-		return s.SuspendedBy == owner && topology.Names(scope, s)
+		ends := s.SuspendedBy == owner && topology.Names(scope, s)
+		if ends {
+			ended = append(ended, s)
+		}
+		return ends
 	})
-	return len(d.Suspensions.Standing) < before, nil
+	return ended, nil
 }
 
 func auditTarget(scope topology.Scope) string {

@@ -27,7 +27,7 @@ import (
 // any is searched, so a root that matches is either found or never created.
 func (a *Server) targetsOrBlock(ctx context.Context, r *apiv1.RevokeRequest, actor string) (reached, error) {
 	if !r.Block {
-		return a.targets(ctx, r)
+		return a.targets(ctx, r, actor)
 	}
 	roots, err := a.blockAndMatch(ctx, r, actor)
 	return reached{own: roots}, err
@@ -44,15 +44,15 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 	if r.DryRun {
 		return a.match(ctx, r.Labels, "")
 	}
-	selector := append(digestSelector(r, nil), 'B')
-	roots, whole, err := a.pinned(ctx, r.RequestId, selector)
+	claim := pinClaim{r.RequestId, append(digestSelector(r, nil), 'B'), actor}
+	roots, whole, err := a.pinned(ctx, claim)
 	if err == nil && !whole {
 		block := &pb.BlockRecord{Labels: r.Labels, Stands: true, Actor: actor, Reason: revocation.Reason(r.Reason)}
-		if err := a.setBlock(ctx, block, r.RequestId); err != nil {
+		if err := a.setBlock(ctx, &pb.SetBlock{Block: block, RequestId: r.RequestId}); err != nil {
 			return nil, err
 		}
 		if roots, err = a.match(ctx, r.Labels, ""); err == nil {
-			roots, err = a.fix(ctx, r.RequestId, selector, roots)
+			roots, err = a.fix(ctx, claim, roots)
 		}
 		if reason.Of(err) == reason.KeyReused {
 			// Another call has taken the id meanwhile, and that reason would say that nothing has changed.
@@ -65,13 +65,13 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 }
 
 // setBlock has the labels' owner take the request, and then hands the owner's state to every shard.
-func (a *Server) setBlock(ctx context.Context, block *pb.BlockRecord, requestID string) error {
-	m := a.config.Caller.Map()
+func (a *Server) setBlock(ctx context.Context, request *pb.SetBlock) error {
+	m, block := a.config.Caller.Map(), request.Block
 	call := &relay.Call{To: m.Shard(blocks.Slot(block.Labels)), Writes: true, Urgent: true}
 	if !block.Stands {
 		call.Allowed = a.stillHas(ctx, access.Revoker)
 	}
-	current, err := relay.Ask(ctx, a.config.Caller, &pb.SetBlock{Block: block, RequestId: requestID}, call)
+	current, err := relay.Ask(ctx, a.config.Caller, request, call)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,8 @@ func afterBlock(err error) error {
 // Unblock implements apiv1.AuthorityServer.
 func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.UnblockResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
-	err = cmp.Or(err, checkLabels(r.Labels), limits.OptionalText("requestId", r.RequestId, limits.RequestID))
+	err = cmp.Or(err, checkLabels(r.Labels), limits.OptionalText("requestId", r.RequestId, limits.RequestID),
+		a.checkCondition("a block's revision", r.Revision))
 	if err != nil {
 		return nil, err
 	}
@@ -115,15 +116,19 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 // lift lifts the blocks that have the labels in any spelling. A request id pins those spellings, or that there was
 // none, so that a retry lifts no block that was set since.
 func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string) error {
-	id, pinID := cmp.Or(r.RequestId, rand.Text()), ""
-	asked := digestSelector(&apiv1.RevokeRequest{Labels: r.Labels}, nil)
-	if r.RequestId != "" {
-		pinID = r.RequestId + "\nunblock"
+	id := cmp.Or(r.RequestId, rand.Text())
+	if r.Revision != 0 { // A revision belongs to one spelling.
+		lifted := &pb.BlockRecord{Labels: r.Labels, Actor: actor}
+		return afterBlock(a.setBlock(ctx, &pb.SetBlock{Block: lifted, RequestId: id, Revision: r.Revision}))
 	}
-	spellings, whole, err := a.pinned(ctx, pinID, asked)
+	claim := pinClaim{selector: digestSelector(&apiv1.RevokeRequest{Labels: r.Labels}, nil), actor: actor}
+	if r.RequestId != "" {
+		claim.requestID = r.RequestId + "\nunblock"
+	}
+	spellings, whole, err := a.pinned(ctx, claim)
 	if err == nil && !whole {
 		if spellings, err = a.spellingsToLift(ctx, r.Labels); err == nil {
-			spellings, err = a.fix(ctx, pinID, asked, spellings)
+			spellings, err = a.fix(ctx, claim, spellings)
 			err = afterBlock(err)
 		}
 	}
@@ -143,7 +148,7 @@ func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string
 		}
 	}
 	for i := 0; err == nil && i < len(lifts); i++ {
-		err = afterBlock(a.setBlock(ctx, lifts[i].Block, lifts[i].RequestId))
+		err = afterBlock(a.setBlock(ctx, lifts[i]))
 		if i > 0 && reason.Of(err) == reason.Unauthenticated {
 			return errRevokedMeanwhile
 		}
@@ -200,7 +205,13 @@ func (a *Server) standingBlocks(ctx context.Context, labels map[string]string) (
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(blocks.Merge(lists), func(b *apiv1.Block) bool {
+	merged := blocks.Merge(lists)
+	if !a.ordersRequests() {
+		for _, b := range merged {
+			b.Revision = 0 // Unblock could not check it yet.
+		}
+	}
+	return slices.DeleteFunc(merged, func(b *apiv1.Block) bool {
 		return len(labels) > 0 && !selector.Matches(labels, b.Labels)
 	}), nil
 }

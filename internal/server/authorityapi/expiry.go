@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -19,12 +20,18 @@ import (
 // Renew implements apiv1.AuthorityServer.
 func (a *Server) Renew(ctx context.Context, r *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
-	if err := cmp.Or(err, checkRoot(r.Root)); err != nil {
+	if err := cmp.Or(err, checkRoot(r.Root), limits.OptionalText("sender", r.Sender, limits.RequestID)); err != nil {
 		return nil, err
+	}
+	if (r.Sender == "") != (r.Sequence == 0) {
+		return nil, reason.Invalid.Errorf("nothing was renewed; send both a sender and a sequence above 0, or neither")
 	}
 	request := &pb.RenewRoot{
 		Root: &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}, TtlMs: r.TtlMs,
 		Actor: actor, Rights: a.config.Access.Rights(rpc.Key(ctx)),
+	}
+	if a.ordersRequests() {
+		request.Sender, request.Sequence = r.Sender, r.Sequence
 	}
 	// A renewal that waited behind a flood of spawns could come too late.
 	call := &relay.Call{To: a.shardOf(r.Root), Writes: true, Urgent: true, Allowed: a.stillHas(ctx, access.Issuer)}

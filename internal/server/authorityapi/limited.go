@@ -184,13 +184,13 @@ func (a *Server) issuerOf(ctx context.Context, root ident.Root) (string, error) 
 
 // targets is allTargets for the caller. A limited revoker's selector passes over others' roots.
 // It fails unless some epoch is the caller's own.
-func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest) (reached, error) {
+func (a *Server) targets(ctx context.Context, r *apiv1.RevokeRequest, actor string) (reached, error) {
 	limit := a.reachOf(ctx)
 	sorted, err := a.sortByReach(ctx, limit, rootsOf(r.Roots))
 	if err := cmp.Or(err, sorted.refusal(limit)); err != nil {
 		return reached{}, err
 	}
-	roots, err := a.allTargets(ctx, r)
+	roots, err := a.allTargets(ctx, r, actor)
 	if err != nil {
 		return reached{}, err
 	}

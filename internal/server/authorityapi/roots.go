@@ -58,7 +58,14 @@ func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (
 	if r.AfterEpoch == 0 || r.AfterEpoch == math.MaxUint32 {
 		return nil, reason.Invalid.Errorf("afterEpoch is %d; name the epoch that was revoked", r.AfterEpoch)
 	}
-	return a.grant(ctx, &pb.Authorize{Root: r.Root, AfterEpoch: r.AfterEpoch, Actor: actor})
+	request := &pb.Authorize{Root: r.Root, AfterEpoch: r.AfterEpoch, Actor: actor}
+	if a.ordersRequests() {
+		request.CallersLabels, err = a.config.Access.Labels(rpc.Key(ctx))
+		if err := cmp.Or(err, checkLabels(request.CallersLabels)); err != nil {
+			return nil, err
+		}
+	}
+	return a.grant(ctx, request)
 }
 
 func (a *Server) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {

@@ -33,7 +33,7 @@ func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.S
 	if r.RequestId != "" {
 		selection.RequestId = revocation.SuspendPin(r.RequestId)
 	}
-	targets, err := a.targets(ctx, selection)
+	targets, err := a.targets(ctx, selection, actor)
 	if errors.Is(err, errNoMatch) {
 		return nil, reason.NotFound.Errorf(
 			"the selector matches no live root that this key may stop, or matched none when this requestId was first " +
@@ -137,9 +137,15 @@ func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.Res
 	}
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))
 	roots, numbers, owner := rootsOf(r.Roots), []uint32{r.Suspension}, ""
+	if limit := a.reachOf(ctx); limit != nil {
+		if cmp.Or(r.SuspendedBy, actor) != actor {
+			return nil, limit.refuse("ending another key's suspension")
+		}
+		owner = actor // A number names no key, so the shard checks whose it is.
+	}
 	if r.Suspension == 0 {
 		owner = cmp.Or(r.SuspendedBy, actor)
-		if roots, numbers, err = a.suspensionsToEnd(ctx, selection, owner); err != nil {
+		if roots, numbers, err = a.suspensionsToEnd(ctx, selection, actor, owner); err != nil {
 			return nil, err
 		}
 	}
@@ -167,18 +173,18 @@ func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.Res
 // suspensionsToEnd returns the epochs that a Resume means, and the number of the owner's suspension that each had when
 // the request id was first used, or 0.
 func (a *Server) suspensionsToEnd(
-	ctx context.Context, s *apiv1.RevokeRequest, owner string,
+	ctx context.Context, s *apiv1.RevokeRequest, actor, owner string,
 ) ([]ident.Root, []uint32, error) {
 	roots := distinct(rootsOf(s.Roots))
-	id, selector := s.RequestId, digestSelector(s, roots)
-	if id != "" {
-		id = revocation.ResumePin(id)
+	claim := pinClaim{selector: digestSelector(s, roots), actor: actor}
+	if s.RequestId != "" {
+		claim.requestID = revocation.ResumePin(s.RequestId)
 	}
 	// Each pinned key is a root's, followed by the number.
-	pinned, whole, err := a.pinned(ctx, id, selector)
+	pinned, whole, err := a.pinned(ctx, claim)
 	if err == nil && !whole {
 		if pinned, err = a.findSuspensions(ctx, s, roots, owner); err == nil {
-			pinned, err = a.fix(ctx, id, selector, pinned)
+			pinned, err = a.fix(ctx, claim, pinned)
 		}
 	}
 	if err == nil && len(pinned) == 0 {

@@ -104,12 +104,14 @@ func (a *Server) ResumeServices(
 	ctx context.Context, r *apiv1.ResumeServicesRequest,
 ) (*apiv1.ServiceSuspensions, error) {
 	actor, err := a.authorizeForServices(ctx, r, r.RequestId)
+	err = cmp.Or(err, a.checkCondition("a suspension's number", r.Suspension))
 	if err := cmp.Or(err, limits.OptionalText("suspendedBy", r.SuspendedBy, 4*limits.Reason)); err != nil {
 		return nil, err
 	}
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))
 	change := &pb.ChangeServiceSuspensions_Resume{Resume: &apiv1.ResumeServicesRequest{
 		Services: servicesOf(r), All: r.All, RequestId: r.RequestId, SuspendedBy: r.SuspendedBy,
+		Suspension: r.Suspension,
 	}}
 	state, err := relay.Ask(ctx, a.config.Caller, &pb.ChangeServiceSuspensions{Actor: actor, Change: change},
 		&relay.Call{To: a.controlGroup(), Writes: true, Urgent: true, Allowed: a.stillHas(ctx, access.Revoker)})
@@ -161,6 +163,11 @@ func (a *Server) ListServiceSuspensions(
 	}
 	answers := a.followServiceStep(ctx, state, state.Map.Suspended, time.Now())
 	list := answers.describeEach(state.Suspensions.GetStanding())
+	if a.ordersRequests() {
+		for _, s := range list.Suspensions {
+			s.Number = max(s.Number, 1) // A resume can then name one from before version 7.
+		}
+	}
 	if a.authorizeRead(ctx) != nil {
 		for _, s := range list.Suspensions {
 			s.WaitingOn = nil // They name carriers, and this key may read only some roots.

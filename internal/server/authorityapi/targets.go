@@ -64,7 +64,7 @@ func allHaveEpochs(roots []*apiv1.RootEpoch) bool {
 
 // allTargets returns the epochs that a revoke means, distinct. They all exist,
 // unless one Cut takes them all, which then refuses them together.
-func (a *Server) allTargets(ctx context.Context, r *apiv1.RevokeRequest) ([]ident.Root, error) {
+func (a *Server) allTargets(ctx context.Context, r *apiv1.RevokeRequest, actor string) ([]ident.Root, error) {
 	named := distinct(rootsOf(r.Roots))
 	if allHaveEpochs(r.Roots) {
 		if r.DryRun || a.fitOneCut(named) {
@@ -72,9 +72,9 @@ func (a *Server) allTargets(ctx context.Context, r *apiv1.RevokeRequest) ([]iden
 		}
 		return named, a.checkExist(ctx, named)
 	}
-	selector := digestSelector(r, named)
+	claim := pinClaim{r.RequestId, digestSelector(r, named), actor}
 	// A set that is already pinned wins, since by now the selector may match newer epochs, or none.
-	roots, whole, err := a.pinned(ctx, r.RequestId, selector)
+	roots, whole, err := a.pinned(ctx, claim)
 	if err != nil || whole {
 		return roots, err
 	}
@@ -85,7 +85,7 @@ func (a *Server) allTargets(ctx context.Context, r *apiv1.RevokeRequest) ([]iden
 	}
 	if err == nil && !r.DryRun {
 		// A concurrent call with the same id may have pinned first, and then its set wins.
-		roots, err = a.fix(ctx, r.RequestId, selector, roots)
+		roots, err = a.fix(ctx, claim, roots)
 	}
 	return roots, err
 }
@@ -112,7 +112,8 @@ func (a *Server) claimID(ctx context.Context, r *apiv1.RevokeRequest) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, idWait)
 	defer cancel()
-	_, err := a.fix(ctx, r.RequestId, digestSelector(r, named), nil)
+	// Exact epochs mean the same whichever key names them.
+	_, err := a.fix(ctx, pinClaim{requestID: r.RequestId, selector: digestSelector(r, named)}, nil)
 	if err != nil && reason.Of(err) != reason.KeyReused {
 		return errIDUnchecked
 	}
@@ -163,31 +164,39 @@ func withoutNoRoot(roots []ident.Root) []ident.Root {
 	return slices.DeleteFunc(roots, func(root ident.Root) bool { return root == noRoot })
 }
 
+// pinClaim is one use of a request id. A later use with another selector or another key gets KEY_REUSED.
+type pinClaim struct {
+	requestID string
+	selector  []byte
+	// actor is empty if any key may repeat the request.
+	actor string
+}
+
 // pinned returns the set that the request id means, if whole says that it means one. That may be empty.
-func (a *Server) pinned(ctx context.Context, requestID string, selector []byte) (_ []ident.Root, whole bool, _ error) {
-	set, whole, err := a.pinSet(ctx, requestID, selector, nil)
+func (a *Server) pinned(ctx context.Context, claim pinClaim) (_ []ident.Root, whole bool, _ error) {
+	set, whole, err := a.pinSet(ctx, claim, nil)
 	return withoutNoRoot(set), whole, err
 }
 
 // fix returns the set that the request id means, which is roots if it meant none yet.
-func (a *Server) fix(ctx context.Context, requestID string, selector []byte, roots []ident.Root) ([]ident.Root, error) {
+func (a *Server) fix(ctx context.Context, claim pinClaim, roots []ident.Root) ([]ident.Root, error) {
 	if len(roots) == 0 {
 		roots = []ident.Root{noRoot}
 	}
-	set, _, err := a.pinSet(ctx, requestID, selector, roots)
+	set, _, err := a.pinSet(ctx, claim, roots)
 	return withoutNoRoot(set), err
 }
 
 // pinSet returns the set that the request id means, which is roots if it meant none yet.
 // Without roots it only reads, and whole says whether every part was there.
 func (a *Server) pinSet(
-	ctx context.Context, requestID string, selector []byte, roots []ident.Root,
+	ctx context.Context, claim pinClaim, roots []ident.Root,
 ) (set []ident.Root, whole bool, err error) {
-	if requestID == "" {
+	if claim.requestID == "" {
 		return roots, false, nil
 	}
-	for id, parts := requestID, 1; ; parts++ {
-		part, err := a.pin(ctx, id, selector, roots[:min(len(roots), rootsPerPin)])
+	for requestID, parts := claim.requestID, 1; ; parts++ {
+		part, err := a.pin(ctx, claim, roots[:min(len(roots), rootsPerPin)])
 		set = append(set, part...)
 		if err != nil || len(part) < rootsPerPin {
 			return distinct(set), len(part) > 0, err
@@ -200,14 +209,17 @@ func (a *Server) pinSet(
 			roots = slices.Concat(part[len(part)-1:],
 				slices.DeleteFunc(roots, func(root ident.Root) bool { return pinned[root] }))
 		}
-		id = fmt.Sprintf("%s\n%d", requestID, parts) // No caller's id has a line break.
+		claim.requestID = fmt.Sprintf("%s\n%d", requestID, parts) // No caller's id has a line break.
 	}
 }
 
 // pin returns the epochs that the id means, which are roots if it meant none yet.
-func (a *Server) pin(ctx context.Context, requestID string, selector []byte, roots []ident.Root) ([]ident.Root, error) {
-	request := &pb.Pin{RequestId: requestID, Selector: selector, Roots: keysOf(roots)}
-	call := &relay.Call{To: a.shardOf(requestID), Writes: len(roots) > 0, Urgent: true}
+func (a *Server) pin(ctx context.Context, claim pinClaim, roots []ident.Root) ([]ident.Root, error) {
+	request := &pb.Pin{RequestId: claim.requestID, Selector: claim.selector, Roots: keysOf(roots)}
+	if a.ordersRequests() {
+		request.Actor = claim.actor
+	}
+	call := &relay.Call{To: a.shardOf(claim.requestID), Writes: len(roots) > 0, Urgent: true}
 	stored, err := relay.Ask(ctx, a.config.Caller, request, call)
 	if err != nil {
 		return nil, err

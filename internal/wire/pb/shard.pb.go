@@ -1159,7 +1159,7 @@ type Pin struct {
 	Roots    [][]byte `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
 	// From version 7: the only key that may use the id. If it is empty, any may.
 	Actor string `protobuf:"bytes,700,opt,name=actor,proto3" json:"actor,omitempty"`
-	// From version 7, in the pin of an epoch's renewals by one sender: the highest sequence so far.
+	// From version 7, in the pin of a root's renewals by one sender: the highest sequence so far.
 	Sequence      uint64 `protobuf:"varint,701,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

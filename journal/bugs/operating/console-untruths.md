@@ -15,7 +15,7 @@ Status: fixed.
 | A finished revoke's page froze when its node restarted | a failed report passed for an empty one, which ended the refreshes | the page warns, and asks again |
 | Downloads had old evidence | they used what the page had | they fetch it, and those pages keep refreshing |
 | Lists showed old states, and a silent node showed none for 20 s | they were read once, and only an error gave a warning | they refresh, and warn after 3 s |
-| An old page lifted a newer block | it did not look | it looks first, and names a broader block too |
+| An old page lifted a newer block | it did not look | it looks first, and names a broader block too. The lift [names its block](console-ends-newer-block-or-suspension.md) |
 | A rebound carrier that was also indeterminate was not listed as going on | the list went by its bucket | it goes by its holder |
 | A limited key got broken pages | `FORBIDDEN` ended the page, or was called safe to retry | another issuer's activity is left out, and a refusal is called one |
 | "Show more" and Suspend went dead | a refresh drew one table into another's element; Suspend waited for a change that never showed | such elements are never reused; the controls come back after a refresh |
@@ -23,5 +23,5 @@ Status: fixed.
 
 **Cost.** Open lists and incidents go on asking. Reasons that were stored before keep any secret that they have.
 
-**What is left.** A block that is set between the look and the lift is still lifted. An epoch names only ten survivors of each kind, so
+**What is left.** An epoch names only ten survivors of each kind, so
 the others can count twice. A shared carrier's row shows only its calls under that epoch. A limited key is still offered blocks, and then refused.

@@ -23,6 +23,7 @@ import { takeLock } from "./lock.js";
 import { type Effect, type Json, payloadOf, type Receipt, readReceipt, unreadable } from "./messages.js";
 import type { Activity, IncidentDetail, IncidentFilter, IncidentList } from "./oversight.js";
 import { readActivity, readBundle, readIncidentDetail, readIncidents } from "./oversight.js";
+import { orderedRenewal } from "./renewals.js";
 import type { Certificate, Revocation, RevokeRequest, RootEpoch, RootGrant, RootState } from "./roots.js";
 import {
   epochRequest,
@@ -137,7 +138,8 @@ export class Client {
    */
   async renew(root: RootEpoch, options: CallOptions & { ttlMs?: number } = {}): Promise<Date> {
     const request = { ...epochRequest(root), ttlMs: checkedTtl(options.ttlMs) };
-    return persist(() => this.#authority("Renew", request).then(readExpiry), options);
+    const attempt = orderedRenewal(request, (sent) => this.#authority("Renew", sent));
+    return persist(() => attempt().then(readExpiry), options);
   }
 
   /** Ends a run with its root's own token, and no key. It is a revoke, and resolves and rejects as that does. */

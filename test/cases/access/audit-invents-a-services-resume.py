@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The audit log's `resume-service` names only the services whose suspension has ended.
 
 One key has suspended crm, and another tickets. The second resumes both. --control has it resume only tickets.

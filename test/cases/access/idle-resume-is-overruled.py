@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """OVERRULED says that a Resume has taken effect, so one that ended nothing does not get it.
 
 It names a suspension that 260 later ones have replaced. --control makes 3 later ones.

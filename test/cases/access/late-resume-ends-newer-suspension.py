@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A late retry of a service's resume does not end a newer suspension. --control leaves out the 1,024 other changes."""
 
 from rig import CONTROL, Cluster, main, need

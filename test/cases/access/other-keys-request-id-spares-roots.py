@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A key's first revoke by label, if it succeeds, has taken every matching root, whatever another key has sent before.
 
 A key that is limited to its own roots has sent a revoke with the same labels and request id. With the argument

@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """A paused edge passes on an operator's old call when it wakes, and so undoes a later change that had succeeded.
 
 One Go client with two edges makes a change and then takes it back. Both calls succeed, one after the other.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """One Go client with two edges renews a root for its usual 5 s, and then for an hour. It renews another for its usual
 hour, and then for 5 s. All calls succeed. The link to its edge has a delay of 3 s meanwhile. With --control it has none.
 """

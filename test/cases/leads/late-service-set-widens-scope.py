@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """One Go client with two edges widens a service's scope, and then narrows it again. Both calls succeed. The link to its
 edge has a delay of 4 s meanwhile. With --control it has none.
 """

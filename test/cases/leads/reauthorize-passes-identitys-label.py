@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A trust labels each root with its creator's Pod. Pod b starts the next epoch of a finished run of Pod a, which has
 the same ServiceAccount. The operator revokes and blocks pod=b. --control has b create its roots instead.
 """

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """With the trust of docs/identities.md, a workload resumes its root, which the operator has suspended.
 
 --control gives the workload only the role issuer.

@@ -64,6 +64,7 @@ var lifecycleMutants = []mutant{
 	}},
 	{"block-spares-next-epoch", []edit{
 		{shard + "roots.go", "m.blocks.Check(a.Root, previous.Labels, m.version)", "nil"},
+		{shard + "roots.go", "m.blocks.Check(a.Root, labels, m.version)", "nil"},
 	}},
 	{"late-copy-of-block", []edit{
 		{blocks, "stored.GetRevision() >= block.Revision", "stored == block"},

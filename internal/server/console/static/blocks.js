@@ -148,8 +148,8 @@ function newBlockCard(problem, signal) {
 }
 
 /** @param {Block} block @param {HTMLElement} problem @param {AbortSignal} signal */
-function liftButton({ labels, blockedAt }, problem, signal) {
-  const request = { labels, requestId: requestId() };
+function liftButton({ labels, blockedAt, revision }, problem, signal) {
+  const request = { labels, revision, requestId: requestId() };
   /** @param {unknown} error */
   const fail = (error) => fill(problem, failure(isPassing(error) ? "The block may still stand." : "Refused.", error));
   async function lift() {

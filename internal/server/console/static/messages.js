@@ -18,7 +18,7 @@
  * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string, state: string,
  *   others: Suspension[]}} Suspension
  * @typedef {{service: string, suspendedBy: string, reason: string, suspendedAt: string, state: string,
- *   openPermits: number, observed: string[]}} ServiceSuspension
+ *   openPermits: number, observed: string[], number: string}} ServiceSuspension
  * @typedef {{services?: string[], all?: boolean, requestId: string, waitMs?: number}} ServicesRequest
  * @typedef {{clusterId: string, version: string, services: {name: string, removed: boolean}[],
  *   suspended?: {all: boolean, services: string[]} | null}} ClusterMap
@@ -27,7 +27,8 @@
  *   abandoned: boolean}} SharedCarrier
  * @typedef {{revocations: Revocation[], shared: SharedCarrier[], partial: boolean, findings: string[],
  *   next: {purpose: string, commands: string[]}[]}} StopReport
- * @typedef {{labels: Record<string, string>, blockedBy: string, reason: string, blockedAt: string}} Block
+ * @typedef {{labels: Record<string, string>, blockedBy: string, reason: string, blockedAt: string,
+ *   revision: string}} Block
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
  *   revocation: Revocation, expiresAt: string, incidentId: string}} Root
  * @typedef {{contains: string, issuer: string, labels: Record<string, string>, states: string[]}} RootFilter
@@ -80,11 +81,11 @@
  *   "Authority/GetStopReport": [{roots: RootEpoch[]}, StopReport],
  *   "Authority/ParseLabels": [{text: string}, {labels: Record<string, string>}],
  *   "Authority/SuspendServices": [ServicesRequest & {reason: string}, {}],
- *   "Authority/ResumeServices": [ServicesRequest & {suspendedBy: string}, {}],
+ *   "Authority/ResumeServices": [ServicesRequest & {suspendedBy: string, suspension: string}, {}],
  *   "Authority/ListServiceSuspensions": [{}, {suspensions: ServiceSuspension[]}],
  *   "Cluster/GetMap": [{knownVersion?: string}, {map: ClusterMap}],
  *   "Authority/ListBlocks": [{labels?: Record<string, string>}, {blocks: Block[]}],
- *   "Authority/Unblock": [{labels: Record<string, string>, requestId: string}, {}],
+ *   "Authority/Unblock": [{labels: Record<string, string>, revision: string, requestId: string}, {}],
  *   "Authority/GetRoot": [RootEpoch, Root],
  *   "Authority/ListCarriers": [RootEpoch, {carriers: Carrier[]}],
  *   "Authority/DescribeCertificate": [RootEpoch, {predicate: string}],

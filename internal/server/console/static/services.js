@@ -50,9 +50,10 @@ export async function servicesPage(page, signal) {
 
   /** @param {ServiceSuspension} s */
   function standingRow(s) {
+    const request = { ...scopeOf(s.service), suspendedBy: s.suspendedBy, suspension: s.number };
     const resume = () =>
       confirm(`End the suspension of ${spell(s.service)} by ${s.suspendedBy}?`, "End it", (id) =>
-        call("Authority/ResumeServices", { ...scopeOf(s.service), suspendedBy: s.suspendedBy, requestId: id }, signal),
+        call("Authority/ResumeServices", { ...request, requestId: id }, signal),
       );
     const about = [named(s.suspendedBy), time(s.suspendedAt), named(s.reason)];
     return row(named(spell(s.service)), progress(s), ...about, session.mayRevoke() && button("Resume…", resume));

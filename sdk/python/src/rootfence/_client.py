@@ -39,6 +39,7 @@ from ._oversight import (
     read_incident,
     read_incidents,
 )
+from ._renewals import ordered_renewal
 from ._roots import (
     Certificate,
     NotAcknowledged,
@@ -169,7 +170,8 @@ class Client:
         The client's key needs the issuer role. REVOKED means that it came too late.
         """
         request = {**epoch_request(root), **ttl_request(ttl)}
-        return _persist(lambda: read_expiry(self._authority("Renew", request)), retry_for)
+        attempt = ordered_renewal(request, lambda sent: self._authority("Renew", sent))
+        return _persist(lambda: read_expiry(attempt()), retry_for)
 
     def finish(self, token: str, *, retry_for: float = _RETRY_FOR) -> Revocation:
         """End a run with its root's own token, and no key. It is a revoke, and returns and raises as that does."""
