@@ -24,4 +24,4 @@ Status: fixed.
 **Cost.** Open lists and incidents go on asking. Reasons that were stored before keep any secret that they have.
 
 **What is left.** An epoch names only ten survivors of each kind, so
-the others can count twice. A shared carrier's row shows only its calls under that epoch. A limited key is still offered blocks, and then refused.
+the page gives their number as "at most" where two of the epochs may share one (lists.test.js). A shared carrier's row shows only its calls under that epoch. A limited key is still offered blocks, and then refused.

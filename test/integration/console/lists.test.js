@@ -145,3 +145,15 @@ scenario("no table scrolls sideways on a tablet", async (tab) => {
     }
   }
 });
+
+scenario("survivors that two epochs may both have counted are not given as an exact number", async (tab) => {
+  const labels = { count: "twice" };
+  const movers = await spawnAll(await createRoot("twice-1", ["crm"], labels), numbered(12, "both"), "job", ["crm"]);
+  await createRoot("twice-2", ["crm"], labels);
+  await createRoot("refuge", ["crm"]);
+  for (const root of ["twice-2", "refuge"]) for (const mover of movers) await rebind(mover, root);
+  await tab.signIn();
+  await tab.open("revoke?root=twice-1&root=twice-2");
+  await tab.confirm("leak", 2);
+  await tab.sees("This revoke leaves at most 14 rebound carriers.");
+});

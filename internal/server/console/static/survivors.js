@@ -17,6 +17,15 @@ function survivors(revocations, bucket) {
   return total(revocations, bucket) - ids.length + new Set(ids).size;
 }
 
+/**
+ * An epoch names only its first survivors, so one of the rest that another epoch shares counts twice.
+ * @param {Revocation[]} revocations @param {StopReport} report
+ */
+const mayCountTwice = (revocations, report) =>
+  revocations.filter((r) => r.survivors.length > 0).length > 1 &&
+  revocations.some((r) => r.survivors.length < r.rebound + r.indeterminate) &&
+  (report.partial || report.shared.some((carrier) => carrier.listedBy.length > 1));
+
 /** An epoch's state, and what its revoke has not stopped. @param {Revocation} revocation */
 export const stateBadges = ({
   state,
@@ -93,7 +102,8 @@ export function survivorsView() {
       rebound > 0 && count(rebound, "rebound carrier"),
       indeterminate > 0 && count(indeterminate, "indeterminate carrier"),
     ];
-    const title = `This revoke leaves ${counts.filter(Boolean).join(" and ")}.`;
+    const bound = mayCountTwice(revocations, report) ? "at most " : "";
+    const title = `This revoke leaves ${bound}${counts.filter(Boolean).join(" and ")}.`;
     const lines = showLines(survivorLines(revocations, report));
     lines.classList.add("lines");
     return [notice(indeterminate > 0 ? "bad" : "moved", title), lines];
