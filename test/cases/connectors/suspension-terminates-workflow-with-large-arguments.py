@@ -56,7 +56,7 @@ func Batch(ctx workflow.Context, _ string) error {
 def body(rig):
     rig.temporal_server()
     workers = rig.build_go(GO)
-    worker = workers.work()
+    workers.work()
     workers.start(rig.root("run"), "batch", "Batch", "")
     wait_for(rig.effects, 40, "the workflow did not begin")
     if not CONTROL:
