@@ -1,6 +1,6 @@
 # The console stopped the wrong agents, or said what was not so
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the console, in Chromium. The tests are in test/integration/console/truth.test.js, but for those that are named.
 
