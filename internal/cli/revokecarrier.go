@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +17,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/reason"
 )
+
+// carrierPreviewPatience is how long a shard that does not answer the preview may delay the stop.
+const carrierPreviewPatience = 2 * time.Second
 
 // runForCarrier is `revoke --carrier`. It keeps no set of epochs, since a carrier's id always means the same stops.
 func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) error {
@@ -26,11 +31,16 @@ func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) erro
 	}
 	ctx, request := command.Context(), &apiv1.RevokeCarrierRequest{Carrier: r.carrier, Reason: r.reason}
 	request.WaitMs = new(uint32(min(max(r.wait, 0), progressInterval).Milliseconds()))
-	stopped, err := c.RevokeCarrier(ctx, request)
-	plan := &incident.Plan{Epochs: stopped.GetRevocations()}
-	if errors.Is(err, reason.Pending) || errors.Is(err, reason.Forced) {
+	bounded, cancel := context.WithTimeout(ctx, max(r.wait, callTimeout))
+	defer cancel()
+	stopped, err := c.RevokeCarrier(bounded, request)
+	plan, isForced := &incident.Plan{Epochs: stopped.GetRevocations()}, errors.Is(err, reason.Forced)
+	switch {
+	case isForced, errors.Is(err, reason.Pending):
 		plan.Epochs = reason.ToProto(err).Revocations
-	} else if err != nil {
+	case errors.Is(err, reason.Revoked):
+		return err
+	case err != nil:
 		return fmt.Errorf("%w\nthe carrier may still act", err)
 	}
 	progress := newProgress(command.ErrOrStderr())
@@ -41,6 +51,8 @@ func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) erro
 	if open := report.Pending + report.Forced; open > 0 && (failure == nil || errors.Is(failure, errInterrupted)) {
 		failure = ExitError{exitNotAcknowledged, errors.New(
 			"the carrier is cut, and its stop is not acknowledged; run the same command to see how far it has come")}
+	} else if isForced && failure == nil {
+		failure = ExitError{exitNotAcknowledged, err}
 	}
 	return errors.Join(r.output.print(command, report, report.writeText), failure)
 }
@@ -61,12 +73,21 @@ func (r *revokeCommand) confirmCarrier(command *cobra.Command, ids []string) (*c
 	if err != nil {
 		return nil, err
 	}
-	preview, err := c.RevokeCarrier(command.Context(), &apiv1.RevokeCarrierRequest{Carrier: r.carrier, DryRun: true})
-	if err != nil {
+	patience := carrierPreviewPatience
+	if r.dryRun {
+		patience = callTimeout
+	}
+	soon, cancel := context.WithTimeout(command.Context(), patience)
+	defer cancel()
+	preview, err := c.RevokeCarrier(soon, &apiv1.RevokeCarrierRequest{Carrier: r.carrier, DryRun: true})
+	if err != nil && (r.dryRun || soon.Err() == nil && !incident.IsPassing(err) || command.Context().Err() != nil) {
 		return nil, err
+	} else if err != nil {
+		say(command.ErrOrStderr(), "There is no preview, since a root of %s did not answer in time. "+
+			"The stop cuts the carrier under the others first.", r.carrier)
 	}
 	write := func(w io.Writer) error {
-		for _, state := range preview.Revocations {
+		for _, state := range preview.GetRevocations() {
 			if state.Stop != nil {
 				say(w, "%s: %s.", revocation.DescribeStop(state), revocation.Describe(state))
 			} else {

@@ -18,9 +18,9 @@ type stop struct {
 	under *epoch
 }
 
-// takes reports whether the carrier is the named one, or descends from it by births under the stop's root.
+// takes reports whether the carrier is the named one, or descends from it, wherever it was born.
 func (s stop) takes(c *carrier) bool {
-	return c != nil && (c == s.named || c.birth == s.under && s.takes(c.origin.parent))
+	return c != nil && (c == s.named || s.takes(c.origin.parent))
 }
 
 func (e *epoch) isStop() bool { return e.stop.under != nil }
@@ -30,7 +30,13 @@ func (e *epoch) whole() *epoch { return cmp.Or(e.stop.under, e) }
 
 // mustList reports whether the carrier is known to be in the epoch's manifest.
 func (e *epoch) mustList(c *carrier) bool {
-	return c.birth == e || slices.Contains(c.holds, e) || e.stop.takes(c)
+	return c.birth == e || slices.Contains(c.holds, e) || e.stop.takes(c) && e.stop.under.mustList(c)
+}
+
+// mayList is false if the epoch's final certificate lacks the carrier.
+func (e *epoch) mayList(id string) bool {
+	final := e.final()
+	return final == nil || slices.ContainsFunc(final.Carriers, func(listed entry) bool { return listed.ID == id })
 }
 
 func (h *history) stopOf(named *carrier, under *epoch) *epoch {
@@ -95,8 +101,8 @@ func (j *judgement) judgeStop(e *epoch) {
 	for _, entry := range final.Carriers {
 		// The client may never have learnt the id of a child.
 		birth, _ := splitNumber(entry.ID)
-		asked := j.spawns[entry.Name]
-		if entry.ID != named.id && (asked == nil || birth != under.String() || !e.stop.takes(asked.parent)) {
+		asked, isUnderRoot := j.spawns[entry.Name], birth == under.String() || under.mayList(entry.ID)
+		if entry.ID != named.id && (asked == nil || !isUnderRoot || !e.stop.takes(asked.parent)) {
 			j.flag(stopsTakeTheirSet, "the stop of %s under %s lists %+v", named.id, under, entry)
 		}
 	}

@@ -71,6 +71,12 @@ func TestPlantedViolationsOfStopsAreFound(t *testing.T) {
 		"a missing descendant": {manifestIsComplete, func(s *stoppedSample) {
 			s.stop.final().Carriers = s.stop.final().Carriers[:1]
 		}},
+		"a missing descendant that was born under another root": {manifestIsComplete, func(s *stoppedSample) {
+			s.helper.birth = s.second
+			s.helper.noteRebind(s.first, at(20), at(21), nil)
+			s.stop.final().Carriers = s.stop.final().Carriers[:1]
+			s.second.final().Carriers = append(s.second.final().Carriers, s.first.final().Carriers[helper])
+		}},
 		"a listed sibling": {stopsTakeTheirSet, func(s *stoppedSample) {
 			s.stop.final().Carriers = s.first.final().Carriers[idle:]
 		}},

@@ -19,9 +19,9 @@ func (s *story) playStops(ctx context.Context, rate int, handOver func()) {
 	under := func(parent *carrier) *carrier { return s.spawn(ctx, s.plan(nil, parent)) }
 	top, sibling, shared := underRoot(), underRoot(), underRoot()
 	child, mover, stayer := under(top), under(top), under(shared)
-	grandchild := under(child)
+	grandchild, follower := under(child), under(stayer)
 	if family := []*carrier{top, child, grandchild, mover}; len(s.allCarriers()) == len(s.spawns) {
-		s.rebindAll(ctx, []*carrier{mover, shared}, b)
+		s.rebindAll(ctx, []*carrier{mover, shared, follower}, b)
 		s.finishCarrier(ctx, sibling)
 		s.finishCarrier(ctx, pick(s.random, family))
 		s.dwell()
@@ -30,7 +30,7 @@ func (s *story) playStops(ctx context.Context, rate int, handOver func()) {
 		}
 		s.stopCarrier(ctx, top, family, a, b)
 		s.expectRunning(ctx, []*carrier{mover}, a)
-		s.stopCarrier(ctx, shared, []*carrier{shared, stayer}, a, b)
+		s.stopCarrier(ctx, shared, []*carrier{shared, stayer, follower}, a, b)
 		s.finishCarrier(ctx, pick(s.random, family))
 		s.tryRevived(ctx, s.allCarriers())
 		s.dwell()

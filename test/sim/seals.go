@@ -40,7 +40,7 @@ func (w *world) sealOf(c *history.Carrier) *history.Root {
 		case err != nil:
 			return nil
 		case slices.Contains(detail.Stop.GetOrdinals(), c.ID.Ordinal):
-			return w.history.Stopped(c, c.Roots()[0], detail.Root.Revocation)
+			return w.history.SealedBy(c, detail.Root.Revocation)
 		case detail.LastSeal == nil:
 			history.Violate(history.P5, "%s is called sealed, and no seal has it", c)
 		}

@@ -24,6 +24,7 @@ func TestSealScripts(t *testing.T) {
 		{"a finished parent has a child at work", three, finishedParentHasAChildAtWork},
 		{"a finished job has an unknown outcome", three, finishedJobIsInDoubt},
 		{"a stop is pending while a seal ends", three, stopOutlastsASeal},
+		{"a carrier is stopped while its seal waits", three, stopInsideASeal},
 	})
 }
 
@@ -72,6 +73,25 @@ func finishedJobIsInDoubt(w *world) {
 	w.finishSome(job)
 	w.overfill(top)
 	w.stopToTheEnd(root, top)
+}
+
+func stopInsideASeal(w *world) {
+	root, top := w.agent()
+	slow, parent := w.child(top, "first"), w.child(top, "parent")
+	job := w.child(parent, "worker")
+	w.launch(func() { w.attempt(w.history.Effect(slow, mail, "letter"), "pay", habits{dawdle: 2 * time.Second}) })
+	w.useEveryService(job)
+	w.sleep(200 * time.Millisecond)
+	for _, c := range []*history.Carrier{slow, job, parent} {
+		w.finishSome(c)
+	}
+	for range 3 {
+		w.child(root.Self, w.name("worker"))
+	}
+	w.sleep(200 * time.Millisecond)
+	w.stopToTheEnd(root, job)
+	w.overfill(top)
+	w.stopToTheEnd(root, job)
 }
 
 // The seal ends after 2 s. The stop's last leaf is lost on its way after 4 s, so the shard must ask for it again.

@@ -22,7 +22,7 @@ func (w *world) rootOf(key []byte) *history.Root {
 
 // stopUnder returns nil if the root's shard did not answer.
 func (w *world) stopUnder(root *history.Root, c *history.Carrier) (cut *history.Root, otherRoots [][]byte) {
-	w.history.Stop(c)
+	named := w.history.Stop(c)
 	request := &pb.StopCarrier{
 		Root: []byte(root.ID), Carrier: c.ID.Key(), Order: &pb.StopOrder{Actor: "operator", Reason: "simulated"},
 		WaitMs: oneOf[uint32](w.random, 0, 20, 500),
@@ -34,6 +34,9 @@ func (w *world) stopUnder(root *history.Root, c *history.Carrier) (cut *history.
 	}
 	if expect(err, request); err != nil {
 		return nil, nil
+	}
+	if root.ID == c.ID.Birth {
+		named(reply.OtherRoots)
 	}
 	if reply.Revocation.Stop != nil {
 		w.note("stop: " + reply.Revocation.State)

@@ -44,6 +44,17 @@ func TestStopScriptsWithAnArchive(t *testing.T) {
 			w.archive(second)
 			w.archive(first)
 		}},
+		{"a stop is repeated after its roots have left", three, func(w *world) {
+			first, carrier := w.agent()
+			second := w.rootIn(1)
+			w.rebind(second, carrier)
+			for range 2 {
+				w.stopToTheEnd(first, carrier)
+				w.stopToTheEnd(second, carrier)
+				w.archive(first)
+				w.archive(second)
+			}
+		}},
 		{"a stop named the birth root of a step, which has left", three, func(w *world) {
 			first, top := w.agent()
 			second, _ := w.stepBornElsewhere(first, top)

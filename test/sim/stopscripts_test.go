@@ -27,6 +27,9 @@ func TestStopScripts(t *testing.T) {
 		{"a stopped family tries everything", three, stoppedFamilyTriesEverything},
 		{"a family that two roots share is stopped", three, sharedFamilyIsStopped},
 		{"only a shared carrier's home is asked to stop it", three, onlyHomeIsAsked},
+		{"only the home of a carrier whose birth root has ended is asked", three, onlyAnEndedHomeIsAsked},
+		{"a grandchild moves without its parent", three, grandchildMovesWithoutItsParent},
+		{"a descendant that was born elsewhere comes to a stop's root", three, descendantComesBack},
 		{"a shared carrier finishes", three, sharedCarrierFinishes},
 		{"a root is revoked after the holder that its stop named", three, holderEndsAfterAStop},
 		{"a wider stop follows the end of the holder that the first named", three, widerStopAfterAHolderEnds},
@@ -100,7 +103,47 @@ func sharedFamilyIsStopped(w *world) {
 	w.stopToTheEnd(second, parent)
 	w.pay(7, parent)
 	w.pay(7, step)
-	w.useEveryService(child)
+	w.pay(7, child)
+}
+
+func grandchildMovesWithoutItsParent(w *world) {
+	first, top := w.agent()
+	second, parent := w.rootIn(1), w.child(top, "parent")
+	early, late, spared := w.child(parent, "worker"), w.child(parent, "latecomer"), w.child(top, "worker")
+	w.rebind(second, early)
+	w.rebind(second, top)
+	w.rebind(w.rootIn(0), late)
+	w.rebind(w.rootIn(0), spared)
+	w.stopToTheEnd(first, top)
+	w.stopToTheEnd(second, top)
+	w.pay(7, early)
+	w.rebind(second, late)
+	w.mustNotList(second, "latecomer")
+	w.useEveryService(spared)
+}
+
+func descendantComesBack(w *world) {
+	first, top := w.agent()
+	second, agent := w.rootIn(1), w.child(top, "agent")
+	w.rebind(second, agent)
+	descendant := w.child(w.child(agent, "parent"), "worker")
+	w.rebind(first, descendant)
+	w.revoke(second)
+	w.stopToTheEnd(first, top)
+	w.pay(7, descendant)
+}
+
+// No release is due under a birth root whose revoke is over, so nothing but the order itself can reach the holder.
+func onlyAnEndedHomeIsAsked(w *world) {
+	first, carrier := w.agent()
+	second := w.rootIn(1)
+	w.rebind(second, carrier)
+	w.revoke(first)
+	w.stopToTheEnd(first, carrier)
+	w.sleep(3 * time.Second)
+	if detail := insist(w, w.shard(second.ID), &pb.Inspect{Root: reference(second)}); len(detail.Stops) == 0 {
+		history.Violate(history.P5, "the stop of %s has not reached %s", carrier, second)
+	}
 }
 
 func onlyHomeIsAsked(w *world) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/stopreport"
 )
 
@@ -16,7 +15,7 @@ const reportTimeout = 4 * time.Second
 // Report finds out who holds the set's shared carriers now. What the cluster does not say, the report calls unknown.
 func Report(ctx context.Context, c *client.Client, set Epochs) stopreport.Report {
 	report := stopreport.Report{Epochs: set, Whole: true}
-	if sharers := set.Where(revocation.MayShare); len(sharers) > 0 {
+	if sharers := set.Where(stopreport.MayGoOn); len(sharers) > 0 {
 		answer, err := ask(ctx, c, sharers)
 		report.Shared, report.Whole = answer.GetShared(), err == nil && !answer.Partial
 	}

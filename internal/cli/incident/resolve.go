@@ -284,8 +284,8 @@ func (e entry) whyUnknown(exists func(Ref) bool) string {
 	case checkID(id) != nil:
 		return fmt.Sprintf("%.160q is not a root: %s", id, reason.ToProto(checkID(id)).Message)
 	case isCarrier && exists(birth):
-		return fmt.Sprintf("%q is the id of a carrier, which stops only with its whole root; name %s",
-			id, birth)
+		return fmt.Sprintf("%q is the id of a carrier; `rootfence revoke --carrier` stops one carrier and gives "+
+			"its stop's id, and for its whole root you can name %s", id, birth)
 	case e.epoch > 0:
 		return fmt.Sprintf("there is no root %q with an epoch %d; check both", id, e.epoch)
 	case hasEpoch && e.exact && exists(Ref{Root: split.Root}):

@@ -5,6 +5,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -201,6 +202,9 @@ func (m *machine) name(n *pb.Naming) born {
 		if out.carriers[i] == nil {
 			m.children.Put(childKey(parent, child.Spec.Name), child)
 			out.carriers[i] = child.Carrier
+			if m.version >= topology.SeventhVersion && !names(holding.SpawnedUnder, n.Root) {
+				m.editHolding(parent, record).SpawnedUnder = append(holding.SpawnedUnder, n.Root)
+			}
 		}
 	}
 	return out

@@ -45,7 +45,7 @@ func (r *role) takeFinishCarrier(f *pb.FinishCarrier, reply replica.Answer[*pb.O
 	root, carrier := ident.Root(f.Root), ident.CarrierFromKey(f.Carrier)
 	done := func(res result) {
 		others := &pb.OtherRoots{}
-		if res.refusal == nil && root == carrier.Birth && r.holding(carrier).GetStopOrder() == nil {
+		if res.refusal == nil && root == carrier.Birth {
 			others.Roots = slices.Clone(r.holding(carrier).GetHolders())
 		}
 		reply(others, res.refusal)

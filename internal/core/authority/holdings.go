@@ -14,27 +14,18 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-func findHolding(birth *pb.RootRecord, ordinal uint32) (int, bool) {
-	return slices.BinarySearchFunc(birth.Holdings, ordinal, func(h *pb.Holding, ordinal uint32) int {
-		return cmp.Compare(h.Ordinal, ordinal)
-	})
-}
-
 // holdingOf returns nil for a carrier that no rebind or other root has had to do with.
 func holdingOf(birth *pb.RootRecord, ordinal uint32) *pb.Holding {
-	if at, found := findHolding(birth, ordinal); found {
+	if at, found := birth.FindHolding(ordinal); found {
 		return birth.Holdings[at]
 	}
 	return nil
 }
 
 func (m *machine) editHolding(carrier ident.Carrier, birth *pb.RootRecord) *pb.Holding {
-	at, found := findHolding(birth, carrier.Ordinal)
-	if !found {
-		birth.Holdings = slices.Insert(birth.Holdings, at, &pb.Holding{Ordinal: carrier.Ordinal})
-	}
+	h := birth.EditHolding(carrier.Ordinal)
 	m.save(carrier.Birth, birth)
-	return birth.Holdings[at]
+	return h
 }
 
 // sharedOrdinals lists the carriers that have had a grant. The cut freezes the
@@ -82,7 +73,8 @@ func carrierResults(errs []error) *pb.CarrierResults {
 
 func revokedTarget(root ident.Root) error {
 	return reason.Revoked.Errorf(
-		"epoch %d of root %q is revoked, or has stopped the carrier; rebind to a live root", root.Epoch(), root.Name())
+		"epoch %d of root %q is revoked, or has stopped the carrier or an ancestor; rebind to another live root",
+		root.Epoch(), root.Name())
 }
 
 // planAdopt reports whether step 1 of a rebind changes anything, and otherwise returns each carrier's refusal.
@@ -100,9 +92,10 @@ func (m *machine) planAdopt(a *pb.Adopt) (errs []error, writes bool) {
 		return slices.Repeat([]error{err}, len(a.Carriers)), false
 	}
 	errs = make([]error, len(a.Carriers))
+	check := m.adoptionCheck(a, record)
 	for i, adoption := range a.Carriers {
 		var missing bool
-		missing, errs[i] = m.checkAdoption(root, record, adoption, a.Tie)
+		missing, errs[i] = check(adoption)
 		writes = writes || missing || errs[i] == nil && !follows(a.Tie) && m.isNewIssuer(a, record)
 	}
 	return errs, writes
@@ -119,49 +112,60 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 	if !follows(a.Tie) && m.isNewIssuer(a, record) {
 		m.addIssuer(a, root, record, timeMs, "rebinds to it")
 	}
-	errs := make([]error, len(a.Carriers))
+	errs, check, grew := make([]error, len(a.Carriers)), m.adoptionCheck(a, record), false
 	for i, adoption := range a.Carriers {
 		var missing bool
-		missing, errs[i] = m.checkAdoption(root, record, adoption, a.Tie)
+		missing, errs[i] = check(adoption)
 		if missing {
 			m.extendSuspension(root, record, adoption)
 			m.insertAdoption(root, record, adoption)
 			m.save(root, record)
 			m.mover.NoteAdoption(root, adoption)
+			grew = true
 		}
+	}
+	if grew {
+		keepAncestors(a, record)
+		m.save(root, record)
 	}
 	return errs
 }
 
-// checkAdoption reports whether the carrier is to be added to the root's manifest.
-func (m *machine) checkAdoption(
-	root ident.Root, record *pb.RootRecord, a *pb.Adoption, tie pb.Tie,
-) (missing bool, err error) {
-	_, listed := findAdoption(record, a.Carrier)
-	carrier := ident.CarrierFromKey(a.Carrier)
-	switch {
-	case record.Stop != nil:
-		return false, errIsStop(root)
-	case listed, carrier.Birth == root: // An earlier try may have got further, so the home shard must decide.
-		return false, nil
-	case record.Cut != nil:
-		return false, revokedTarget(root)
-	case isStepSpec(a.Spec) && record.Stopped.Has(ident.CarrierFromKey(a.Parent)):
-		return false, revokedTarget(root)
-	case isSuspended(record) && !follows(tie):
-		return false, errSuspended(root)
+// adoptionCheck returns a function that reports whether one of a rebind's carriers is to be added to the manifest.
+func (m *machine) adoptionCheck(adopt *pb.Adopt, record *pb.RootRecord) func(*pb.Adoption) (missing bool, err error) {
+	root, isOfStoppedFamily := ident.Root(adopt.Root), m.stoppedFamilies(adopt)
+	ancestors := max(len(adopt.Ancestors), len(record.Ancestors)+len(newAncestors(adopt, record)))
+	return func(a *pb.Adoption) (bool, error) {
+		_, listed := findAdoption(record, a.Carrier)
+		switch {
+		case record.Stop != nil:
+			return false, errIsStop(root)
+		case listed, ident.CarrierFromKey(a.Carrier).Birth == root:
+			return false, nil // An earlier try may have got further, so the home shard must decide.
+		case record.Cut != nil, isOfStoppedFamily(a):
+			return false, revokedTarget(root)
+		case isSuspended(record) && !follows(adopt.Tie):
+			return false, errSuspended(root)
+		case ancestors > limits.AncestorsPerRoot:
+			return false, errTooManyAncestors(root)
+		}
+		err := m.checkFit(root, record, a, adopt.Tie)
+		return err == nil, err
 	}
+}
+
+// checkFit refuses a carrier that needs other services than the root has, or more room.
+func (m *machine) checkFit(root ident.Root, record *pb.RootRecord, a *pb.Adoption, tie pb.Tie) error {
 	if _, lacking := manifest.ScopeOf(a.Spec.Services, record.Services); lacking != "" {
-		return false, reason.Forbidden.Errorf(
+		return reason.Forbidden.Errorf(
 			"root %q does not cover the service %q of carrier %s; rebind to a root that does",
-			root.Name(), lacking, carrier)
+			root.Name(), lacking, ident.CarrierFromKey(a.Carrier))
 	}
 	limit := m.manifestLimit
 	if follows(tie) {
 		limit *= roomForFollowers
 	}
-	err = m.roomWithin(limit, 1, manifest.AdoptionWeight(a), root, record)
-	return err == nil, err
+	return m.roomWithin(limit, 1, manifest.AdoptionWeight(a), root, record)
 }
 
 // mayHold checks that a root can be added to a carrier, or has been. A refusal is for good,
@@ -169,9 +173,12 @@ func (m *machine) checkAdoption(
 func (m *machine) mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error {
 	switch h := holdingOf(birth, carrier.Ordinal); {
 	case wasRebound(h, []byte(root)):
-	case ended(birth, carrier), h.GetStopOrder() != nil && !m.isLiveStep(carrier):
+	case ended(birth, carrier):
 		return reason.Revoked.Errorf(
 			"carrier %s is revoked, and no other root holds it; spawn a new one under a live root", carrier)
+	case h.GetStopOrder() != nil && !m.isLiveStep(carrier):
+		return reason.Revoked.Errorf("carrier %s is being stopped under each of its roots, and gets no other; "+
+			"`rootfence revoke --carrier` shows how far that has come", carrier)
 	case root == carrier.Birth && isCutFor(birth, carrier), releaseBy(h, root) != nil:
 		return revokedTarget(root)
 	// An anchor is one grant more than the parent has had, whose limit also bounds the step's.

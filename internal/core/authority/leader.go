@@ -43,6 +43,7 @@ type role struct {
 	expirer    *expirer
 	signaler   *signaler
 	sealer     *sealer
+	stopOrders *stopOrders
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
@@ -53,10 +54,12 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
 	r.clock = &shardClock{leader: leader, zero: leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond}
 	r.archivist = m.mover.Lead(m.config.Archive, m.group, leader, archivingLeader{r})
+	r.stopOrders = &stopOrders{loop: r.loop, records: m, passing: map[ident.Carrier]bool{}}
 	r.wireLiveJobs()
 	r.wireRevokeJobs()
 	r.wireEvidenceJobs()
 	r.revoker.resume()
+	r.stopOrders.resume(m.ordered)
 	r.announcer.keepTicking()
 	r.after(0, func() { r.loadLiveRoots("") })
 	return r
@@ -96,7 +99,7 @@ func (r *role) wireRevokeJobs() {
 	r.links.revoker = r.revoker
 	r.releaser = &releaser{
 		loop: l, releaseState: m, submitter: b, holderAsker: r.asker, revokes: r.revoker.revokes,
-		hurry: r.revoker.hurry,
+		hurry: r.revoker.hurry, stopOrders: r.stopOrders,
 	}
 	r.signaler = &signaler{loop: l, records: m, submitter: b, signals: m.signals, unacknowledged: m.unacknowledged}
 	r.reporter = &reporter{

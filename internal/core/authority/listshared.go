@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // listShared needs the leadership to be confirmed. It never waits for the archive: an epoch leaves
@@ -35,8 +36,12 @@ func (m *machine) sharedOf(root ident.Root, most int) *pb.SharedList {
 			list.Abandoned = append(list.Abandoned, h.Ordinal)
 		}
 	}
+	if stop := record.Stop; stop != nil && !stop.IsSeal() && isLive(m.peek(viewRoot(stop.Root))) {
+		list.MayHaveSpared = m.ancestryOf(ident.Root(stop.Root)).mayHaveSpared(stop.Named())
+	}
 	if list.Archived {
-		list.Partial = record.Survivors.GetRebound()+record.Survivors.GetIndeterminate() > 0
+		list.Partial = record.Survivors.GetRebound()+record.Survivors.GetIndeterminate() > 0 ||
+			record.Stop != nil && !record.Stop.IsSeal()
 		return list
 	}
 	born := sharedOrdinals(record)
@@ -45,11 +50,29 @@ func (m *machine) sharedOf(root ident.Root, most int) *pb.SharedList {
 		carrier := ident.Carrier{Birth: root, Ordinal: ordinal}
 		list.Carriers = append(list.Carriers, &pb.SharedEntry{
 			Carrier: carrier.Key(), Name: m.carrierName(carrier, root, record),
-			Holders: slices.Clone(m.remainingRoots(carrier)),
+			Holders: slices.Clone(m.remainingRoots(carrier)), Stop: stopKey(record, carrier),
+			SpawnedUnder: m.mayHaveSpawnedUnder(carrier),
 		})
 	}
 	for _, a := range record.Adopted[:min(len(record.Adopted), most-len(list.Carriers))] {
-		list.Carriers = append(list.Carriers, &pb.SharedEntry{Carrier: a.Carrier, Name: a.Spec.Name})
+		list.Carriers = append(list.Carriers, &pb.SharedEntry{
+			Carrier: a.Carrier, Name: a.Spec.Name, Stop: stopKey(record, ident.CarrierFromKey(a.Carrier)),
+		})
 	}
 	return list
+}
+
+func stopKey(record *pb.RootRecord, carrier ident.Carrier) []byte {
+	if !record.Stopped.Has(carrier) {
+		return nil
+	}
+	return []byte(operatorsStop(record.Stops, carrier))
+}
+
+// mayHaveSpawnedUnder returns roots other than the carrier's birth root.
+func (m *machine) mayHaveSpawnedUnder(carrier ident.Carrier) [][]byte {
+	if m.peek(carrier.Birth).Version < uint32(topology.SeventhVersion) {
+		return m.otherRoots(carrier.Birth, carrier) // Its first spawns there were not recorded.
+	}
+	return slices.Clone(m.holding(carrier).SpawnedUnder)
 }

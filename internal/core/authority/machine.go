@@ -74,6 +74,8 @@ type machine struct {
 	crowded []crowdedRoot
 	// children maps a rebound parent and a name to a child that was born under another root.
 	children *store.Table[*pb.Child]
+	// ordered has the carriers that a stop has named, until their other roots have let them go.
+	ordered  *store.Table[[]byte]
 	evidence *store.Table[*pb.Evidence]
 	pins     *store.Table[*pb.Pin]
 	routes   *store.Table[*pb.Route]
@@ -135,6 +137,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		signals:        openSignals(state),
 		observed:       openObservedMarks(state),
 		signatures:     openSignatures(state),
+		ordered:        store.NewBytesTable(state, 'j', 0),
 		recalledParts:  store.NewBytesTable(state, 'g', 0),
 	}
 	m.roots.Passing((*pb.RootRecord).IsTombstone)
@@ -157,9 +160,9 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [20]table {
+func (m *machine) tables() [21]table {
 	return [...]table{
-		m.outbox, m.signals.table, m.observed.table, m.recalledParts, m.sealedNames,
+		m.outbox, m.signals.table, m.observed.table, m.recalledParts, m.sealedNames, m.ordered,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
 		m.revisions, m.unsigned, m.signing, m.history, m.expiries, m.blocks,
 	}

@@ -41,6 +41,7 @@ var errTooManyRebinds = reason.Overloaded.Errorf("too many rebinds are waiting a
 type rebindState interface {
 	records
 	knows(carrier ident.Carrier) bool
+	ancestryOf(root ident.Root) ancestry
 	mayUse(c caller, root ident.Root, record *pb.RootRecord) error
 	mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error
 	planAdopt(a *pb.Adopt) (errs []error, writes bool)
@@ -206,7 +207,7 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 			r.finishRebind(b)
 			continue
 		}
-		sent, request.Adopts, carriers = append(sent, b), append(request.Adopts, adopt), carriers+len(adopt.Carriers)
+		sent, request.Adopts, carriers = append(sent, b), append(request.Adopts, adopt), carriers+sizeOf(adopt)
 	}
 	if len(sent) == 0 {
 		return
@@ -227,6 +228,9 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 	})
 }
 
+// sizeOf counts an ancestor as a quarter of a carrier.
+func sizeOf(adopt *pb.Adopt) int { return len(adopt.Carriers) + len(adopt.Ancestors)/4 }
+
 // planAdoption returns step 1 for the carriers that it does not refuse.
 func (r *rebinder) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
 	adopt := &pb.Adopt{Root: b.To, Actor: b.Actor, Rights: b.Rights, Tie: b.Tie}
@@ -242,8 +246,23 @@ func (r *rebinder) planAdoption(b *rebind, now replica.Instant) *pb.Adopt {
 			return adopt
 		}
 	}
+	adopt.Ancestors = r.ancestorsFor(adopt)
 	adopt.Carriers = append(adopt.Carriers, b.stepsElsewhere...)
 	return adopt
+}
+
+// ancestorsFor takes carriers whose home is here. A step needs no ancestors, since it goes only where its parent is.
+// Past the limit the list is cut short, and the new root refuses it.
+func (r *rebinder) ancestorsFor(adopt *pb.Adopt) []*pb.Descent {
+	if follows(adopt.Tie) || r.leader.Version() < topology.SeventhVersion {
+		return nil
+	}
+	brought := broughtAncestors{to: viewRoot(adopt.Root), parents: map[ident.Carrier]ident.Carrier{}}
+	for _, adoption := range adopt.Carriers {
+		carrier := ident.CarrierFromKey(adoption.Carrier)
+		brought.add(carrier, r.ancestryOf(carrier.Birth))
+	}
+	return brought.sorted()
 }
 
 // checkRebind refuses what step 2 is sure to refuse, which would only clutter the new root's manifest.
@@ -280,13 +299,17 @@ func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.Carri
 	for i, a := range request.Adopts {
 		answer := func(errs []error) { gather(i, carrierResults(errs)) }
 		done := func(errs []error) { r.awaitSuspension(a, errs, answer) }
-		if err := r.checkTie(a.Tie); err != nil {
+		err := r.checkTie(a.Tie)
+		if len(a.Ancestors) > 0 {
+			err = r.checkVersion(topology.SeventhVersion)
+		}
+		if err != nil {
 			done(slices.Repeat([]error{err}, len(a.Carriers)))
 			continue
 		}
 		decide(r.loop, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
 			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
-			r.submit(entry, len(a.Carriers), adoptionDelay, func(res result) { done(res.carrierErrors) })
+			r.submit(entry, sizeOf(a), adoptionDelay, func(res result) { done(res.carrierErrors) })
 		})
 	}
 }

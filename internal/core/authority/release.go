@@ -54,7 +54,7 @@ func (m *machine) holding(carrier ident.Carrier) *pb.Holding {
 func (m *machine) remainingRoots(carrier ident.Carrier) [][]byte {
 	h := m.holding(carrier)
 	drained := m.root(carrier.Birth).Final || m.peek(m.cutOf(carrier.Birth, carrier)).Final
-	if drained || m.peek(carrier.Birth).Sealed.Has(carrier) || releaseBy(h, carrier.Birth) != nil {
+	if drained || isSettledBySeal(m.peek(carrier.Birth), carrier) || releaseBy(h, carrier.Birth) != nil {
 		return h.GetHolders()
 	}
 	return append([][]byte{[]byte(carrier.Birth)}, h.GetHolders()...)
@@ -65,8 +65,8 @@ func (m *machine) remainingRoots(carrier ident.Carrier) [][]byte {
 func (m *machine) liveHolder(carrier ident.Carrier, live liveRoots) (holder []byte, decided bool) {
 	remaining := m.remainingRoots(carrier)
 	for _, key := range slices.Backward(remaining) {
-		if m.holding(carrier).GetStopOrder() != nil {
-			break // Each of them is about to stop it.
+		if m.isAboutToStop(key, carrier) {
+			continue
 		}
 		root := ident.Root(key)
 		liveHere := m.group.Owns(root.Slot()) && !isCutFor(m.root(root), carrier)
@@ -112,6 +112,9 @@ func (m *machine) letGo(carrier ident.Carrier, h *pb.Holding, root ident.Root, a
 		h.ReboundTo = append(h.ReboundTo, []byte(root))
 	}
 	h.Holders = slices.DeleteFunc(h.Holders, func(holder []byte) bool { return ident.Root(holder) == root })
+	if granted && len(h.Holders) == 0 && h.StopOrder != nil && m.version >= topology.SeventhVersion {
+		m.ordered.Delete(string(carrier.Key()))
+	}
 	if root == carrier.Birth && h.Anchor == pb.Anchor_ANCHOR_HOLDS {
 		h.Anchor = pb.Anchor_ANCHOR_LET_GO
 	}
@@ -179,8 +182,9 @@ type releaser struct {
 	releaseState
 	submitter
 	holderAsker
-	revokes map[ident.Root]*revoke
-	hurry   func(...ident.Root)
+	revokes    map[ident.Root]*revoke
+	hurry      func(...ident.Root)
+	stopOrders *stopOrders
 }
 
 // takeReleases first asks other shards which of the carriers' holders are live.
@@ -196,7 +200,7 @@ func (r *releaser) takeReleases(request *pb.Releases, reply replica.Answer[*pb.R
 		r.hurry(carrier.Birth) // The answer may wait for it, even if it never let the carrier be shared.
 		if !all(r.holding(carrier).GetHolders(), func(holder []byte) bool { return bytes.Equal(holder, asked.Root) }) {
 			sharedWithOthers = append(sharedWithOthers, carrier)
-			r.passOnStopOrder(carrier)
+			r.stopOrders.passOn(carrier) // An order from before version 7 is in no list.
 		}
 	}
 	r.askLiveHolders(sharedWithOthers, func(live liveRoots) {

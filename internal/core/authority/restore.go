@@ -35,6 +35,30 @@ type unfinished struct {
 	carriers uint64
 }
 
+// notedStop is a stop whose record and manifest are in the notes.
+type notedStop struct {
+	id ident.Root
+	*unfinished
+}
+
+// restoredStops lets the stops under a lost root go on answering for their carriers. It leaves out a shared carrier
+// that was born there: its other roots are forgotten, so only the root's forced revoke is a safe answer for it.
+func restoredStops(root ident.Root, stops []notedStop) (refs []*pb.StopRef) {
+	for _, stop := range stops {
+		var members []ident.Carrier
+		for _, ordinal := range stop.record.Stop.Ordinals {
+			members = append(members, ident.Carrier{Birth: root, Ordinal: ordinal})
+		}
+		for _, a := range stop.record.Adopted {
+			if carrier := ident.CarrierFromKey(a.Carrier); carrier.Birth != root {
+				members = append(members, carrier)
+			}
+		}
+		refs = append(refs, &pb.StopRef{Id: []byte(stop.id), Carriers: pb.SetOf(members...)})
+	}
+	return refs
+}
+
 // past gathers a shard's notes.
 type past struct {
 	archive.Seeder
@@ -42,6 +66,8 @@ type past struct {
 	// newest has the root ids with more than one epoch, and forced the tombstones whose revoke was forced.
 	newest map[string]uint32
 	forced map[ident.Root]bool
+	// stops has each root's stops, oldest first, as far as the notes have their manifests.
+	stops map[ident.Root][]notedStop
 	// observed goes only into the certificates, since the new generation begins with no service in observe mode.
 	observed observedMarks
 }
@@ -51,7 +77,7 @@ type past struct {
 func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *archive.Past, keyID string) error {
 	p := &past{
 		Seeder: archive.Seeder{DB: db}, unfinished: map[ident.Root]*unfinished{},
-		newest: map[string]uint32{}, forced: map[ident.Root]bool{},
+		newest: map[string]uint32{}, forced: map[ident.Root]bool{}, stops: map[ident.Root][]notedStop{},
 		observed: observedMarks{ObservedMarks: &pb.ObservedMarks{}},
 	}
 	if err := from.EachNote(p.take); err != nil {
@@ -79,6 +105,9 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 		u := p.unfinished[root]
 		if u.record.Loss == nil {
 			u.record.Observed = p.observed.during(u.record)
+		}
+		if layout.ClusterVersion() >= topology.SeventhVersion && u.record.Loss == nil {
+			u.record.RestoredStops = restoredStops(root, p.stops[root])
 		}
 		m.lose(root, u, from, layout.ClusterVersion())
 		delete(p.unfinished, root)
@@ -131,6 +160,7 @@ func (p *past) take(note archive.Note) error {
 	switch note.Kind {
 	case shardarchive.NoteCopied:
 		delete(p.unfinished, root)
+		delete(p.stops, root)
 		if err := proto.Unmarshal(note.Value, record); err != nil {
 			return err
 		}
@@ -139,8 +169,13 @@ func (p *past) take(note archive.Note) error {
 		}
 		return p.Write(archive.Note{Kind: shardarchive.RootsPrefix, Key: note.Key, Value: note.Value})
 	case shardarchive.NoteUnfinished:
-		u = cmp.Or(u, &unfinished{})
 		err := proto.Unmarshal(note.Value, record)
+		if u == nil {
+			u = &unfinished{}
+			if stop := record.Stop; stop != nil && !stop.IsSeal() {
+				p.stops[ident.Root(stop.Root)] = append(p.stops[ident.Root(stop.Root)], notedStop{root, u})
+			}
+		}
 		u.dropSealed(root, record.Sealed)
 		record.Adopted, u.record, p.unfinished[root] = u.record.GetAdopted(), record, u
 		return err

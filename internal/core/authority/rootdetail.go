@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -107,7 +108,9 @@ func Carriers(d *pb.RootDetail) []*apiv1.Carrier {
 			c.Parent = e.Parent.String()
 		}
 		if c.Finished = d.Finished.Has(e.Carrier); d.Stop == nil && d.Stopped.Has(e.Carrier) {
-			c.Stop = firstStop(d.Stops, e.Carrier).Name()
+			if stop := cmp.Or(operatorsStop(d.Stops, e.Carrier), firstStop(d.Stops, e.Carrier)); stop != "" {
+				c.Stop = stop.Name()
+			}
 		}
 		carriers = append(carriers, c)
 	}

@@ -115,7 +115,7 @@ func (m *machine) endStop(id ident.Root, stop *pb.RootRecord, e evidence) {
 }
 
 // endSeal leaves two kinds of carrier behind. One that is in doubt, or is an ancestor of such a one, stays with this
-// seal for good. One that a pending stop has too is left for a later seal.
+// seal for good. One that a pending stop has too is left for a later seal, with its ancestors.
 func (m *machine) endSeal(id, root ident.Root, record *pb.RootRecord, doubts map[ident.Carrier][]string) {
 	at := slices.IndexFunc(record.Stops, func(stop *pb.StopRef) bool { return viewRoot(stop.Id) == id })
 	members, awaited := record.Stops[at].Carriers, carriersOfStops(record, m.isPending)
@@ -139,6 +139,11 @@ func (m *machine) endSeal(id, root ident.Root, record *pb.RootRecord, doubts map
 		m.dropSealed(root, record, leaving)
 	}
 	m.save(root, record)
+}
+
+// isSettledBySeal reports a carrier that is sealed, or that is in no stop since endSeal left it for a later seal.
+func isSettledBySeal(birth *pb.RootRecord, carrier ident.Carrier) bool {
+	return birth.Sealed.Has(carrier) || birth.Stopped.Has(carrier) && firstStop(birth.Stops, carrier) == ""
 }
 
 // dropSealed takes carriers out of a live root, and tells their partitions.

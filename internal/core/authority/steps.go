@@ -172,7 +172,7 @@ func (m *machine) checkFamily(a *pb.Adopt, root ident.Root, record *pb.RootRecor
 	if a.Tie != pb.Tie_TIE_FAMILY {
 		return nil
 	}
-	if missing, err := m.checkAdoption(root, record, a.Carriers[0], a.Tie); !missing {
+	if missing, err := m.adoptionCheck(a, record)(a.Carriers[0]); !missing {
 		return err
 	}
 	n, weight := 0, 0

@@ -52,6 +52,33 @@ func firstStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
 	return ""
 }
 
+// operatorsStop is firstStop without the seals.
+func operatorsStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
+	for _, stop := range stops {
+		if !stop.Seal && stop.Carriers.Has(carrier) {
+			return viewRoot(stop.Id)
+		}
+	}
+	return ""
+}
+
+// answerToStop returns the id of the cut that stands for the carrier's stop under the root, or "" if there is none.
+// A seal does not, since it shares the fate of unrelated carriers and is in no incident. Entries from before version 7
+// make no stop beside a seal, though.
+func (m *machine) answerToStop(root ident.Root, carrier ident.Carrier) ident.Root {
+	record := m.peek(root)
+	stop := cmp.Or(operatorsStop(record.Stops, carrier), operatorsStop(record.RestoredStops, carrier))
+	switch {
+	case stop != "" && m.peek(stop) != nil: // A restore may lack a stop that is older than the archive.
+		return stop
+	case record.Cut != nil:
+		return root
+	case m.version < topology.SeventhVersion:
+		return firstStop(record.Stops, carrier)
+	}
+	return ""
+}
+
 // cutOf returns the id of what ends the carrier under the root: its first stop, or else the root itself.
 func (m *machine) cutOf(root ident.Root, carrier ident.Carrier) ident.Root {
 	if record := m.peek(root); record.Stopped.Has(carrier) || record.Sealed.Has(carrier) {
@@ -65,7 +92,8 @@ func (m *machine) checkListed(root ident.Root, carrier ident.Carrier) error {
 	record := m.peek(root)
 	if record != nil && record.Stop == nil {
 		_, adopted := findAdoption(record, carrier.Key())
-		if adopted || record.IsTombstone() || carrier.Birth == root && m.knows(carrier) {
+		mayBeLost := record.IsTombstone() || record.Loss != nil && carrier.Birth != root
+		if adopted || mayBeLost || carrier.Birth == root && m.knows(carrier) {
 			return nil
 		}
 	}
@@ -92,20 +120,36 @@ func (m *machine) needsStopOrder(root ident.Root, carrier ident.Carrier) bool {
 	return (len(h.GetHolders()) > 0 || h.GetAnchor() == pb.Anchor_ANCHOR_HOLDS) && h.StopOrder == nil
 }
 
-// planStop refuses only under the birth root. A revoke may be waiting for any other root's stop.
+// checkStop refuses what a dry run must refuse too.
+func (m *machine) checkStop(root ident.Root, carrier ident.Carrier) error {
+	record := m.peek(root)
+	// Only the birth root's whole record says which roots the carrier has had, and only a forced root's says whether
+	// an acknowledged stop came first. Any other tombstone's revoke is a true answer.
+	if root == carrier.Birth || record.GetForced() {
+		if err := m.mover.CheckHere(root, record); err != nil {
+			return err
+		}
+	}
+	if err := m.checkListed(root, carrier); err != nil {
+		return err
+	}
+	if record.Sealed.Has(carrier) && m.answerToStop(root, carrier) == "" {
+		return errSealed(carrier)
+	}
+	return nil
+}
+
+// planStop refuses a new stop only under the birth root. A revoke may be waiting for any other root's stop.
 func (m *machine) planStop(s *pb.StopCarrier) (_ result, writes bool) {
 	root, carrier := viewRoot(s.Root), ident.CarrierFromKey(s.Carrier)
-	if err := m.checkListed(root, carrier); err != nil || s.DryRun {
+	if err := m.checkStop(root, carrier); err != nil || s.DryRun {
 		return result{refusal: err}, false
 	}
 	isAllowed := func(other []byte) bool { return names(s.AllowedRoots, other) }
-	record := m.peek(root)
-	switch isNew := !isCutFor(record, carrier); {
+	switch isNew := m.answerToStop(root, carrier) == ""; {
 	case len(s.AllowedRoots) > 0 && !all(m.otherRoots(root, carrier), isAllowed):
 		return result{refusal: reason.Unavailable.Errorf("carrier %s was rebound meanwhile; try again", carrier)}, false
-	case record.Cut == nil && !isNew && m.cutOf(root, carrier) == root:
-		return result{refusal: errSealed(carrier)}, false
-	case isNew && root == carrier.Birth && proto.Size(&pb.RootRecord{Stops: record.Stops}) > maxStopsBytes:
+	case isNew && root == carrier.Birth && proto.Size(&pb.RootRecord{Stops: m.peek(root).Stops}) > maxStopsBytes:
 		return result{refusal: reason.TooLarge.Errorf("%s has no room for more stops; revoke the root", root)}, false
 	default:
 		return result{}, isNew || m.needsStopOrder(root, carrier)
@@ -117,16 +161,18 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 		return planned
 	}
 	root, carrier := ident.Root(s.Root), ident.CarrierFromKey(s.Carrier)
-	record := m.root(root)
 	if m.needsStopOrder(root, carrier) {
-		m.editHolding(carrier, record).StopOrder = s.Order
+		h := m.editHolding(carrier, m.root(root))
+		if h.StopOrder = s.Order; len(h.Holders) > 0 && m.version >= topology.SeventhVersion {
+			m.ordered.Put(string(s.Carrier), member)
+		}
 	}
-	if isCutFor(record, carrier) {
+	if m.answerToStop(root, carrier) != "" {
 		return result{}
 	}
 	id := m.drawStopID("stop-", root, carrier, timeMs)
 	m.note(timeMs, s.Order.Actor, "stop", carrier.String(), fmt.Sprintf("under %s, as %s", root, id))
-	return m.addStop(id, m.namedStop(root, carrier), m.descendants(root, record, carrier), s.Order, entry, timeMs)
+	return m.addStop(id, m.namedStop(root, carrier), m.ancestryOf(root).family(carrier), s.Order, entry, timeMs)
 }
 
 func (m *machine) namedStop(root ident.Root, carrier ident.Carrier) *pb.StopRecord {
@@ -170,27 +216,6 @@ func (m *machine) drawStopID(prefix string, root ident.Root, carrier ident.Carri
 			return ident.NewRoot(name, 1)
 		}
 	}
-}
-
-// descendants returns the carrier, and all that descends from it in a live root's manifest. A carrier that the root
-// has adopted has its authority from that rebind, and not from its parent, unless it is a step.
-func (m *machine) descendants(root ident.Root, record *pb.RootRecord, carrier ident.Carrier) *pb.CarrierSet {
-	children, f := map[ident.Carrier][]ident.Carrier{}, m.manifests.Get(root, record)
-	for ordinal, e := range manifest.Numbered(f.Data(), record.Sealed) {
-		if parent := e.Parent(root); parent.Ordinal != 0 {
-			children[parent] = append(children[parent], ident.Carrier{Birth: root, Ordinal: ordinal})
-		}
-	}
-	for _, a := range record.Adopted {
-		if parent := ident.CarrierFromKey(a.Parent); isStepSpec(a.Spec) {
-			children[parent] = append(children[parent], ident.CarrierFromKey(a.Carrier))
-		}
-	}
-	found := []ident.Carrier{carrier}
-	for i := 0; i < len(found); i++ {
-		found = append(found, children[found[i]]...)
-	}
-	return pb.SetOf(found...)
 }
 
 // draftStop returns the record of a stop that is not yet cut, and the entries of its manifest.
@@ -240,8 +265,13 @@ func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) 
 			return
 		}
 		state := &pb.StopState{OtherRoots: r.otherRoots(root, carrier)}
-		if !isCutFor(r.peek(root), carrier) { // It is a dry run.
-			stop, born := r.draftStop(r.namedStop(root, carrier), r.descendants(root, r.peek(root), carrier))
+		if root == carrier.Birth {
+			state.Abandoned = r.holding(carrier).GetAbandoned()
+			r.stopOrders.passOn(carrier)
+		}
+		answer := r.answerToStop(root, carrier)
+		if answer == "" { // It is a dry run.
+			stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier))
 			state.Revocation = &apiv1.Revocation{
 				State: "live", Stop: describeStop(stop.Stop), Observed: r.observed.during(stop),
 				Carriers: uint32(len(born) + len(stop.Adopted)), Shared: uint32(len(stop.Adopted)),
@@ -253,7 +283,7 @@ func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) 
 		if len(state.OtherRoots) > 0 {
 			waitMs = 0 // They are yet to be asked.
 		}
-		r.reporter.report([]ident.Root{r.cutOf(root, carrier)}, waitMs, false, func(all *pb.Revocations, _ error) {
+		r.reporter.report([]ident.Root{answer}, waitMs, false, func(all *pb.Revocations, _ error) {
 			state.Revocation = all.Revocations[0]
 			reply(state, nil)
 		})
@@ -268,20 +298,6 @@ func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) 
 			r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_StopCarrier{StopCarrier: s}}, cutCost, done)
 		}
 	})
-}
-
-// passOnStopOrder asks a carrier's holders to stop it, if a stop has named it. Its releases wait for that, and must
-// not depend on the caller of the stop. Each is asked for again until it has an answer, so a lost call is repeated.
-func (r *releaser) passOnStopOrder(carrier ident.Carrier) {
-	h := r.holding(carrier)
-	if h.GetStopOrder() == nil {
-		return
-	}
-	for _, holder := range h.Holders {
-		request := &pb.StopCarrier{Root: holder, Carrier: carrier.Key(), Order: h.StopOrder}
-		shard, options := r.leader.Map().Shard(viewRoot(holder).Slot()), replica.CallOptions{Timeout: callTimeout}
-		replica.Call(r.leader, shard.ID, request, options, func(*pb.StopState, error) {})
-	}
 }
 
 func errIsStop(id ident.Root) error {

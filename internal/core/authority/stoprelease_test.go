@@ -135,3 +135,19 @@ func TestCutsAfterAStopWaitForAHolderThatIsCutAndHasNotDrained(t *testing.T) {
 		})
 	}
 }
+
+func TestAChildThatMovedWithItsParentIsSettledByTheStopUnderEachRoot(t *testing.T) {
+	for shard := range 2 {
+		w := letGo{World: coretest.NewWorld(t)}
+		w.a, w.b = w.Root("a", 0, coretest.Both...), w.Root("b", shard, coretest.Both...)
+		parent := w.Carrier(w.a, "parent", coretest.Both...)
+		w.child = w.Child(parent, "child", coretest.Both...)
+		w.Must(w.Rebind(parent, w.b))
+		w.Must(w.Rebind(w.child, w.b))
+		w.askToStop(w.a, parent)
+		w.Run(2 * time.Second)
+		for _, root := range []ident.Root{w.a, w.b} {
+			w.Certified(w.stop(root, parent), w.child, certificate.Rejected, 0)
+		}
+	}
+}

@@ -44,12 +44,20 @@ func (a *Archivist) recall(root ident.Root, then func()) {
 			finish()
 			return
 		}
+		keepMarks(record, epoch.Record)
 		var entries []*pb.ArchiveEntry
 		pieceBytes := cmp.Or(int(a.config.BatchBytes), recallPieceBytes)
 		a.leader.Offload(replica.Normal, func() { entries = recallEntries(epoch, pieceBytes) }, func() {
 			a.proposeInTurn(entries, finish)
 		})
 	})
+}
+
+// keepMarks copies the marks of calls that may still land. A restore adds some that the archive's copy lacks.
+func keepMarks(tombstone, whole *pb.RootRecord) {
+	for _, mark := range tombstone.Holdings {
+		whole.EditHolding(mark.Ordinal).Abandoned = true
+	}
 }
 
 func (a *Archivist) proposeInTurn(entries []*pb.ArchiveEntry, done func()) {
@@ -89,7 +97,7 @@ func (a *Archivist) RecallFor(request proto.Message, serve func()) bool {
 	if !a.mover.Stream.Started() {
 		return false
 	}
-	roots := rootsNeededBy(request)
+	roots := a.rootsNeededBy(request)
 	if !slices.ContainsFunc(roots, func(root ident.Root) bool { return a.mover.shard.Record(root).IsTombstone() }) {
 		return false
 	}
@@ -110,13 +118,19 @@ func (a *Archivist) RecallFor(request proto.Message, serve func()) bool {
 	return true
 }
 
-func rootsNeededBy(request proto.Message) (roots []ident.Root) {
+func (a *Archivist) rootsNeededBy(request proto.Message) (roots []ident.Root) {
 	switch r := request.(type) {
 	case *pb.Authorize:
 		// An epoch's issuer may use it without the first epoch, which only CheckHere asks for.
 		return []ident.Root{ident.NewRoot(r.Root, r.AfterEpoch), ident.NewRoot(r.Root, r.AfterEpoch+1)}
 	case *pb.Enroll:
 		return []ident.Root{ident.Root(r.Root)}
+	case *pb.StopCarrier:
+		root := ident.Root(r.Root)
+		record := a.mover.shard.Record(root)
+		if root == ident.CarrierFromKey(r.Carrier).Birth || record.GetForced() || record.GetHadStops() {
+			return []ident.Root{root}
+		}
 	case *pb.Spawns:
 		if len(r.Spawns) == 1 {
 			return []ident.Root{ident.CarrierFromKey(r.Spawns[0].Parent).Birth}

@@ -60,6 +60,7 @@ func (m *Mover) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	if m.shard.Version() >= topology.SixthVersion {
 		t.Suspension = m.shard.BriefSuspensions(record)
 	}
+	t.HadStops = m.shard.Version() >= topology.SeventhVersion && len(record.Stops) > 0
 	if s := record.Stop; s != nil {
 		t.Stop = &pb.StopRecord{Root: s.Root, Carrier: s.Carrier, Name: s.Name}
 	}
@@ -87,7 +88,7 @@ func (m *Mover) NoteRecord(root ident.Root, record *pb.RootRecord) {
 			CreatedMs: record.CreatedMs, Layouts: record.Layouts, Cut: record.Cut, Loss: record.Loss,
 			TtlMs: record.TtlMs, ScopedKeys: record.ScopedKeys,
 			EndingsBefore: record.EndingsBefore, Observed: record.Observed, Stop: record.Stop,
-			Sealed: record.Sealed, LastSeal: record.LastSeal,
+			Sealed: record.Sealed, LastSeal: record.LastSeal, RestoredStops: record.RestoredStops,
 		})
 	}
 }

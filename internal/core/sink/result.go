@@ -114,7 +114,7 @@ var refusals = map[Status]error{
 	inArchive: reason.Unavailable.Errorf("this key may be in the archive, which has not said whether it " +
 		"was used; try again, or have an operator run `rootfence archive check`"),
 	revoked: reason.Revoked.Errorf(
-		"every root of this carrier is revoked, and this effect did not happen; stop the carrier"),
+		"this carrier is stopped or sealed, or all its roots are revoked, so this effect did not happen; end its work"),
 	suspended: reason.Suspended.Errorf("this service or this carrier's root is suspended, " +
 		"and this attempt did nothing; try again later with the same key"),
 	forbidden: reason.Forbidden.Errorf("the service's owner does not let this call through; " +

@@ -95,7 +95,7 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 	ctx, cancel := context.WithTimeout(ctx, sharedTimeout)
 	defer cancel()
 	sharers := rootsOf(slices.DeleteFunc(slices.Clone(states), func(s *apiv1.Revocation) bool {
-		return !revocation.MayShare(s)
+		return !stopreport.MayGoOn(s)
 	}))
 	lists := map[ident.Root]*pb.SharedList{}
 	a.listShared(ctx, sharers, lists)
@@ -107,7 +107,7 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 	found, whole := map[ident.Carrier]*apiv1.SharedCarrier{}, true
 	var births []ident.Root
 	for _, root := range sharers {
-		whole = whole && lists[root] != nil && !lists[root].Partial
+		whole = whole && lists[root] != nil && !lists[root].Partial && !lists[root].MayHaveSpared
 		for _, entry := range lists[root].GetCarriers() {
 			carrier := ident.CarrierFromKey(entry.Carrier)
 			if found[carrier] == nil && len(all) == limits.SharedPerReport {
@@ -134,7 +134,46 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 		shared.Keeper = keeperAmong(shared.Holders)
 		shared.Abandoned = slices.Contains(birth.GetAbandoned(), carrier.Ordinal)
 	}
-	return all, whole
+	return all, whole && knowsEveryDescendant(states, lists)
+}
+
+// listing is one carrier under one root.
+type listing struct {
+	root    ident.Root
+	carrier ident.Carrier
+}
+
+func entriesIn(lists map[ident.Root]*pb.SharedList) map[listing]*pb.SharedEntry {
+	entries := map[listing]*pb.SharedEntry{}
+	for root, list := range lists {
+		for _, entry := range list.GetCarriers() {
+			entries[listing{root, ident.CarrierFromKey(entry.Carrier)}] = entry
+		}
+	}
+	return entries
+}
+
+// knowsEveryDescendant is false if a member of a stop may have had children under a root which has no stop of the
+// same carrier among the states. No list has those children.
+func knowsEveryDescendant(states []*apiv1.Revocation, lists map[ident.Root]*pb.SharedList) bool {
+	stops, entries := map[listing]ident.Root{}, entriesIn(lists)
+	for _, state := range states {
+		if named, err := ident.ParseCarrier(state.GetStop().GetCarrier()); err == nil {
+			under := ident.NewRoot(state.Stop.Root, state.Stop.Epoch)
+			stops[listing{under, named}] = ident.NewRoot(state.Root, state.Epoch)
+		}
+	}
+	for named, id := range stops {
+		isUnstopped := func(root []byte) bool { return stops[listing{ident.Root(root), named.carrier}] == "" }
+		for _, member := range lists[id].GetCarriers() {
+			carrier := ident.CarrierFromKey(member.Carrier)
+			home := entries[listing{carrier.Birth, carrier}]
+			if carrier != named.carrier && (home == nil || slices.ContainsFunc(home.SpawnedUnder, isUnstopped)) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // keeperAmong returns the holder under which a carrier can do the most, or nil if all are revoked.
@@ -155,7 +194,7 @@ func (a *Server) sharedOfArchived(ctx context.Context, root ident.Root, brief *p
 	if err != nil {
 		return nil
 	}
-	list := &pb.SharedList{Archived: true, Abandoned: brief.Abandoned}
+	list := &pb.SharedList{Archived: true, Abandoned: brief.Abandoned, MayHaveSpared: brief.MayHaveSpared}
 	for _, c := range authority.Carriers(detail) {
 		if carrier, err := ident.ParseCarrier(c.Id); err == nil && c.Shared {
 			list.Carriers = append(list.Carriers, &pb.SharedEntry{Carrier: carrier.Key(), Name: c.Name})
@@ -187,15 +226,30 @@ func (a *Server) findHolders(
 	ctx context.Context, known []*apiv1.Revocation,
 	lists map[ident.Root]*pb.SharedList, wanted map[ident.Carrier]*apiv1.SharedCarrier,
 ) map[ident.Carrier][]*apiv1.Holder {
-	keys, states := map[ident.Carrier][][]byte{}, map[ident.Root]*apiv1.Revocation{}
-	for root, list := range lists {
-		for _, entry := range list.GetCarriers() {
-			if carrier := ident.CarrierFromKey(entry.Carrier); carrier.Birth == root && wanted[carrier] != nil {
-				keys[carrier] = entry.Holders
-				for _, holder := range entry.Holders {
-					states[ident.Root(holder)] = nil
-				}
+	held := map[ident.Carrier][]ident.Root{}
+	var unlisted []ident.Root
+	for at, entry := range entriesIn(lists) {
+		if at.carrier.Birth != at.root || wanted[at.carrier] == nil {
+			continue
+		}
+		held[at.carrier] = nil
+		for _, key := range entry.Holders {
+			if held[at.carrier] = append(held[at.carrier], ident.Root(key)); lists[ident.Root(key)] == nil {
+				unlisted = append(unlisted, ident.Root(key))
 			}
+		}
+	}
+	// Only a holder knows whether it has stopped a carrier, and that stop then speaks for the holder.
+	soon, cancel := context.WithTimeout(ctx, sharedTimeout/4) // A silent shard must leave time for the others' states.
+	defer cancel()
+	a.listShared(soon, distinct(unlisted), lists)
+	entries, states := entriesIn(lists), map[ident.Root]*apiv1.Revocation{}
+	cutOf := func(root ident.Root, carrier ident.Carrier) ident.Root {
+		return cmp.Or(ident.Root(entries[listing{root, carrier}].GetStop()), root)
+	}
+	for carrier, roots := range held {
+		for _, root := range roots {
+			states[cutOf(root, carrier)] = nil
 		}
 	}
 	for i, root := range rootsOf(known) {
@@ -208,10 +262,10 @@ func (a *Server) findHolders(
 		states[root] = answers[i]
 	}
 	holders := map[ident.Carrier][]*apiv1.Holder{}
-	for carrier, held := range keys {
+	for carrier, roots := range held {
 		holders[carrier] = []*apiv1.Holder{}
-		for _, key := range held {
-			holders[carrier] = append(holders[carrier], holderOf(carrier, ident.Root(key), states[ident.Root(key)]))
+		for _, root := range roots {
+			holders[carrier] = append(holders[carrier], holderOf(carrier, root, states[cutOf(root, carrier)]))
 		}
 	}
 	return holders
@@ -221,6 +275,9 @@ func holderOf(carrier ident.Carrier, root ident.Root, state *apiv1.Revocation) *
 	holder := &apiv1.Holder{
 		Root: root.Name(), Epoch: root.Epoch(), State: cmp.Or(revocation.State(state), stopreport.UnknownHolder),
 		Suspending: state.GetSuspension() != nil && state.Suspension.State != revocation.HoldAcknowledged,
+	}
+	if state.GetStop() != nil {
+		holder.Stop = state.Root
 	}
 	for _, wait := range state.GetWaitingOn() {
 		if wait.Step == "fence" || wait.Step == "permit" && wait.Carrier == carrier.String() {

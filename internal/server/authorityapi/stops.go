@@ -3,6 +3,7 @@ package authorityapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -42,7 +43,12 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 	if request.DryRun = r.DryRun; r.DryRun {
 		until = time.Now()
 	}
-	states, err := a.stopEverywhere(request, until)
+	// The birth root comes first, since after its stop the carrier can get no new root.
+	home, err := a.stopUnder(carrier.Birth, request, until)
+	if err != nil {
+		return nil, err
+	}
+	states, err := a.stopElsewhere(home, request, until)
 	if err != nil || r.DryRun {
 		return &apiv1.RevokeResponse{Revocations: states}, err
 	}
@@ -55,7 +61,14 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 		return nil, err
 	}
 	a.completeIfIdle(ctx, states)
-	return concludeRevoke(a.explainWaits(ctx, states...), time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
+	reply, err := concludeRevoke(a.explainWaits(ctx, states...), time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
+	if err == nil && home.Abandoned {
+		forced := reason.Forced.Errorf("carrier %s is fenced, but its stop is not acknowledged: "+
+			"a restore ended a root that held it, so one of its calls may still land", carrier)
+		forced.Revocations = reply.Revocations
+		return nil, forced
+	}
+	return reply, err
 }
 
 // rootsWithinReach returns all of the carrier's roots, if a limited key may revoke each. For another key it is nil.
@@ -79,21 +92,20 @@ func (a *Server) rootsWithinReach(ctx context.Context, request *pb.StopCarrier) 
 	return keysOf(roots), a.checkReach(ctx, limit, roots)
 }
 
-// stopEverywhere begins with the birth root, after whose stop the carrier can get no new root.
-func (a *Server) stopEverywhere(request *pb.StopCarrier, until time.Time) ([]*apiv1.Revocation, error) {
-	home, err := a.stopUnder(ident.CarrierFromKey(request.Carrier).Birth, request, until)
-	if err != nil {
-		return nil, err
-	}
+// stopElsewhere returns the birth root's state, and then that of the stop under each other root.
+func (a *Server) stopElsewhere(
+	home *pb.StopState, request *pb.StopCarrier, until time.Time,
+) ([]*apiv1.Revocation, error) {
 	states := make([]*apiv1.Revocation, len(home.OtherRoots))
-	err = relay.LeastSettled(relay.Concurrently(len(states), func(i int) error {
+	err := relay.LeastSettled(relay.Concurrently(len(states), func(i int) error {
 		other, err := a.stopUnder(ident.Root(home.OtherRoots[i]), request, until)
 		states[i] = other.GetRevocation()
 		return err
 	}))
 	if err != nil && !request.DryRun {
 		return nil, reason.OutcomeUnknown.Errorf(
-			"the carrier may still act under a root that it was rebound to (%s); repeat this call",
+			"the carrier is cut under its birth root, and may still act under one that it was rebound to (%s); "+
+				"the stop goes on, so repeat this call to see how far it has come",
 			reason.ToProto(err).Message)
 	}
 	return slices.Insert(states, 0, home.Revocation), err
@@ -127,12 +139,18 @@ func (a *Server) FinishCarrier(
 	if err != nil {
 		return nil, err
 	}
-	if err := relay.LeastSettled(relay.Concurrently(len(others.Roots), func(i int) error {
+	failures := relay.Concurrently(len(others.Roots), func(i int) error {
 		_, err := finishUnder(ident.Root(others.Roots[i]))
 		return err
-	})); err != nil {
-		return nil, reason.OutcomeUnknown.Errorf(
-			"not every root of the carrier has recorded its finish (%s); try again", reason.ToProto(err).Message)
+	})
+	isSuspended := func(err error) bool { return errors.Is(err, reason.Suspended) }
+	why, failure := reason.OutcomeUnknown, relay.LeastSettled(slices.DeleteFunc(slices.Clone(failures), isSuspended))
+	if failure == nil {
+		why, failure = reason.Suspended, relay.LeastSettled(failures)
+	}
+	if failure != nil {
+		return nil, why.Errorf(
+			"not every root of the carrier has recorded its finish (%s); try again", reason.ToProto(failure).Message)
 	}
 	return &apiv1.FinishCarrierResponse{Carrier: carrier.String()}, nil
 }

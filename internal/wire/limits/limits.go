@@ -56,6 +56,8 @@ const (
 	RebindsPerRoot = 100_000
 	RootsPerRevoke = 50_000
 	CallsPerBatch  = 4_096
+	// AncestorsPerRoot bounds the ancestors of an epoch's adopted carriers that are not in its manifest.
+	AncestorsPerRoot = 50_000
 )
 
 // Kinds lists the kinds of carrier. Manifests store the position, so only append.

@@ -438,7 +438,9 @@ type SharedList struct {
 	Partial  bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
 	Archived bool `protobuf:"varint,3,opt,name=archived,proto3" json:"archived,omitempty"`
 	// The ordinals of the carriers that were born under the epoch, and have an abandoned permit under any root.
-	Abandoned     []uint32 `protobuf:"varint,4,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned []uint32 `protobuf:"varint,4,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Of a stop: its root may have a descendant of the named carrier that no stop has taken.
+	MayHaveSpared bool `protobuf:"varint,5,opt,name=may_have_spared,json=mayHaveSpared,proto3" json:"may_have_spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *SharedList) GetAbandoned() []uint32 {
 		return x.Abandoned
 	}
 	return nil
+}
+
+func (x *SharedList) GetMayHaveSpared() bool {
+	if x != nil {
+		return x.MayHaveSpared
+	}
+	return false
 }
 
 type SharedEntry struct {
@@ -758,13 +767,14 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"ListShared\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\"F\n" +
 	"\vSharedLists\x127\n" +
-	"\x05lists\x18\x01 \x03(\v2!.rootfence.internal.v1.SharedListR\x05lists\"\xa0\x01\n" +
+	"\x05lists\x18\x01 \x03(\v2!.rootfence.internal.v1.SharedListR\x05lists\"\xc8\x01\n" +
 	"\n" +
 	"SharedList\x12>\n" +
 	"\bcarriers\x18\x01 \x03(\v2\".rootfence.internal.v1.SharedEntryR\bcarriers\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x1a\n" +
 	"\barchived\x18\x03 \x01(\bR\barchived\x12\x1c\n" +
-	"\tabandoned\x18\x04 \x03(\rR\tabandoned\"\x8e\x01\n" +
+	"\tabandoned\x18\x04 \x03(\rR\tabandoned\x12&\n" +
+	"\x0fmay_have_spared\x18\x05 \x01(\bR\rmayHaveSpared\"\x8e\x01\n" +
 	"\vSharedEntry\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -51,12 +51,15 @@ func isStopping(h *apiv1.Holder) bool {
 // land under run/1, …". It is empty if none may. It passes over the epoch own, whose waits a report names anyway.
 func MayLand(c *apiv1.SharedCarrier, own *apiv1.Revocation) string {
 	for _, h := range c.GetHolders() {
-		if !isStopping(h) || revocation.Name(h) == revocation.Name(own) {
+		isOwn := revocation.Name(h) == revocation.Name(own) || h.Stop != "" && h.Stop == own.GetRoot()
+		if !isStopping(h) || isOwn {
 			continue
 		}
 		stop, lack := "revoke", "is not acknowledged"
 		if h.Suspending {
 			stop, lack = "suspension", "has not taken hold"
+		} else if h.Stop != "" {
+			stop = h.Stop
 		}
 		if len(h.WaitingOn) > 0 {
 			lack = "waits for " + phrase.SomeOf(h.WaitingOn, WaitText)

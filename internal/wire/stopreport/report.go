@@ -141,10 +141,20 @@ func (report Report) stops() []string {
 	})
 }
 
+func stopsACarrier(r *apiv1.Revocation) bool { return r.Stop.GetCarrier() != "" }
+
+// MayGoOn reports that only the cluster can say whether some carrier of the epoch, or a descendant of the carrier
+// that it stops, goes on.
+func MayGoOn(r *apiv1.Revocation) bool { return revocation.MayShare(r) || stopsACarrier(r) }
+
 // unknown keeps a report that says nothing of a carrier from passing for one that says it has stopped.
 func (report Report) unknown() []string {
-	if report.Whole || !slices.ContainsFunc(report.Epochs, revocation.MayShare) {
+	switch {
+	case report.Whole || !slices.ContainsFunc(report.Epochs, MayGoOn):
 		return nil
+	case slices.ContainsFunc(report.Epochs, stopsACarrier):
+		return []string{"the cluster did not say where every shared carrier and every descendant is now, so more may " +
+			"act or have a call land; `rootfence root tree` shows the children that were born under another root"}
 	}
 	return []string{"the cluster did not say where every shared carrier is now, so more may act or have a call land"}
 }

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A carrier's stop is acknowledged. Its root is later forced, because of a sibling's abandoned permit, and leaves for the
 archive. Naming the carrier again must give that earlier stop. With --control the root stays on the nodes."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A carrier is rebound, and its call under the new root is abandoned, so its stop is FORCED. Once its birth root has left
 for the archive, the same stop must not be acknowledged. With --control the birth root stays on the nodes."""
 

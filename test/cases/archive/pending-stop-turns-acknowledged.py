@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A rebound carrier is stopped while its child has a call under way, so the stop is PENDING. The carrier's birth root, which
 was revoked before, then leaves for the archive. The stop must stay unacknowledged until that call has ended. With --control
 the birth root stays on the nodes."""

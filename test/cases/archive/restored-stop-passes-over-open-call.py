@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A rebound carrier has a call under way when its cluster is lost. Its birth root was revoked and certified before. In the
 restored cluster, the stop of that carrier must not be acknowledged. With --control the birth root is not revoked."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A rebound carrier finishes while its only live root is suspended. --control spawns it under that root."""
 
 from corerig import CONTROL, Cluster, main, need

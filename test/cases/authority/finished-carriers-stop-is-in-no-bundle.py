@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An operator stops two carriers for one reason. One has an unknown outcome and has finished, and a seal has met it.
 
 The incident's bundle is then made and verified. --control has too few carriers for a seal.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A rebound carrier is stopped while its child has a call open, and the command is run again, as it advises.
 
 The carrier's birth root has ended before, and leaves for the archive meanwhile. --control keeps it on the nodes.

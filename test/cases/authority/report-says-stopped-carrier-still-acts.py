@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A rebound carrier is stopped while it has a call open. --control revokes both of its roots in place of the stop."""
 
 from corerig import CONTROL, Cluster, main, need

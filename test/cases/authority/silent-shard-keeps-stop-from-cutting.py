@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A carrier was once rebound to a root that is now revoked. That root's shard loses its majority, and the carrier is
 stopped from the command line. Its live root's shard is well. --control leaves out the rebind.
 """

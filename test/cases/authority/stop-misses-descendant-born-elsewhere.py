@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A sub-agent works under a second root for a while. What it spawned there is moved on, and that root is revoked.
 
 Then the sub-agent's parent is stopped. --control spawns the same carriers before the sub-agent's rebind.

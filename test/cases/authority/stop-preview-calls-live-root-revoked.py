@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`revoke --carrier --dry-run` names a sealed carrier of a live root. --control names one that has not finished."""
 
 from corerig import CONTROL, Cluster, main, need, until

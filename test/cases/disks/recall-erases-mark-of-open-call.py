@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A rebound carrier has a call open when its cluster is lost. Its birth root was revoked and certified before. The restored
 cluster says that the call may still land. It must still say so after a launcher has tried to create that root again, in vain.
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A carrier has moved to a second root, and its first root is revoked. Its stop meets an outage of the second root's
 shard, and gets OUTCOME_UNKNOWN. Once all is well again, the carrier is rebound and finished. --control makes no stop.
 """

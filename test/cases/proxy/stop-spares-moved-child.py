@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A parent and its child are rebound to one root, and the parent is stopped. --control rebinds neither."""
 
 from rig import CONTROL, Api, Cluster, run

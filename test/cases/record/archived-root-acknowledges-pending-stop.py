@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A stop that waits for a child's open permit is reported as acknowledged, and the child then makes its effect.
 
 The stopped carrier was rebound, and its first root was revoked. The stop itself lets that root leave for the archive,

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The stop of a rebound carrier is FORCED, and once its birth root has left for the archive the same call succeeds.
 
 The carrier has an abandoned permit under the root that it was rebound to, so its effect may still land.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The stop of a finished carrier waits for an unrelated sibling's permit, and is forced when that is abandoned.
 
 The two share a seal, and the stop is answered with that seal. With --control, the root is too empty for a seal.

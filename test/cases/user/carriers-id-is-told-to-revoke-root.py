@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`revoke CARRIER` says that a carrier stops only with its whole root. The control gives the id to --carrier."""
 
 from rig import CONTROL, main, need

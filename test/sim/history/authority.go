@@ -27,6 +27,8 @@ type Root struct {
 	suspensions suspensions
 	stop
 	stops []*Root
+	// answers has what the stop of each carrier under this root was first answered with.
+	answers map[*Carrier]*Root
 	// sealed is when its shard first applied a seal.
 	sealed moment
 

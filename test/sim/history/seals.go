@@ -40,6 +40,16 @@ func (h *History) addSeal(id ident.Root, under *Root) {
 	h.roots[id], h.Stops, under.stops = seal, append(h.Stops, seal), append(under.stops, seal)
 }
 
+// SealedBy records that a seal has the carrier, and returns that seal.
+func (h *History) SealedBy(c *Carrier, status *apiv1.Revocation) *Root {
+	seal := h.HeardOf(status)
+	h.noteMember(seal, c.String())
+	if !slices.Contains(c.cutsUnder(c.Roots()[0]), seal) || !seal.Cut() {
+		Violate(P5, "%s is called sealed by %v, which does not stop it", c, status)
+	}
+	return seal
+}
+
 // noteMember records an answer which says that a cut has taken a carrier, if the cut is a seal.
 func (h *History) noteMember(cut *Root, id string) {
 	if cut.members == nil {

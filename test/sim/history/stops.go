@@ -23,20 +23,30 @@ func (r *Root) Behind() *Root { return cmp.Or(r.under, r) }
 // Cuts returns the roots, and then the stops that clients have heard of.
 func (h *History) Cuts() []*Root { return slices.Concat(h.Roots, h.Stops) }
 
-// lineUnder returns the carrier, and each ancestor whose stop under the root would take it too.
-func (c *Carrier) lineUnder(root *Root) []*Carrier {
-	line := []*Carrier{c}
-	for c.parent != nil && (c.ID.Birth == root.ID || c.IsStep()) {
-		c, line = c.parent, append(line, c.parent)
+// line returns the carrier and its ancestors. The stop of any of them under a root takes that root from the carrier.
+func (c *Carrier) line() (line []*Carrier) {
+	for ; c != nil; c = c.parent {
+		line = append(line, c)
 	}
 	return line
+}
+
+// stopAskedUnder is the first request for a stop that could take the root from the carrier. An ancestor that was
+// never given the root has no stop under it.
+func (c *Carrier) stopAskedUnder(root *Root) (first moment) {
+	for _, ancestor := range c.line() {
+		if slices.Contains(ancestor.Roots(), root) {
+			first = earlier(first, ancestor.stopAsked)
+		}
+	}
+	return first
 }
 
 // cutsUnder returns the root, and those of its stops that take the carrier.
 func (c *Carrier) cutsUnder(root *Root) []*Root {
 	cuts := []*Root{root}
 	for _, s := range root.stops {
-		if slices.Contains(c.lineUnder(root), s.named) || s.members[c.String()] {
+		if slices.Contains(c.line(), s.named) || s.members[c.String()] {
 			cuts = append(cuts, s)
 		}
 	}
@@ -45,11 +55,7 @@ func (c *Carrier) cutsUnder(root *Root) []*Root {
 
 // askedUnder is the first request that could take the root's authority from the carrier.
 func (c *Carrier) askedUnder(root *Root) moment {
-	first := earlier(root.asked, c.mayBeSealed)
-	for _, ancestor := range c.lineUnder(root) {
-		first = earlier(first, ancestor.stopAsked)
-	}
-	return first
+	return earlier(earlier(root.asked, c.mayBeSealed), c.stopAskedUnder(root))
 }
 
 // cutUnder is when a client first heard that this had been decided.
@@ -64,7 +70,7 @@ func (c *Carrier) liveUnder(root *Root) bool { return !c.askedUnder(root).seen }
 
 // mayBeStoppedUnder leaves the root's own revoke aside.
 func (c *Carrier) mayBeStoppedUnder(root *Root) bool {
-	return slices.ContainsFunc(c.lineUnder(root), func(ancestor *Carrier) bool { return ancestor.stopAsked.seen })
+	return c.stopAskedUnder(root).seen
 }
 
 func earlier(a, b moment) moment {
@@ -74,16 +80,38 @@ func earlier(a, b moment) moment {
 	return a
 }
 
-// Stop records a request to stop a carrier under all its roots.
-func (h *History) Stop(c *Carrier) { c.stopAsked.mark(h.now()) }
+// Stop records a request to stop a carrier under all its roots. Call its answer with the other roots that the
+// birth root names.
+func (h *History) Stop(c *Carrier) func(others [][]byte) {
+	c.stopAsked.mark(h.now())
+	held := c.confirmedBonds()
+	return func(others [][]byte) {
+		for _, b := range held {
+			isNamed := func(key []byte) bool { return ident.Root(key) == b.root.ID }
+			if b.root.ID != c.ID.Birth && !slices.ContainsFunc(others, isNamed) {
+				Violate(P5, "the stop of %s passes over its root %s", c, b.root)
+			}
+		}
+	}
+}
+
+func (c *Carrier) confirmedBonds() []*bond {
+	return slices.DeleteFunc(slices.Clone(c.bonds), func(b *bond) bool { return !b.confirmed.seen })
+}
 
 // Stopped records one root's answer to that request, and returns the stop or the revoke that it names.
 func (h *History) Stopped(c *Carrier, under *Root, status *apiv1.Revocation) *Root {
 	cut := h.HeardOf(status)
-	h.noteMember(cut, c.String())
-	if !slices.Contains(c.cutsUnder(under), cut) || !cut.Cut() {
-		Violate(P5, "the stop of %s under %s was answered with %v, which does not stop it", c, under, status)
+	if !slices.Contains(c.cutsUnder(under), cut) || !cut.Cut() || cut.members != nil {
+		Violate(P5, "the stop of %s under %s was answered with %v, which is not its stop", c, under, status)
 	}
+	if first := under.answers[c]; first != nil && first != cut {
+		Violate(P5, "the stop of %s under %s was answered with %s, and then with %s", c, under, first, cut)
+	}
+	if under.answers == nil {
+		under.answers = map[*Carrier]*Root{}
+	}
+	under.answers[c] = cut
 	return cut
 }
 
@@ -108,7 +136,7 @@ func (h *History) HeardOf(status *apiv1.Revocation) *Root {
 // Finish records a request to finish a carrier. Call its answer once every root has recorded that.
 func (h *History) Finish(c *Carrier) func() {
 	c.finishAsked.mark(h.now())
-	held := slices.DeleteFunc(slices.Clone(c.bonds), func(b *bond) bool { return !b.confirmed.seen })
+	held := c.confirmedBonds()
 	return func() {
 		for _, b := range held {
 			b.finished = b.finished || c.liveUnder(b.root)

@@ -3,20 +3,25 @@ package main
 // stopMutants has the rules of the stops and finishes of single carriers.
 var stopMutants = []mutant{
 	{"stop-takes-no-descendants", []edit{
-		{shard + "stop.go", "found = append(found, children[found[i]]...)", ""},
+		{shard + "ancestry.go", "return trace(c) != descends", "return trace(c) != descends || c != named"},
 	}},
 	{"stop-leaves-adopted-steps", []edit{
-		{shard + "stop.go", "; isStepSpec(a.Spec) {", "; false {"},
+		{shard + "ancestry.go", "!a.stepsOnly || isStepSpec(adoption.Spec)", "!isStepSpec(adoption.Spec)"},
 	}},
-	{"stop-takes-adopted-children", []edit{
-		{shard + "stop.go", "; isStepSpec(a.Spec) {", "; true {"},
-	}},
+	{"stop-leaves-adopted-children", []edit{{shard + "ancestry.go", "!a.stepsOnly || ", ""}}},
+	{"rebind-brings-no-ancestors", []edit{{shard + "rebind.go", "adopt.Ancestors = r.ancestorsFor(adopt)", ""}}},
+	{"root-forgets-ancestors", []edit{{shard + "holdings.go", "keepAncestors(a, record)", ""}}},
 	{"stop-skips-the-stopped", []edit{
-		{
-			shard + "stop.go",
-			"return pb.SetOf(found...)", "return pb.SetOf(slices.DeleteFunc(found, record.Stopped.Has)...)",
-		},
+		{shard + "ancestry.go", "return trace(c) != descends", "return trace(c) != descends || a.record.Stopped.Has(c)"},
 	}},
+	{"tombstone-answers-a-stop", []edit{
+		{shard + "stop.go", "root == carrier.Birth || record.GetForced()", "false"},
+		{"internal/core/shardarchive/recall.go", "return []ident.Root{root}", "return nil"},
+	}},
+	{"tombstone-forgets-its-stops", []edit{
+		{"internal/core/shardarchive/recall.go", " || record.GetHadStops()", ""},
+	}},
+	{"seal-answers-a-stop", []edit{{shard + "stop.go", "!stop.Seal && stop.Carriers", "stop.Carriers"}}},
 	{"stop-releases-nobody", []edit{
 		{shard + "stop.go", "GetGrants() > 0 {", "GetGrants() > 99 {"},
 	}},
@@ -33,7 +38,7 @@ var stopMutants = []mutant{
 		{shard + "holdings.go", "return isCutFor(birth, carrier) && ", "return birth.Cut != nil && "},
 	}},
 	{"adopt-under-stopped", []edit{
-		{shard + "holdings.go", "case isStepSpec(a.Spec) && ", "case false && "},
+		{shard + "holdings.go", ", isOfStoppedFamily(a):", ", false && isOfStoppedFamily(a):"},
 	}},
 	{"name-stopped-holder-here", []edit{
 		{shard + "release.go", "!isCutFor(m.root(root), carrier)", "m.root(root).Cut == nil"},
@@ -47,10 +52,10 @@ var stopMutants = []mutant{
 		{shard + "evidence.go", "answerFor(h, root, ownRevoke)", "releaseBy(h, root).GetRelease()"},
 	}},
 	{"named-carrier-is-rebound", []edit{
-		{shard + "release.go", "if m.holding(carrier).GetStopOrder() != nil {", "if false {"},
+		{shard + "release.go", "if m.isAboutToStop(key, carrier) {", "if false {"},
 	}},
 	{"stop-order-stays-home", []edit{
-		{shard + "release.go", "r.passOnStopOrder(carrier)", ""},
+		{shard + "stop.go", "r.stopOrders.passOn(carrier)", ""},
 	}},
 	{"stop-fences-siblings", []edit{
 		{sink + "fence.go", "root.GetStopped().Has(carrier)", "root.GetStopped() != nil"},

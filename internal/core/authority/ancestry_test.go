@@ -1,0 +1,130 @@
+package authority
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+)
+
+func stopRequest(root ident.Root, carrier ident.Carrier) *pb.StopCarrier {
+	return &pb.StopCarrier{Root: []byte(root), Carrier: carrier.Key(), Order: &pb.StopOrder{Actor: "operator"}}
+}
+
+// stop returns the id of the cut that the root answers with.
+func (g *rig) stop(root ident.Root, carrier ident.Carrier) ident.Root {
+	g.t.Helper()
+	reply, err := g.ask(root, stopRequest(root, carrier))
+	g.want(err, "")
+	state := reply.(*pb.StopState).Revocation
+	return ident.NewRoot(state.Root, state.Epoch)
+}
+
+func (g *rig) hasStopped(root ident.Root, carrier ident.Carrier) bool {
+	return g.shardOf(root).machine.peek(root).Stopped.Has(carrier)
+}
+
+func TestAStopTakesAMovedFamilyOrSaysThatItMayHaveSparedSome(t *testing.T) {
+	const six, seven = topology.SixthVersion, topology.SeventhVersion
+	for name, c := range map[string]struct {
+		rebound, stopped  topology.Version
+		child, grandchild bool
+	}{
+		"all is new":             {seven, seven, true, true},
+		"the rebinds are older":  {six, seven, true, false},
+		"the stop is older, too": {six, six, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t)
+			g.version = c.rebound
+			first, second := g.root(issuer, "first", 0), g.root(issuer, "second", 1)
+			top := g.child(itself(first), "top")
+			named, sibling := g.child(top, "named"), g.child(top, "sibling")
+			child, grandchild := g.child(named, "child"), g.child(g.child(named, "stays"), "grandchild")
+			for _, carrier := range []ident.Carrier{grandchild, child, named, sibling} {
+				g.want(g.rebind(issuer, carrier, second), "")
+			}
+			g.version = c.stopped
+			g.restart()
+			g.stop(first, named)
+			stop := g.stop(second, named)
+			got := []bool{
+				g.hasStopped(second, child), g.hasStopped(second, grandchild), g.hasStopped(second, sibling),
+				g.shardOf(stop).machine.sharedOf(stop, 10).MayHaveSpared,
+			}
+			if want := []bool{c.child, c.grandchild, false, !c.grandchild}; !slices.Equal(got, want) {
+				t.Errorf("child, grandchild, sibling and warning are %v, want %v", got, want)
+			}
+		})
+	}
+}
+
+func TestARootRefusesAncestorsThatItCannotKeep(t *testing.T) {
+	g := newRig(t)
+	birth, root := g.nameIn("birth", 0), g.root(issuer, "new", 1)
+	adopt := func(depth uint32) error {
+		key := func(ordinal uint32) []byte { return ident.Carrier{Birth: birth, Ordinal: ordinal}.Key() }
+		a := &pb.Adopt{Root: []byte(root), Actor: issuer.name, Carriers: []*pb.Adoption{{
+			Carrier: key(depth + 1), Parent: key(depth), Spec: &apiv1.CarrierSpec{Name: "last", Kind: "task"},
+		}}}
+		for ordinal := range depth {
+			a.Ancestors = append(a.Ancestors, &pb.Descent{Carrier: key(ordinal + 1), Parent: key(ordinal)})
+		}
+		reply, err := g.ask(root, &pb.Adopts{Adopts: []*pb.Adopt{a}})
+		g.want(err, "")
+		return reason.FromProto(reply.(*pb.CarrierResultsList).Results[0].Errors[0])
+	}
+	g.version = topology.SixthVersion
+	g.want(adopt(1), reason.Unavailable)
+	g.version = topology.SeventhVersion
+	g.want(adopt(limits.AncestorsPerRoot+1), reason.TooLarge)
+	g.want(adopt(limits.AncestorsPerRoot), "")
+}
+
+func TestANewLeaderPassesOnAStopOrder(t *testing.T) {
+	g := newArchivingRig(t)
+	first, second := g.root(issuer, "first", 0), g.root(issuer, "second", 1)
+	carrier := g.child(itself(first), "agent")
+	g.want(g.rebind(issuer, carrier, second), "")
+	home := g.shardOf(first)
+	home.role.Request(stopRequest(first, carrier), func(proto.Message, error) {})
+	for !g.hasStopped(first, carrier) {
+		home.role.Step()
+		work := g.work
+		g.work, g.now = nil, g.now+time.Millisecond
+		for _, do := range work {
+			do()
+		}
+	}
+	g.work = nil
+	g.restart()
+	if g.hasStopped(second, carrier) {
+		t.Fatal("the first leader has passed the order on")
+	}
+	if g.pass(time.Second); !g.hasStopped(second, carrier) {
+		t.Error("the carrier goes on under its other root")
+	}
+}
+
+func TestARestoredRootAnswersWithAStopOnlyForACarrierWithNoForgottenRoots(t *testing.T) {
+	g := newArchivingRig(t)
+	g.beginArchiving()
+	root := g.root(issuer, "run", 0)
+	alone, shared := g.child(itself(root), "alone"), g.child(itself(root), "shared")
+	g.want(g.rebind(issuer, shared, g.root(issuer, "other", 1)), "")
+	want := []ident.Root{g.stop(root, alone), root}
+	g.stop(root, shared)
+	g.pass(5 * time.Second)
+	g.replace(root)
+	if got := []ident.Root{g.stop(root, alone), g.stop(root, shared)}; !slices.Equal(got, want) {
+		t.Errorf("the answers are %v, want %v", got, want)
+	}
+}
