@@ -1,6 +1,6 @@
 # Stopping and finishing one carrier
 
-Stops, finishes and [sealing](sealing-finished-carriers.md) are built. This entry records what three Spin models say of them, and [how stops were built](#how-it-was-built).
+Stops, finishes and [sealing](sealing-finished-carriers.md) are built. This entry records what four Spin models say of them, and [how stops were built](#how-it-was-built).
 
 ## The problem
 
@@ -19,10 +19,8 @@ A root's revoke is the stop whose set is everyone.
 - A stopped carrier that no other root holds cannot be rebound. A shared one is released only once it has drained, and is never called rebound to a root that has stopped it.
   A later stop, or the root's revoke, [asks anew who holds it](an-answer-for-each-cut.md). That rule was missing at first.
 
-**A child that moved with its parent is not stopped, and this is open.** `descendants` takes an adopted carrier only if it is a step, since any other has its authority from its own rebind.
-A check of clients' records showed the result: once a whole run has moved to a new root, a stop there reaches none of the moved descendants, although the promise names "its descendants under the root".
-The next thing to try is to take every adopted child whose parent is in the set. A grandchild whose parent did not move also needs its ancestors in its adoption, and the model and three checkers must follow.
-In the same case the report said that the new root "is revoked too" while it was live. It now says that of the carrier.
+**At first a child that moved with its parent was not stopped,** and the checkers had copied that rule. [Its entry](bugs/authority/stop-spares-moved-child.md) tells how a root now learns its carriers' ancestors.
+[model/stopfamily.pml](../model/stopfamily.pml) states the promise for a family under three roots, with an archive and a caller that may die. It has no violation in 1,348,358 states, and each of its 7 mutants has one.
 
 ## Finished carriers are sealed by one stop
 
@@ -115,4 +113,4 @@ The export of a late stop's one row took 1.4 s. This was one run on a crowded ma
 
 ## What the models leave out
 
-They have no change of leader, amendments, archive or third root. The model of steps has no releases.
+They have no change of leader, amendments or restore. The models of steps and of a family have no releases, and only the latter has an archive and a third root.

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,7 +73,9 @@ func TestARootRunsManyMoreJobsThanItHasRoomFor(t *testing.T) {
 	}
 	deliverAgain()
 	sealed := p.jobs[0]
-	p.Want(p.Do(coretest.Commit(sealed, "new key")).Err(), reason.Revoked)
+	refusal := p.Do(coretest.Commit(sealed, "new key")).Err()
+	p.Want(refusal, reason.Revoked)
+	p.Check(strings.Contains(refusal.Error(), "sealed"), "a sealed carrier of a live root is told: %v", refusal)
 	p.Want(p.Rebind(sealed, p.Root("other", 1, coretest.Both...)), reason.Revoked)
 	_, err := p.StartSpawn(sealed, []string{"pay"}, "child").Spawned()
 	p.Want(err, reason.Revoked)

@@ -61,7 +61,8 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 		return nil, err
 	}
 	a.completeIfIdle(ctx, states)
-	reply, err := concludeRevoke(a.explainWaits(ctx, states...), time.Duration(r.GetWaitMs())*time.Millisecond > maxWait)
+	waitCapped := time.Duration(r.GetWaitMs())*time.Millisecond > maxWait
+	reply, err := concludeRevoke(a.explainWaits(ctx, states...), waitCapped)
 	if err == nil && home.Abandoned {
 		forced := reason.Forced.Errorf("carrier %s is fenced, but its stop is not acknowledged: "+
 			"a restore ended a root that held it, so one of its calls may still land", carrier)

@@ -12,7 +12,7 @@ var stopMutants = []mutant{
 	{"rebind-brings-no-ancestors", []edit{{shard + "rebind.go", "adopt.Ancestors = r.ancestorsFor(adopt)", ""}}},
 	{"root-forgets-ancestors", []edit{{shard + "holdings.go", "keepAncestors(a, record)", ""}}},
 	{"stop-skips-the-stopped", []edit{
-		{shard + "ancestry.go", "return trace(c) != descends", "return trace(c) != descends || a.record.Stopped.Has(c)"},
+		{shard + "ancestry.go", "trace(c) != descends", "trace(c) != descends || a.record.Stopped.Has(c)"},
 	}},
 	{"tombstone-answers-a-stop", []edit{
 		{shard + "stop.go", "root == carrier.Birth || record.GetForced()", "false"},

@@ -1,0 +1,28 @@
+# mark: open
+"""A rebound carrier's stop is acknowledged and certified under two live roots, and the cluster is lost. In the restored
+cluster the same call must give the same stops. With --control the carrier is not rebound."""
+
+from rig import *
+
+
+def main(folder):
+    archive = folder + "/a"
+    c = Cluster(
+        folder + "/c", "--services", "crm", "--shards", 1, "--partitions", 1, "--edges", 0, "--archive", archive
+    )
+    carrier = c.spawn(c.root("first", ["crm"]), ["crm"])
+    c.root("second", ["crm"])
+    if not CONTROL:
+        c.ask("Rebind", carriers=[carrier["id"]], toRoot="second", toEpoch=1)
+    stops = [state["root"] for state in c.ask("RevokeCarrier", carrier=carrier["id"], reason="it loops")["revocations"]]
+    for stop in stops:
+        c.ask("GetCertificate", root=stop, epoch=1)
+    await_archived(archive, c.trust)
+    trust = c.lose()
+    c = Cluster(folder + "/next", "--restore-from", archive, "--trust", trust, "--edges", 0, "--old-nodes-stopped")
+    reason, reply = c.attempt("RevokeCarrier", carrier=carrier["id"], reason="it loops")
+    again = reason or [state["root"] for state in reply["revocations"]]
+    return again != stops, f"the stops {stops} were acknowledged, and the same call now gives {again}"
+
+
+run(main)
