@@ -118,13 +118,17 @@ func TestARestoredRootAnswersWithAStopOnlyForACarrierWithNoForgottenRoots(t *tes
 	g := newArchivingRig(t)
 	g.beginArchiving()
 	root := g.root(issuer, "run", 0)
-	alone, shared := g.child(itself(root), "alone"), g.child(itself(root), "shared")
-	g.want(g.rebind(issuer, shared, g.root(issuer, "other", 1)), "")
-	want := []ident.Root{g.stop(root, alone), root}
-	g.stop(root, shared)
+	alone, named := g.child(itself(root), "alone"), g.child(itself(root), "named")
+	child, other := g.child(named, "child"), g.root(issuer, "other", 1)
+	g.want(g.rebind(issuer, child, other), "")
+	g.want(g.rebind(issuer, named, other), "")
+	want := []ident.Root{g.stop(root, alone), g.stop(root, named), root}
 	g.pass(5 * time.Second)
 	g.replace(root)
-	if got := []ident.Root{g.stop(root, alone), g.stop(root, shared)}; !slices.Equal(got, want) {
+	if got := []ident.Root{g.stop(root, alone), g.stop(root, named), g.stop(root, child)}; !slices.Equal(got, want) {
 		t.Errorf("the answers are %v, want %v", got, want)
+	}
+	if got := g.shardOf(root).machine.otherRoots(root, named); len(got) != 1 || ident.Root(got[0]) != other {
+		t.Errorf("the named carrier's other roots are %q", got)
 	}
 }

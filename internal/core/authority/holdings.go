@@ -185,12 +185,21 @@ func (m *machine) mayHold(carrier ident.Carrier, birth *pb.RootRecord, root iden
 	case h.GetGrants() >= limits.RebindsPerCarrier && h.Anchor == pb.Anchor_ANCHOR_UNSPECIFIED:
 		return reason.TooLarge.Errorf(
 			"carrier %s has been rebound %d times, which is the limit; spawn a new one", carrier, h.Grants)
-	case m.version >= topology.FifthVersion && m.grants.areSpent(birth):
+	case m.version >= topology.FifthVersion && m.areRebindsSpent(carrier, birth):
 		return reason.TooLarge.Errorf(
 			"the carriers of %s have been rebound %d times in all, which is the limit; spawn under a new root",
 			carrier.Birth, limits.RebindsPerRoot)
 	}
 	return nil
+}
+
+// areRebindsSpent keeps as many rebinds again for steps, which must follow a parent that has moved already.
+func (m *machine) areRebindsSpent(carrier ident.Carrier, birth *pb.RootRecord) bool {
+	if !m.grants.reach(birth, limits.RebindsPerRoot) {
+		return false
+	}
+	mayUseReserve := m.version >= topology.SeventhVersion && m.isLiveStep(carrier)
+	return !mayUseReserve || m.grants.reach(birth, roomForFollowers*limits.RebindsPerRoot)
 }
 
 // grantCount bounds a birth root's holdings, which are all in its record, and which each of their releases rewrites.
@@ -200,8 +209,8 @@ type grantCount struct {
 	sum int
 }
 
-func (c *grantCount) areSpent(birth *pb.RootRecord) bool {
-	if len(birth.Holdings)*limits.RebindsPerCarrier < limits.RebindsPerRoot {
+func (c *grantCount) reach(birth *pb.RootRecord, limit int) bool {
+	if len(birth.Holdings)*limits.RebindsPerCarrier < limit {
 		return false
 	}
 	if c.of != birth {
@@ -210,7 +219,7 @@ func (c *grantCount) areSpent(birth *pb.RootRecord) bool {
 			c.sum += int(h.Grants)
 		}
 	}
-	return c.sum >= limits.RebindsPerRoot
+	return c.sum >= limit
 }
 
 func (c *grantCount) add(birth *pb.RootRecord, h *pb.Holding) {
@@ -256,8 +265,12 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 		}
 		birth := m.root(carrier.Birth)
 		h := m.editHolding(carrier, birth)
+		isNamed := command.Tie == pb.Tie_TIE_UNSPECIFIED || command.Tie == pb.Tie_TIE_FAMILY && i == 0
 		if root == carrier.Birth {
 			h.ReboundTo = append(h.ReboundTo, command.Root)
+			if isNamed && m.version >= topology.SeventhVersion && !m.isLiveStep(carrier) {
+				h.OlderRoots = slices.Clone(h.Holders) // Its children are born under its birth root again.
+			}
 			continue
 		}
 		h.Holders = append(h.Holders, command.Root)
@@ -269,7 +282,7 @@ func (m *machine) hold(command *pb.Hold, timeMs int64) []error {
 			// A sink tries the last grant first, and a step must act under the root that its parent acts under.
 			m.grantBirthRoot(carrier, birth)
 		}
-		if isNamed := command.Tie == pb.Tie_TIE_UNSPECIFIED || command.Tie == pb.Tie_TIE_FAMILY && i == 0; isNamed {
+		if isNamed {
 			m.note(timeMs, command.Actor, "rebind", carrier.String(), "to "+root.String())
 		}
 	}

@@ -31,3 +31,17 @@ func TestTheRebindsOfOneRootsCarriersAreBounded(t *testing.T) {
 	m.version = topology.FourthVersion
 	g.want(hold(2), "")
 }
+
+func TestARebindToTheBirthRootBringsNewChildrenBackForGood(t *testing.T) {
+	g := newRig(t)
+	home, away := g.root(issuer, "home", 0), g.root(issuer, "away", 1)
+	agent := g.child(itself(home), "agent")
+	for _, to := range []ident.Root{away, home, away} { // The last is a late retry of the first.
+		g.want(g.rebind(issuer, agent, to), "")
+	}
+	first := g.child(agent, "first")
+	g.want(g.cut(home), "")
+	if second := g.child(agent, "second"); first.Birth != home || second.Birth != away {
+		t.Errorf("the children are %s and, after the revoke of %s, %s", first, home, second)
+	}
+}

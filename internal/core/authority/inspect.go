@@ -105,6 +105,10 @@ func (r *reporter) lacksEvidence(v *revoke) error {
 		return reason.Unavailable.Errorf("the evidence for the certificate of %s is being stored; try again", v.root)
 	}
 	names := phrase.SomeOf(missing, func(partition uint32) string { return r.groupOf(partition).Name })
+	if all(missing, func(partition uint32) bool { return v.leaf(partition).GetInterim() }) {
+		return reason.Unavailable.Errorf("the certificate of %s waits for %s to read its rows from the archive; "+
+			"try again, and if this lasts, run `rootfence archive check`", v.root, names)
+	}
 	return reason.Unavailable.Errorf(
 		"the certificate of %s waits for evidence from %s; try again, and check that their nodes are up", v.root, names)
 }

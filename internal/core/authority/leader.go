@@ -44,6 +44,8 @@ type role struct {
 	signaler   *signaler
 	sealer     *sealer
 	stopOrders *stopOrders
+	// reserveSpent is the weight of the stops since the last one that found enough room.
+	reserveSpent int
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {

@@ -41,10 +41,13 @@ type notedStop struct {
 	*unfinished
 }
 
-// restoredStops lets the stops under a lost root go on answering for their carriers. It leaves out a shared carrier
-// that was born there: its other roots are forgotten, so only the root's forced revoke is a safe answer for it.
+// restoredStops lets the stops under a lost root go on answering for their carriers. Of the shared carriers that
+// were born there, only a named one's other roots are known. For the rest, only the root's forced revoke is safe.
 func restoredStops(root ident.Root, stops []notedStop) (refs []*pb.StopRef) {
 	for _, stop := range stops {
+		if of := stop.record.Stop; of.Others != nil {
+			refs = append(refs, &pb.StopRef{Id: []byte(stop.id), Carriers: pb.SetOf(of.Named()), Others: of.Others})
+		}
 		var members []ident.Carrier
 		for _, ordinal := range stop.record.Stop.Ordinals {
 			members = append(members, ident.Carrier{Birth: root, Ordinal: ordinal})

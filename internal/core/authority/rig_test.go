@@ -38,7 +38,8 @@ type rig struct {
 	// reads counts the keys that have been read from the stores.
 	reads int
 	// confirms has the partitions confirm every fence.
-	confirms bool
+	confirms  bool
+	lowOnDisk bool
 	// gaugesError is what the partitions answer to GetGauges.
 	gaugesError error
 	// amendments answers the shards' GetAmendments.
@@ -118,7 +119,7 @@ func (s *shard) Suspect() bool             { return s.suspect }
 func (s *shard) ClearSuspicion()           { s.suspect = false }
 func (s *shard) CheckpointSoon()           {}
 func (s *shard) NearReserve() bool         { return false }
-func (s *shard) LowOnDisk() bool           { return false }
+func (s *shard) LowOnDisk() bool           { return s.rig.lowOnDisk }
 func (s *shard) Read(ready func())         { s.rig.work = append(s.rig.work, ready) }
 
 func (s *shard) Offload(_ replica.Priority, job, done func()) {

@@ -8,6 +8,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -25,7 +26,11 @@ func (m *machine) roomWithin(limit, n, weight int, root ident.Root, record *pb.R
 	// Only the leader knows whether a seal can help, so that must choose among refusals, and never cause one.
 	var untilSealed error
 	// A step that follows its parent waits for no seal, since another root's revoke may be waiting for the step.
-	if limit == m.manifestLimit && (record.Finished != nil || record.Stopped != nil) {
+	waitsForSeal := limit == m.manifestLimit && (record.Finished != nil || record.Stopped != nil)
+	if f.Len()+len(record.Adopted)+n > limit {
+		limit += m.roomOnCredit(record)
+	}
+	if waitsForSeal {
 		untilSealed = m.makeRoom(root, record, spareRoom(limit-n, limits.Evidence-weight, record, f))
 	}
 	switch has := f.Len() + len(record.Adopted); {
@@ -44,6 +49,23 @@ func (m *machine) roomWithin(limit, n, weight int, root ident.Root, record *pb.R
 				"MiB; use a new root, and give carriers fewer services",
 			has, root.Name(), n, limits.Evidence>>20)
 	}
+}
+
+// roomOnCredit counts the carriers of stops that are acknowledged and not final, up to one more manifest. No seal can
+// take those yet, and their evidence may be waiting for the archive, which a spawn must not.
+func (m *machine) roomOnCredit(record *pb.RootRecord) int {
+	if m.version < topology.SeventhVersion {
+		return 0
+	}
+	carriers := map[uint32]bool{}
+	for _, ref := range record.Stops {
+		if !ref.Seal && m.isPending(ref) && m.peek(viewRoot(ref.Id)).Acknowledged {
+			for _, ordinal := range m.peek(viewRoot(ref.Id)).Stop.Ordinals {
+				carriers[ordinal] = true
+			}
+		}
+	}
+	return min(len(carriers), m.manifestLimit)
 }
 
 // crowding is the last count of the roots that are nearly full. A count looks at every live root.

@@ -69,10 +69,10 @@ func (m *machine) makeRoom(root ident.Root, record *pb.RootRecord, room int) err
 		return nil
 	}
 	for _, stop := range record.Stops {
-		if stop.Seal && m.isPending(stop) {
+		if m.isPending(stop) && len(m.peek(viewRoot(stop.Id)).Stop.Ordinals) > 0 { // Those are its unshared carriers.
 			id := viewRoot(stop.Id).Name()
-			return reason.Overloaded.Errorf("root %q is full until its finished carriers are sealed; try again, "+
-				"and if this lasts, `rootfence revocation %s` says what the seal waits for", root.Name(), id)
+			return reason.Overloaded.Errorf("root %q is full until its ended carriers are sealed; try again, "+
+				"and if this lasts, `rootfence revocation %s` says what they wait for", root.Name(), id)
 		}
 	}
 	if !m.manifests.Get(root, record).NothingToSeal {

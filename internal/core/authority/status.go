@@ -166,6 +166,9 @@ func (r *reporter) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 		if !v.fenced(partition) {
 			waits = append(waits, &apiv1.Wait{Step: "fence", Service: group.Service, Group: group.Name})
 		}
+		if v.closed(partition) && leaf.Interim {
+			waits = append(waits, &apiv1.Wait{Step: "archive", Service: group.Service, Group: group.Name})
+		}
 		for i, p := range leaf.GetOpen() {
 			if i == 0 || len(waits) < maxWaits {
 				waits = append(waits, &apiv1.Wait{

@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -28,6 +29,10 @@ import (
 
 // maxStopsBytes bounds the lists in a root's record, which repeat a carrier for each stop of one of its ancestors.
 const maxStopsBytes = 2 << 20
+
+// stopsFromReserve is the weight of the stops that one leader makes while a member is low on room. It is a small part
+// of a node's reserve, which must still suffice for the revoke of every root.
+const stopsFromReserve = 8 << 20
 
 // isCutFor reports that the root is cut, or has stopped or sealed the carrier.
 func isCutFor(record *pb.RootRecord, carrier ident.Carrier) bool {
@@ -105,6 +110,11 @@ func (m *machine) otherRoots(root ident.Root, carrier ident.Carrier) [][]byte {
 	if root != carrier.Birth {
 		return nil
 	}
+	for _, stop := range m.peek(root).RestoredStops {
+		if stop.Others != nil && stop.Carriers.Has(carrier) {
+			return stop.Others.Roots
+		}
+	}
 	h := m.holding(carrier)
 	roots := slices.Concat(h.GetReboundTo(), h.GetHolders())
 	slices.SortFunc(roots, bytes.Compare)
@@ -176,7 +186,11 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 }
 
 func (m *machine) namedStop(root ident.Root, carrier ident.Carrier) *pb.StopRecord {
-	return &pb.StopRecord{Root: []byte(root), Carrier: carrier.Key(), Name: m.carrierName(carrier, root, m.peek(root))}
+	of := &pb.StopRecord{Root: []byte(root), Carrier: carrier.Key(), Name: m.carrierName(carrier, root, m.peek(root))}
+	if others := m.otherRoots(root, carrier); len(others) > 0 && m.version >= topology.SeventhVersion {
+		of.Others = &pb.OtherRoots{Roots: others}
+	}
+	return of
 }
 
 // addStop makes the record of a stop or a seal, and cuts it.
@@ -291,13 +305,38 @@ func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) 
 	decide(r.loop, func() (result, bool) { return r.planStop(s) }, done, func() {
 		if err := r.checkVersion(topology.SixthVersion); err != nil {
 			reply(nil, err)
-		} else if root == carrier.Birth && r.leader.LowOnDisk() {
+		} else if root == carrier.Birth && !r.takeRoomForStop(carrier) {
 			reply(nil, reason.Overloaded.Errorf("a disk or the memory of the authority is nearly full, "+
 				"and has room only for the revokes of whole roots; revoke the root, or make room"))
 		} else {
 			r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_StopCarrier{StopCarrier: s}}, cutCost, done)
 		}
 	})
+}
+
+// takeRoomForStop reports whether there is room for the carrier's stop under its birth root.
+func (r *role) takeRoomForStop(carrier ident.Carrier) bool {
+	root := carrier.Birth
+	if !r.leader.LowOnDisk() {
+		r.reserveSpent = 0
+		return true
+	}
+	weight := cutBytes + limits.Reason
+	if r.answerToStop(root, carrier) == "" {
+		stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier))
+		weight += proto.Size(stop) + len(stop.Services)*leafBytes
+		for _, e := range born {
+			weight += e.Weight(root)
+		}
+		for _, a := range stop.Adopted {
+			weight += manifest.AdoptionWeight(a)
+		}
+	}
+	if r.reserveSpent+weight > stopsFromReserve {
+		return false
+	}
+	r.reserveSpent += weight
+	return true
 }
 
 func errIsStop(id ident.Root) error {

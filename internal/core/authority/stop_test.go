@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -26,4 +27,29 @@ func TestStopsAndFinishesStayOutOfALogThatAnEarlierReleaseReads(t *testing.T) {
 		_, err = g.ask(root, request)
 		g.want(err, "")
 	}
+}
+
+func TestStopsUseABoundedPartOfTheReserve(t *testing.T) {
+	g := newRig(t)
+	root := g.root(issuer, "run", 0)
+	line := []ident.Carrier{itself(root)}
+	for range 20 {
+		line = append(line, g.child(line[len(line)-1], "agent"))
+	}
+	names := make([]string, 5000)
+	for n := range names {
+		names[n] = longName(n)
+	}
+	g.child(line[len(line)-1], names...)
+	g.lowOnDisk = true
+	g.stop(root, line[len(line)-1])
+	for _, carrier := range slices.Backward(line[1:]) {
+		if _, err := g.ask(root, stopRequest(root, carrier)); err != nil {
+			g.want(err, reason.Overloaded)
+			g.lowOnDisk = false
+			g.stop(root, carrier)
+			return
+		}
+	}
+	t.Error("20 stops of a megabyte each were made from the reserve")
 }

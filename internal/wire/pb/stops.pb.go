@@ -318,7 +318,9 @@ type StopRecord struct {
 	Carrier []byte `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	Name    string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// The ordinal that each copied entry has under that root.
-	Ordinals      []uint32 `protobuf:"varint,4,rep,packed,name=ordinals,proto3" json:"ordinals,omitempty"`
+	Ordinals []uint32 `protobuf:"varint,4,rep,packed,name=ordinals,proto3" json:"ordinals,omitempty"`
+	// Under the birth root of the named carrier: its other roots, for a restore. Since version 7.
+	Others        *OtherRoots `protobuf:"bytes,5,opt,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *StopRecord) GetName() string {
 func (x *StopRecord) GetOrdinals() []uint32 {
 	if x != nil {
 		return x.Ordinals
+	}
+	return nil
+}
+
+func (x *StopRecord) GetOthers() *OtherRoots {
+	if x != nil {
+		return x.Others
 	}
 	return nil
 }
@@ -440,7 +449,9 @@ type StopRef struct {
 	Id       []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Carriers *CarrierSet            `protobuf:"bytes,2,opt,name=carriers,proto3" json:"carriers,omitempty"`
 	// Of a final seal, the root keeps only the carriers that cannot leave, and nothing if there are none.
-	Seal          bool `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal bool `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Only among restored stops, for one carrier: as in StopRecord.
+	Others        *OtherRoots `protobuf:"bytes,4,opt,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +505,13 @@ func (x *StopRef) GetSeal() bool {
 		return x.Seal
 	}
 	return false
+}
+
+func (x *StopRef) GetOthers() *OtherRoots {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 // To the root's shard. The carrier's birth root is asked first. Reply: StopState.
@@ -817,20 +835,22 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\x05reach\x18\x04 \x01(\x04R\x05reach\"C\n" +
 	"\bSealLink\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"j\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xa5\x01\n" +
 	"\n" +
 	"StopRecord\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
-	"\bordinals\x18\x04 \x03(\rR\bordinals\";\n" +
+	"\bordinals\x18\x04 \x03(\rR\bordinals\x129\n" +
+	"\x06others\x18\x05 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\";\n" +
 	"\aDescent\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x16\n" +
-	"\x06parent\x18\x02 \x01(\fR\x06parent\"l\n" +
+	"\x06parent\x18\x02 \x01(\fR\x06parent\"\xa7\x01\n" +
 	"\aStopRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12=\n" +
 	"\bcarriers\x18\x02 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bcarriers\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\bR\x04seal\"\xca\x01\n" +
+	"\x04seal\x18\x03 \x01(\bR\x04seal\x129\n" +
+	"\x06others\x18\x04 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\"\xca\x01\n" +
 	"\vStopCarrier\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\x126\n" +
@@ -887,14 +907,16 @@ var file_rootfence_internal_v1_stops_proto_goTypes = []any{
 var file_rootfence_internal_v1_stops_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.CarrierSet.births:type_name -> rootfence.internal.v1.Siblings
 	0,  // 1: rootfence.internal.v1.Subset.carriers:type_name -> rootfence.internal.v1.CarrierSet
-	0,  // 2: rootfence.internal.v1.StopRef.carriers:type_name -> rootfence.internal.v1.CarrierSet
-	9,  // 3: rootfence.internal.v1.StopCarrier.order:type_name -> rootfence.internal.v1.StopOrder
-	13, // 4: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 2: rootfence.internal.v1.StopRecord.others:type_name -> rootfence.internal.v1.OtherRoots
+	0,  // 3: rootfence.internal.v1.StopRef.carriers:type_name -> rootfence.internal.v1.CarrierSet
+	12, // 4: rootfence.internal.v1.StopRef.others:type_name -> rootfence.internal.v1.OtherRoots
+	9,  // 5: rootfence.internal.v1.StopCarrier.order:type_name -> rootfence.internal.v1.StopOrder
+	13, // 6: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_stops_proto_init() }

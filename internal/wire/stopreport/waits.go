@@ -17,6 +17,9 @@ const NamedPermits = 3
 
 // WaitText says what one wait is for.
 func WaitText(w *apiv1.Wait) string {
+	if w.Step == "archive" {
+		return certificate.Printable(w.Service) + " to read its rows from the archive"
+	}
 	text := certificate.Wait{Step: w.Step, Service: w.Service, Carrier: w.Carrier, AttemptID: w.AttemptId}.String()
 	var facts []string
 	add := func(known bool, fact string) {

@@ -8,9 +8,10 @@ Status: fixed in part.
 
 **Fix.** The stop recalls the record. A restore rebuilds a lost root's list from the notes of its stops, in a field of its own. Rebuilding the set of stopped carriers would change the digest of the manifest.
 
-**Open.** A rebound carrier whose birth root was live at the loss still gets `FORCED`. The notes lack its other roots, so the birth root's acknowledged stop could hide a pending one elsewhere.
-The next thing to try is to note those roots with the stop.
-The same cautious answer comes if the notes have only a stop's tombstone. The stop's own id and certificate stay acknowledged.
+A stop's note also has the named carrier's other roots. Without them, the birth root's acknowledged stop could hide a pending one elsewhere.
+
+**Open.** A rebound carrier still gets `FORCED` if its birth root was live at the loss, and an ancestor's stop had taken it there first. No note has that carrier's other roots.
+The same cautious answer comes for a rebound carrier's stop from before version 7, and if the notes have only a stop's tombstone. The stop's own id and certificate stay acknowledged.
 
 **Tests.** [The case](../../../test/cases/archive/acknowledged-stop-turns-forced.py) and `TestARestoredRootAnswersWithAStopOnlyForACarrierWithNoForgottenRoots`.
 [Another case](../../../test/cases/archive/restore-forces-rebound-carriers-stop.py) shows what is open.

@@ -38,7 +38,7 @@ export interface Survivor {
 
 /** One thing that a revoke waits for. */
 export interface Wait {
-  /** "fence", "permit" or "release". */
+  /** "fence", "permit", "release" or "archive". */
   step: string;
   service: string;
   carrier: string;

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A stop waits for a permit, which an operator abandons while the archive's store is down. The carrier has rows there. The
 stop should end as FORCED, as a root's revoke would, or say what it waits for. With --control the store stays up."""
 

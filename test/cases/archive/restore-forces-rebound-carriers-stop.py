@@ -1,6 +1,6 @@
 # mark: open
-"""A rebound carrier's stop is acknowledged and certified under two live roots, and the cluster is lost. In the restored
-cluster the same call must give the same stops. With --control the carrier is not rebound."""
+"""A rebound carrier is stopped after its parent, under two live roots, and the cluster is lost. In the restored cluster
+the same call must give the same acknowledged stops. With --control the parent is not stopped."""
 
 from rig import *
 
@@ -10,10 +10,12 @@ def main(folder):
     c = Cluster(
         folder + "/c", "--services", "crm", "--shards", 1, "--partitions", 1, "--edges", 0, "--archive", archive
     )
-    carrier = c.spawn(c.root("first", ["crm"]), ["crm"])
+    parent = c.spawn(c.root("first", ["crm"]), ["crm"])
+    carrier = c.spawn(parent, ["crm"])
     c.root("second", ["crm"])
+    c.ask("Rebind", carriers=[carrier["id"]], toRoot="second", toEpoch=1)
     if not CONTROL:
-        c.ask("Rebind", carriers=[carrier["id"]], toRoot="second", toEpoch=1)
+        c.ask("RevokeCarrier", carrier=parent["id"], reason="it loops")
     stops = [state["root"] for state in c.ask("RevokeCarrier", carrier=carrier["id"], reason="it loops")["revocations"]]
     for stop in stops:
         c.ask("GetCertificate", root=stop, epoch=1)

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A runaway carrier has filled its root with children, and is stopped while the archive's store is down. The stop is
 acknowledged, so its carriers can be sealed. A new spawn must not get the final TOO_LARGE. With --control the store stays up."""
 

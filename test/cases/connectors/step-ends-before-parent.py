@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A revoke must not end a step whose parent lives on.
 
 A workflow moves from `first` to `second`, begins a step there, and moves on to `third`. By then the carriers that were

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """No fault. A carrier is rebound from `home` to `away`, and back. It spawns a child, and `away` is revoked.
 
 --control rebinds it to a third root in place of `home`.
