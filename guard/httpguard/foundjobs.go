@@ -62,6 +62,9 @@ func (r *rules) followFound(
 	evidence := r.evidenceOfJob(found, seen, attempt)
 	switch {
 	case evidence == jobRuledOut:
+		if alone == ident.Committed && !isRead(attempt) && r.showsFailedJob(seen) && !r.startedNoJob(attempt) {
+			return ident.Unknown, nil
+		}
 		return alone, nil
 	case r.jobs == nil:
 		return ident.Open, fmt.Errorf(`the resolver did not say "noJob": %w`, errNoJobRules)

@@ -122,3 +122,14 @@ func TestAFoundAnswerIsReplayedOnlyIfItIsExact(t *testing.T) {
 		}
 	}
 }
+
+func TestAFoundSuccessThatShowsAFailedJobIsNotCommitted(t *testing.T) {
+	const found = `{"outcome": "committed", "status": 201, "body": "{\"state\": \"failed\"}"`
+	for _, finding := range []string{found + "}", found + `, "noJob": true}`} {
+		c := lostCall{where: "/jobs/{id}", finding: finding}
+		c.change = func(s *apiv1.ProxySettings) { s.Jobs.Unknown = []string{"failed"} }
+		if got := c.resolve(t).Outcome; got != ident.Unknown {
+			t.Errorf("%s is %v", finding, got)
+		}
+	}
+}

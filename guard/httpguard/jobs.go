@@ -197,6 +197,12 @@ func (r *rules) mayHideJob(seen fields) bool {
 	return r.fieldsNameJob() && r.outcomeOf(seen) == ident.Open
 }
 
+// showsFailedJob reports a final status that leaves a write's success in doubt. Even a status of --job-refused does not
+// prove that nothing was done, since the write may have cancelled another job, or be about no job at all.
+func (r *rules) showsFailedJob(seen fields) bool {
+	return r.fieldsNameJob() && slices.Contains([]ident.Outcome{ident.Refused, ident.Unknown}, r.outcomeOf(seen))
+}
+
 // fieldsNameJob is false where a header names a job, and where no job is followed.
 func (r *rules) fieldsNameJob() bool { return strings.Contains(r.jobs.GetUrl(), "{") }
 

@@ -59,7 +59,13 @@ func (x *exchange) withJob(ctx context.Context, result guard.Result, attempt gua
 		return result
 	}
 	certain := result.Kind == guard.Started || x.hasJobHeader()
-	if !certain && (result.Kind != guard.Done || x.call.effect.Read || !x.mayHideJob(x.seen.fields)) {
+	switch {
+	case certain:
+	case result.Kind != guard.Done || x.call.effect.Read:
+		return result
+	case x.showsFailedJob(x.seen.fields):
+		return guard.Result{Kind: guard.FinalFailure}
+	case !x.mayHideJob(x.seen.fields):
 		return result
 	}
 	var open []guard.Attempt

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A job does a part of its work and fails, so soon that the write's own answer has the status "failed", which the owner
 has named in --job-unknown. With --control the answer says "running", and a poll finds the same status."""
 
