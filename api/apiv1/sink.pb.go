@@ -951,8 +951,11 @@ type AccessTokens struct {
 	// Those that the caller masks.
 	Known [][]byte `protobuf:"bytes,1,rep,name=known,proto3" json:"known,omitempty"`
 	// One that it is about to send, which is recorded for life_ms.
-	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	LifeMs        int64  `protobuf:"varint,3,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
+	Next   []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	LifeMs int64  `protobuf:"varint,3,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
+	// A fingerprint of the OAuth client that next was issued to, and of its API. From cluster version 7, next is refused
+	// while another service has a valid token with the same one.
+	Client        []byte `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1011,13 @@ func (x *AccessTokens) GetLifeMs() int64 {
 	return 0
 }
 
+func (x *AccessTokens) GetClient() []byte {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
 type NoteSecretsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It is empty before cluster version 6, which records nothing.
@@ -1018,8 +1028,12 @@ type NoteSecretsResponse struct {
 	Missing uint32 `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
 	// Those that are recorded have been so for at least this long.
 	RecordedForMs uint64 `protobuf:"varint,4,opt,name=recorded_for_ms,json=recordedForMs,proto3" json:"recorded_for_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It is 0 before cluster version 7.
+	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The record has OAuth tokens, of which the caller must confirm that it lacks none.
+	HasAccessTokens bool `protobuf:"varint,6,opt,name=has_access_tokens,json=hasAccessTokens,proto3" json:"has_access_tokens,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NoteSecretsResponse) Reset() {
@@ -1078,6 +1092,20 @@ func (x *NoteSecretsResponse) GetRecordedForMs() uint64 {
 		return x.RecordedForMs
 	}
 	return 0
+}
+
+func (x *NoteSecretsResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *NoteSecretsResponse) GetHasAccessTokens() bool {
+	if x != nil {
+		return x.HasAccessTokens
+	}
+	return false
 }
 
 type PassUnfencedRequest struct {
@@ -1550,16 +1578,19 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x06former\x18\x03 \x03(\fR\x06former\x12\x16\n" +
 	"\x06public\x18\x04 \x03(\fR\x06public\x12!\n" +
 	"\fonly_confirm\x18\x05 \x01(\bR\vonlyConfirm\x12?\n" +
-	"\raccess_tokens\x18\x06 \x01(\v2\x1a.rootfence.v1.AccessTokensR\faccessTokens\"Q\n" +
+	"\raccess_tokens\x18\x06 \x01(\v2\x1a.rootfence.v1.AccessTokensR\faccessTokens\"i\n" +
 	"\fAccessTokens\x12\x14\n" +
 	"\x05known\x18\x01 \x03(\fR\x05known\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x17\n" +
-	"\alife_ms\x18\x03 \x01(\x03R\x06lifeMs\"\x87\x01\n" +
+	"\alife_ms\x18\x03 \x01(\x03R\x06lifeMs\x12\x16\n" +
+	"\x06client\x18\x04 \x01(\fR\x06client\"\xdc\x01\n" +
 	"\x13NoteSecretsResponse\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
 	"\amissing\x18\x03 \x01(\rR\amissing\x12&\n" +
-	"\x0frecorded_for_ms\x18\x04 \x01(\x04R\rrecordedForMs\"?\n" +
+	"\x0frecorded_for_ms\x18\x04 \x01(\x04R\rrecordedForMs\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12*\n" +
+	"\x11has_access_tokens\x18\x06 \x01(\bR\x0fhasAccessTokens\"?\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
 	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\"D\n" +

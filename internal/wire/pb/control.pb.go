@@ -612,9 +612,11 @@ func (x *UpstreamSecrets) GetAccessTokens() []*AccessToken {
 
 // An OAuth token that a service's upstream may have been sent.
 type AccessToken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint   []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	ExpiresMs     int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	ExpiresMs   int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// See AccessTokens.client. It is set from cluster version 7.
+	Client        []byte `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +663,13 @@ func (x *AccessToken) GetExpiresMs() int64 {
 		return x.ExpiresMs
 	}
 	return 0
+}
+
+func (x *AccessToken) GetClient() []byte {
+	if x != nil {
+		return x.Client
+	}
+	return nil
 }
 
 // Reply: NoteSecretsResponse.
@@ -2599,11 +2608,12 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12#\n" +
 	"\rformers_ended\x18\x03 \x01(\bR\fformersEnded\x12\x12\n" +
 	"\x04salt\x18\x04 \x01(\fR\x04salt\x12G\n" +
-	"\raccess_tokens\x18\x05 \x03(\v2\".rootfence.internal.v1.AccessTokenR\faccessTokens\"N\n" +
+	"\raccess_tokens\x18\x05 \x03(\v2\".rootfence.internal.v1.AccessTokenR\faccessTokens\"f\n" +
 	"\vAccessToken\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\"c\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x16\n" +
+	"\x06client\x18\x03 \x01(\fR\x06client\"c\n" +
 	"\vNoteSecrets\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2 .rootfence.v1.NoteSecretsRequestR\arequest\"@\n" +
