@@ -1,5 +1,7 @@
 # A retried job's sealed agent gets no new carrier
 
+Jobs have since [got the first option](bugs/adapters/retry-meets-sealed-agent.md). What follows still holds for runs.
+
 ## The problem
 
 [The adapters](framework-adapters.md) finish an agent's carrier at its final answer. Its job may still fail after that. The retry starts the agent again, and gets the same carrier by its name.

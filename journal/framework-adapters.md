@@ -1,5 +1,7 @@
 # Adapters for agent frameworks and queues
 
+This is the first design. [A later reading of the frameworks](what-survives-a-retry.md) replaced several of its guesses.
+
 ## The problem
 
 Release 0.5.0 was tried with three agent frameworks and two queues. No effect landed after a revoke, but the agents made 21 to 202 more model calls, since each framework shows a refusal to the model as a tool error.

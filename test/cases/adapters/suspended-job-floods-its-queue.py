@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: by-hand
 """A job adds 20 jobs, and its root is suspended just before the last. The suspension lasts 30 s."""
 
 import time

@@ -1,0 +1,32 @@
+import asyncio
+import unittest
+from unittest import mock
+
+from support import TOKEN
+
+from rootfence import Carrier, Client, Error, Runs, Work
+
+
+def job_that_meets(reason: str) -> tuple[Work, mock.Mock]:
+    """Return a job whose first write is refused for this reason, and the method that gets its writes."""
+    client = mock.create_autospec(Client, instance=True)
+    client.spawn.return_value = [Carrier("", TOKEN)]
+    client.commit.side_effect = [Error(reason, "a test"), mock.Mock(outcome="committed")]
+    return Runs(client).work_of(TOKEN, "yield"), client.commit
+
+
+class JobsTest(unittest.TestCase):
+    def test_a_suspended_job_that_has_added_a_job_waits(self) -> None:
+        job, commit = job_that_meets("SUSPENDED")
+        job.job("mail")
+        self.assertEqual((job.commit("mail", "tea").outcome, commit.call_count), ("committed", 2))
+
+    def test_a_retry_sends_nothing_after_a_write_that_differs(self) -> None:
+        async def both() -> None:
+            await asyncio.gather(job.acommit("mail", "apology"), job.acommit("mail", "tea"), return_exceptions=True)
+
+        job, commit = job_that_meets("KEY_REUSED")
+        job.branch.tree.is_retry = True
+        asyncio.run(both())
+        self.assertEqual([call.args[3] for call in commit.call_args_list], ["apology"])
+        self.assertRaisesRegex(Error, "KEY_REUSED", job.branch.complete)
